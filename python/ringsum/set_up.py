@@ -63,6 +63,8 @@ class SetUp:
         """The script has asked whether it joined late."""
         self.repeated: set[int] = set()
         """Entries whose lines the script has come to again: they were a loop's first turn."""
+        self.successor: str | None = None
+        """A checkpoint that it was given in place of one that has been rotated away."""
         self.notes = Notes()
         self._own_ring: Ring | None = None
         self._observers: list[_core.Observer] = []

@@ -6,6 +6,7 @@ import pytest
 import torch
 from ringsum.lab import Fleet
 from ringsum.torch import rotation
+from support import until
 
 START = """
 import os, pathlib, shutil, sys, time, torch, torch.distributed as dist, ringsum.torch
@@ -53,6 +54,29 @@ def after_step(step):
     assert run(program, tmp_path) == 0
 
 
+def test_a_restart_that_may_have_loaded_a_later_checkpoint_into_a_teacher_is_refused(tmp_path):
+    program = """
+dist.init_process_group("ringsum")
+if rank == 0 and not is_restart:
+    torch.save(torch.nn.Linear(4, 4).state_dict(), "teacher-1.pt")
+dist.broadcast_object_list(box := ["teacher-1.pt"])
+teacher = torch.nn.Linear(4, 4)
+teacher.load_state_dict(torch.load(box[0]))
+sys.excepthook = lambda kind, error, _: pathlib.Path(f"error-{rank}").write_text(str(error))
+def after_step(step):
+    if step == 1:
+        model.save(torch.nn.Linear(4, 4).state_dict(), "teacher-2.pt", remove=["teacher-1.pt"])
+"""
+    command = [sys.executable, "-c", START + program + TRAIN, str(tmp_path)]
+    with Fleet(command, 2, env={"OMP_NUM_THREADS": "1"}) as fleet:
+        fleet.start()
+        first = fleet.workers["w0"]
+        until(lambda: not first.running)
+        first.start()
+        until(lambda: not first.running)
+    assert "teacher-2.pt" in (tmp_path / "error-0").read_text()
+
+
 def test_only_the_latest_of_a_series_of_checkpoints_has_a_successor(tmp_path):
     for name in ("epoch-1.pt", "epoch-2.pt", "shard-1.tar", "teacher.pt"):
         (tmp_path / name).touch()
@@ -81,6 +105,37 @@ except ringsum.torch.Unsupported as error:
     assert is_restart and 'init_process_group("ringsum")' in str(error)
 """
     assert run(program, tmp_path) == 0
+
+
+def test_the_stand_in_for_gloo_passes_no_barrier_after_the_set_up(tmp_path):
+    program = """
+dist.init_process_group("gloo")
+def after_step(step):
+    if is_restart:
+        try:
+            dist.barrier()
+        except ringsum.torch.Unsupported:
+            pathlib.Path("refused").touch()
+"""
+    assert run(program, tmp_path) == 0
+    assert (tmp_path / "refused").exists()
+
+
+def test_a_new_job_does_not_begin_on_the_stand_in_that_a_lingering_one_has_caused(tmp_path):
+    program = """
+ask, notes = ringsum.keeping.ask_job, ringsum.keeping.Notes(has_foreign_group=True)
+ringsum.keeping.ask_job = lambda: notes
+dist.init_process_group("gloo")
+ringsum.keeping.ask_job = ask
+try:
+    ringsum.torch.DataParallel(net := torch.nn.Linear(4, 4), torch.optim.SGD(net.parameters()))
+except ringsum.torch.Unsupported as error:
+    pathlib.Path("refused").write_text(str(error))
+"""
+    with Fleet([sys.executable, "-c", START + program, str(tmp_path)], 1) as fleet:
+        fleet.start()
+        fleet.wait()
+    assert "Launch the job again" in (tmp_path / "refused").read_text()
 
 
 CLEARS = """

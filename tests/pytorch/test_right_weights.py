@@ -127,6 +127,12 @@ def test_a_rollback_through_a_state_dict_of_an_earlier_step_gets_no_residual(wra
     assert train(model, optimizer, 0) == 0
 
 
+def test_wrapping_needs_none_of_the_hooks_that_came_with_pytorch_2_5(wrap, monkeypatch):
+    for name in ("register_state_dict_post_hook", "register_load_state_dict_pre_hook"):
+        monkeypatch.delattr(nn.Module, name, raising=False)
+    train(*wrap())
+
+
 def trained_optimizer(wrap, *stops):
     model, optimizer = wrap(job="earlier")
     for stop in stops:
@@ -221,6 +227,28 @@ def test_a_restart_that_clones_the_weights_of_now_is_refused(job, wrap):
         with contextlib.closing(model), contextlib.suppress(Unsupported):
             next(train(model, optimizer) for _ in model.steps(10**9))
             assert torch.equal(anchor[0], START.weight)
+
+
+def test_a_restart_may_clone_the_weights_if_it_never_reads_the_clone(job, wrap, tmp_path):
+    with running(job, wrap):
+        model, optimizer = wrap(2, 2)
+        best = copy.deepcopy(model.module.state_dict())
+        view = best["weight"].view(-1)
+        with contextlib.closing(model):
+            next(train(model, optimizer) for _ in model.steps(10**9))
+            for use in (
+                lambda: view + 1,
+                lambda: torch.save(best, tmp_path / "best.pt"),
+                lambda: copy.deepcopy(best),
+                lambda: copy.deepcopy(START).load_state_dict(best),
+                lambda: torch._foreach_lerp_([*best.values()], [*model.parameters()], 0.1),
+            ):
+                with pytest.raises((Unsupported, RuntimeError), match="before wrapping"):
+                    use()
+            for name, value in model.module.state_dict().items():
+                assert best[name].shape == value.shape
+                best[name].copy_(value)
+            torch.testing.assert_close(best, model.module.state_dict(), rtol=0, atol=0)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a like shape is looked for")
@@ -450,6 +478,31 @@ def test_only_a_commands_own_checkpoint_resumes_under_another_stop(
         assert next(model.steps(5)) == 2
 
 
+@pytest.mark.parametrize("was_resumed", [False, True])
+@pytest.mark.parametrize("at", [2, 4, "end"])
+def test_a_stop_that_the_command_line_does_not_give_may_be_another_jobs(wrap, at, was_resumed):
+    saved = {}
+    for start in [None, 1][: 1 + was_resumed]:
+        model, optimizer = wrap(saved=saved.get(start))
+        with contextlib.closing(model):
+            for _ in model.steps(4):
+                train(model, optimizer)
+                saved[model.step] = copy.deepcopy(optimizer.state_dict())
+            saved["end"] = copy.deepcopy(optimizer.state_dict())
+    with pytest.raises(Unsupported, match="may mean"):
+        next(wrap(saved=saved[at])[0].steps(9))
+
+
+def test_a_script_with_a_loop_for_each_epoch_resumes_again_and_again(wrap):
+    saved = own_optimizer(wrap, 2)
+    for stops in ([2, 4], [6], [8], [2, 4, 6, 8, 10]):
+        model, optimizer = wrap(saved=saved)
+        with contextlib.closing(model):
+            made = [step for stop in stops for step in model.steps(stop) if train(model, optimizer)]
+            saved = copy.deepcopy(optimizer.state_dict())
+        assert made == [stops[-1] - 2, stops[-1] - 1]
+
+
 def test_a_job_that_died_after_its_first_epochs_loop_resumes_from_its_optimizer(wrap):
     model, optimizer = wrap()
     with contextlib.suppress(MemoryError), contextlib.closing(model):
@@ -461,8 +514,12 @@ def test_a_job_that_died_after_its_first_epochs_loop_resumes_from_its_optimizer(
     assert next(wrap(saved=saved)[0].steps(4)) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the very same as a resume")
-@pytest.mark.parametrize(("name", "stop"), [("other", 4), ("own", 9)])
+AS_A_RESUME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resume is the same")
+
+
+@pytest.mark.parametrize(
+    ("name", "stop"), [pytest.param("other", 4, marks=AS_A_RESUME), ("own", 9)]
+)
 def test_a_warm_start_under_the_same_stop_or_command_makes_all_its_steps(wrap, name, stop):
     model, optimizer = wrap(job="own")
     with contextlib.closing(model):

@@ -182,6 +182,7 @@ class Group(dist.ProcessGroup):
         if (now := rotation.successor(was := call.load_one(part))) == was:
             return part
         logger.warning("%s: %s is gone, so its set-up is given %s", self.collectives.name, was, now)
+        self.collectives._set_up.successor = os.fspath(now)
         return replace(call, objects=[now]).dump()[0]
 
     def _note_checkpoint(self, objects: Sequence[object]) -> None:
@@ -228,6 +229,8 @@ def collectives_for(ring: Ring, quorum_timeout: float) -> Collectives:
         collectives.attach(ring)
     else:
         collectives = Collectives(ring)
+    if isinstance(group, foreign.StandIn):
+        group.attach(collectives._set_up)
     if group is not None and not isinstance(group, Group):
         collectives._set_up.note_foreign_group()
         logger.warning(

@@ -61,7 +61,7 @@ class RingsumState:
             private.before_loading(module, WeakHook(self._before_loading)),
             module.register_state_dict_pre_hook(WeakHook(self._before_reading)),
             module.register_state_dict_pre_hook(WeakHook(self._before_saving)),
-            module.register_state_dict_post_hook(WeakHook(self._after_reading)),
+            private.after_reading(module, WeakHook(self._after_reading)),
         ]
 
     def state_dict(self) -> dict[str, Any]:

@@ -21,6 +21,34 @@ _Tensors = weakref.WeakValueDictionary[int, Tensor]
 
 _wrapped: _Tensors = weakref.WeakValueDictionary()
 """Any wrapper's parameters, which are the job's by right."""
+_WHY = (
+    "and so has the weights of now where the others have those of the start. Make the copy before "
+    "wrapping, or give it to model.track()"
+)
+_FORM = {
+    *(Tensor.size, Tensor.dim, Tensor.numel, Tensor.element_size, Tensor.is_floating_point),
+    *(Tensor.data_ptr, Tensor.__len__),
+    *(
+        getattr(Tensor, name).__get__
+        for name in ("shape", "ndim", "dtype", "device", "layout", "is_cuda", "requires_grad")
+    ),
+}
+
+
+class _Spoilt(Tensor):
+    """A clone whose values raise. Many are replaced unread, as the best weights so far are."""
+
+    @classmethod
+    def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        is_overwritten = func is Tensor.copy_ and type(args[0]) is cls and cls is not type(args[-1])
+        if not (is_overwritten or func in _FORM):
+            raise Unsupported(
+                "this worker has restarted, and cannot use a tensor that its set-up cloned from "
+                f"the model after wrapping, {_WHY}"
+            )
+        if is_overwritten:
+            args[0].__class__ = Tensor
+        return nn.Parameter.__torch_function__(func, types, args, kwargs or {})
 
 
 class Copies:
@@ -32,53 +60,48 @@ class Copies:
         self._parameters = {name: p for name, p in parameters.items() if p in moving} or parameters
         self._own = {name: _sample(parameter) for name, parameter in parameters.items()}
         self._given: dict[torch.Size, list[tuple[str, Tensor]]] = {}
-        self._earlier: _Tensors = weakref.WeakValueDictionary()
-        """Plain tensors that the script had when it wrapped the model."""
-        self._made: _Tensors | None = None
-        """Those that it made between that and its loop."""
+        self._earlier: _Tensors | None = None
+        """Until the loop, the plain tensors that the script had when it wrapped the model."""
         _wrapped.update((id(parameter), parameter) for parameter in parameters.values())
 
     def note_start(self, joined_late: bool) -> None:
         for name, parameter in self._parameters.items() if joined_late else ():
             self._given.setdefault(parameter.shape, []).append((name, _sample(parameter)))
-        self._earlier.update(self._find(Tensor))
+        self._earlier = weakref.WeakValueDictionary(self._find(Tensor))
 
-    def note_loop(self) -> None:
-        """A clone that is made inside the loop is meant to have the weights of now."""
-        if self._made is None:
-            # The memory that `torch.load` reads into cannot be resized.
-            self._made = weakref.WeakValueDictionary(
-                (key, each)
-                for key, each in self._find(Tensor).items()
-                if key not in self._earlier and each.untyped_storage().resizable()
-            )
+    def note_loop(self, tracked: Iterable[Any], innocent: Iterable[Any]) -> None:
+        """Spoils the set-up's clones. One that is made in the loop is meant to be of now."""
+        earlier, self._earlier = self._earlier, None
+        if earlier is None:
+            return
+        # The memory that `torch.load` reads into cannot be resized.
+        made = [
+            each
+            for key, each in self._find(Tensor).items()
+            if key not in earlier and each.untyped_storage().resizable()
+        ]
+        if clones := _except(made, tracked, innocent):
+            memories = {each.untyped_storage().data_ptr() for each in clones}
+            for each in _all(Tensor):
+                if each.untyped_storage().data_ptr() in memories:
+                    each.__class__ = _Spoilt
 
     def check(self, worker: str, tracked: Iterable[Any], innocent: Iterable[Any]) -> None:
         """Once the set-up is over. A checkpoint or a master copy may be equal, and `innocent`."""
-        if not self._given:
-            return
-        if self._made:
-            gc.collect()
-        others = [*self._find(nn.Parameter).values(), *(self._made or {}).values()]
-        kept = [*private.leaves([part.state_dict() for part in tracked]), *innocent]
-        held = (each for each in kept if isinstance(each, Tensor) and each.layout == torch.strided)
-        places = {*map(_place, held)}
-        copied = [self._copied_into(each) for each in others if _place(each) not in places]
+        others = _except([*self._find(nn.Parameter).values()], tracked, innocent)
+        name = next(filter(None, map(self._copied_into, others)), None)
         self._given = {}
-        if name := next(filter(None, copied), None):
+        if name:
             raise Unsupported(
                 f"{worker} cannot restart, since its set-up has copied {name} into another model "
-                "or tensor after wrapping, and so has the weights of now where the others have "
-                "those of the start. Make the copy before wrapping, or give it to model.track()"
+                f"after wrapping, {_WHY}"
             )
 
     def _find(self, kind: type) -> dict[int, Tensor]:
         """The copies of that type. It takes a search of the process, which only a restart pays."""
         if not self._given:
             return {}
-        # Unlike `isinstance`, this asks nothing of a proxy.
-        alike: list[Any] = [each for each in gc.get_referrers(kind) if type(each) is kind]
-        plain = (each for each in alike if _is_readable(each) and each.shape in self._given)
+        plain = (each for each in _all(kind) if each.shape in self._given)
         ours = {*map(_place, _wrapped.values())}
         return {id(x): x for x in plain if _place(x) not in ours and self._copied_into(x)}
 
@@ -93,6 +116,34 @@ class Copies:
             if found.any() and not is_own and torch.equal(found, now.to(found.dtype)):
                 return name
         return None
+
+
+def check_no_teacher(
+    worker: str, path: str, tracked: Iterable[Any], innocent: Iterable[Any]
+) -> None:
+    """A later checkpoint is harmless only in what the job's copy overrides."""
+    gc.collect()
+    if _except(_all(nn.Parameter), tracked, [*_wrapped.values(), *innocent]):
+        raise Unsupported(
+            f"{worker} cannot restart, since it was given {path} in place of a checkpoint that is "
+            "gone, and may have loaded that into its second model. Keep the first checkpoint, or "
+            "give that model to model.track()"
+        )
+
+
+def _all(kind: type) -> list[Tensor]:
+    # Unlike `isinstance`, this asks nothing of a proxy.
+    alike: list[Any] = [each for each in gc.get_referrers(kind) if type(each) is kind]
+    return [*filter(_is_readable, alike)]
+
+
+def _except(copies: list[Tensor], tracked: Iterable[Any], innocent: Iterable[Any]) -> list[Tensor]:
+    if not copies:
+        return []
+    kept = [*private.leaves([part.state_dict() for part in tracked]), *innocent]
+    held = (each for each in kept if isinstance(each, Tensor) and each.layout == torch.strided)
+    places = {*map(_place, held)}
+    return [each for each in copies if _place(each) not in places]
 
 
 def _is_readable(tensor: Tensor) -> bool:

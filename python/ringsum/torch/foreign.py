@@ -15,6 +15,7 @@ from typing import Any, NoReturn
 import torch.distributed as dist
 
 from ringsum import keeping
+from ringsum.set_up import SetUp
 from ringsum.torch import private
 from ringsum.torch.support import Unsupported
 
@@ -30,6 +31,15 @@ _WHY = (
 class StandIn(dist.ProcessGroup):
     def __init__(self, rank: int, size: int) -> None:
         super().__init__(rank, size)
+        self._set_up: SetUp | None = None
+
+    def attach(self, set_up: SetUp) -> None:
+        if set_up._is_founder():
+            raise Unsupported(
+                "this worker took itself for a restart, since the job's last run was still there, "
+                "and so has not joined the process group. Launch the job again"
+            )
+        self._set_up = set_up
 
     def getBackendName(self) -> str:
         return _NAME
@@ -38,7 +48,9 @@ class StandIn(dist.ProcessGroup):
         pass
 
     def barrier(self, opts: Any = None) -> Any:
-        """The others are past those of the set-up, and raise in any later one."""
+        """The others are past those of the set-up."""
+        if self._set_up is not None and self._set_up.has_ended:
+            self._refuse()
         return private.finished_work([])
 
     def _refuse(self, *_: Any, **__: Any) -> NoReturn:

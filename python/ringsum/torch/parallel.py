@@ -32,7 +32,7 @@ from ringsum.step import Array, Step
 from ringsum.torch import backend, fingerprint, private
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.checkpoint import RingsumState
-from ringsum.torch.copies import Copies
+from ringsum.torch.copies import Copies, check_no_teacher
 from ringsum.torch.discovery import unwrap
 from ringsum.torch.exchange import Exchange, Outcome
 from ringsum.torch.flushes import Flushes
@@ -394,7 +394,7 @@ class DataParallel(nn.Module):
         self._has_looped = True
         if not self._progress.in_loop:
             self.ringsum_state.check_step()
-            self._copies.note_loop()
+            self._copies.note_loop(self._replica._others, self._replica.may_equal_weights())
             self._replica.enter_loop(self.ring._reload)
 
     def _check_empty_loop(self, stop: int) -> None:
@@ -418,6 +418,8 @@ class DataParallel(nn.Module):
         progress = self._progress
         is_stated = progress.source != "counting" or progress.is_new
         is_unfinished = getattr(self.ring, "_must_resume", False)
+        if not is_stated and self.step == progress.saved_step:
+            progress.is_resumed |= stop == progress.saved_stop
         if not is_stated and progress.is_own_checkpoint(stop, is_unfinished):
             is_stated = True
             if self.step == progress.saved_step and stop != progress.saved_stop:
@@ -425,15 +427,13 @@ class DataParallel(nn.Module):
                     f"the optimizer is from this command's own checkpoint, so the job goes on at "
                     f"step {self.step}. To count afresh, give model.steps() a start"
                 )
-        if not is_stated and self.step == progress.saved_step:
-            progress.is_resumed |= stop == progress.saved_stop
-            if 0 < self.step < stop and not progress.is_resumed:
-                raise Unsupported(
-                    f"the optimizer was saved at step {self.step} of another loop, so "
-                    f"model.steps({stop}) may mean {stop} steps or {stop - self.step}. Write "
-                    f"model.steps(0, {stop}) to count afresh, or model.steps(model.step, {stop}) "
-                    "to go on"
-                )
+        if not (is_stated or progress.is_resumed) and 0 < self.step == progress.saved_step < stop:
+            raise Unsupported(
+                f"the optimizer was saved at step {self.step} of another loop, so "
+                f"model.steps({stop}) may mean {stop} steps or {stop - self.step}. Write "
+                f"model.steps(0, {stop}) to count afresh, or model.steps(model.step, {stop}) "
+                "to go on"
+            )
         if stop <= self.step == progress.saved_step:
             self.collectives.doubt(
                 f"the optimizer was saved at step {self.step}, so model.steps({stop}) has none to "
@@ -619,9 +619,9 @@ class DataParallel(nn.Module):
         self._replica.before_pass(self.ring._reload)
         if is_first:
             replica = self._replica
-            states = [[*each.state.values(), each.param_groups] for each in replica.optimizers]
-            innocent = [*replica.ignored.values(), *private.leaves(states)]
-            self._copies.check(self.ring.name, replica._others, innocent)
+            self._copies.check(self.ring.name, replica._others, replica.may_equal_weights())
+            if path := self.collectives._set_up.successor:
+                check_no_teacher(self.ring.name, path, replica._others, replica.may_equal_weights())
         if is_first and self._uses.has_copy_outside(self._replica._others):
             if self._progress.is_new:
                 raise Unsupported(f"{self.ring.name} cannot restart, {_COPIED}")

@@ -358,6 +358,11 @@ def parts_of(scheduler: object) -> Sequence[object]:
     return getattr(scheduler, "_schedulers", ())
 
 
+def after_reading(module: torch.nn.Module, hook: Callable[..., None]) -> Any:
+    """The public form of this needs PyTorch 2.5."""
+    return module._register_state_dict_hook(hook)
+
+
 def before_loading(module: torch.nn.Module, hook: Callable[..., None]) -> Any:
     """The public form of this needs PyTorch 2.5."""
     return module._register_load_state_dict_pre_hook(hook)

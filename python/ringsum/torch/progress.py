@@ -29,11 +29,12 @@ so this reaches us even if the script loads its checkpoint before it wraps the m
 _STOP_KEY = "ringsum_stop"
 """Beside it, that of the last `model.steps()`. It tells a resume from another job's warm start."""
 _ORIGIN_KEY = "ringsum_origin"
-"""And a checksum of the command that saved it. It is negative if that run's only loop was over."""
+"""And a checksum of the command that saved it. It is odd if the job has had several loops, and
+negative if its only loop was over."""
 
 _COPIED = (
     *("step", "first_step", "saved_step", "source", "in_loop", "passes", "top"),
-    *("uses_leader", "uses_save", "has_own_files", "needs_graph", "_is_first_loop"),
+    *("uses_leader", "uses_save", "has_own_files", "needs_graph", "_has_many_loops"),
 )
 
 Source = Literal["counting", "script", "ringsum_state", "nowhere"]
@@ -55,8 +56,8 @@ class Progress:
         self.saved_origin = 0
         self.job = ""
         """Its name, unless the launcher made one up."""
-        self._is_first_loop = False
-        """The latest `model.steps()` began at step 0."""
+        self._has_many_loops = False
+        """A `model.steps()` has gone on from one with another stop, in this run or an earlier."""
         self.is_resumed = False
         """The script has come to the loop that the loaded optimizer was saved in."""
         self.source: Source = "counting"
@@ -186,8 +187,10 @@ class Progress:
         self.in_loop, self.yet_to_update = True, set()
 
     def begin_turns(self, stop: int) -> None:
+        self._has_many_loops = self.step > 0 and (
+            self._has_many_loops or self.stop not in (0, stop) or self.saved_origin % 2 == 1
+        )
         self.passes, self.top, self.stop = 0, self.step, stop
-        self._is_first_loop = self.step == 0
         if self.source == "nowhere":
             raise Unsupported(_NO_STEP)
 
@@ -237,22 +240,29 @@ class Progress:
     def _after_saving(self, _: Optimizer, state: dict[str, Any]) -> None:
         """Not at step 0: `torch.distributed.checkpoint` would then demand it of DDP's files."""
         if self.source != "nowhere" and (step := self.steps_applied):
-            is_over = self._is_first_loop and not self.in_loop
-            origin = self._origin(self.stop) * (-1 if is_over else 1) if self.stop else 0
+            sign = 1 if self._has_many_loops or self.in_loop else -1
+            origin = sign * (self._origin(self.stop) + self._has_many_loops) if self.stop else 0
             state["param_groups"][0] |= {STEP_KEY: step, _STOP_KEY: self.stop, _ORIGIN_KEY: origin}
 
     def is_own_checkpoint(self, stop: int, is_unfinished: bool) -> bool:
         """Whether this same command saved the loaded optimizer, on its way to later steps.
 
-        What a run saves after its only loop is a result, unless that run `is_unfinished`.
+        What a run saves after its only loop is a result, unless that run `is_unfinished`. Another
+        stop may come from settings that we cannot see, and that make it another job. So the command
+        line must give it, or it must be that of the next of several loops.
         """
-        saved = abs(self.saved_origin) if is_unfinished else self.saved_origin
-        return saved in map(self._origin, (stop, self.saved_stop or 0))
+        has_many_loops = self.saved_origin % 2
+        saved = abs(self.saved_origin) - has_many_loops
+        now, then = self._origin(stop), self._origin(self.saved_stop or 0)
+        if saved not in (now, then) or (self.saved_origin < 0 and not is_unfinished):
+            return False
+        is_next = bool(has_many_loops) and self.saved_step == self.saved_stop
+        return is_unfinished or is_next or stop == self.saved_stop or saved == now != then
 
     def _origin(self, stop: int) -> int:
         """Of the job's name, its first rates, and its command line less the stop and the rank."""
         line = re.sub(rf"--local[-_]rank[= ]\d+ ?|(?<=[= ]){stop}(?= |$)", "", " ".join(sys.argv))
-        return 1 + zlib.crc32(repr((self.job, line.strip(), self._rates)).encode())
+        return 2 + 2 * zlib.crc32(repr((self.job, line.strip(), self._rates)).encode())
 
     def note_any_update(self, optimizer: Optimizer) -> None:
         if not self.has_gradients or unwrap(optimizer) in self._optimizers:

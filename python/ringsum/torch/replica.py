@@ -7,7 +7,7 @@ that is where a joiner applies it for the last time, over whatever its script ha
 import logging
 import weakref
 from collections import Counter, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Protocol
 
 import numpy as np
@@ -176,6 +176,12 @@ class Replica:
             # Fail now, and not when a worker joins.
             pack([*map(_saved, [*self._find_parts(), *self.optimizers])])
             self._searched_at = stage
+
+    def may_equal_weights(self) -> Iterator[Any]:
+        """By right: a checkpoint that was loaded, and an optimizer's master copies."""
+        yield from self.ignored.values()
+        for each in self.optimizers:
+            yield from private.leaves([*each.state.values(), each.param_groups])
 
     def loss_scale(self) -> float:
         return 1.0 if self.scaler is None else self.scaler.get_scale()

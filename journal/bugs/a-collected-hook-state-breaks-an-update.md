@@ -16,3 +16,7 @@ it had been mended.
 `launching.run` now puts the workers' last errors into its assertion, so that CI's summary names the cause of such a failure.
 
 **Cost.** None.
+
+**Attack.** The copy was made by `dict.copy()`. In Python 3.11 a collection inside that call leaves the copy with a wrong length, and the step raised
+`dictionary keys changed during iteration`. It is far rarer than the first, but the same trap. The hooks are now put in a list:
+`test_the_hooks_of_updates_survive_a_collection_at_any_allocation`.

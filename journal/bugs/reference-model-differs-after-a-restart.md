@@ -14,10 +14,10 @@ A restarted worker has the job's weights of now as soon as it is wrapped. Only a
 ## Fix
 
 At its first backward pass a restarted worker looks for untracked parameters that hold the weights that it was given, and raises.
-It also looks at plain tensors that the script made between wrapping and its loop. A checkpoint may rightly equal the job's weights, so
+Plain tensors that the script made between wrapping and its loop raise when they are read. A checkpoint may rightly equal the job's weights, so
 those that `torch.load` read or the model was asked to load are passed over, as is an optimizer's state.
 
-Left: a sharded, flattened or NumPy copy, and a loop whose top ringsum does not see. Left to try: watch reads of the parameters in a restart's set-up.
+Left: a sharded, flattened or NumPy copy, a clone that is assigned to `.data`, and a loop whose top ringsum does not see. Left to try: watch reads of the parameters in a restart's set-up.
 
 ## Test
 
@@ -34,3 +34,9 @@ Such a script cannot restart a worker until it tracks the copy. A restart search
 A teacher that rightly equals the job in a frozen layer is allowed. **A new bug, fixed:** one that
 equalled it in a layer which was only left out of the optimizer was refused. Only what an optimizer
 updates is now compared: `test_a_second_model_may_equal_the_job_in_what_no_optimizer_updates`.
+
+**A new bug, fixed:** `best = copy.deepcopy(model.state_dict())` after wrapping, the line of PyTorch's own tutorial, barred every restart, with no
+word in a healthy run. Such a clone is mostly replaced unread. So a restart now changes the class of its clones, and of their views, to one that raises
+on any use but a look at the shape or an overwriting by `copy_`: `test_a_restart_may_clone_the_weights_if_it_never_reads_the_clone`.
+With real processes, such a script's restart counted again and all exited 0. An untracked moving average raised at its first update, and a tracked one
+ended equal on all. If a restarted worker writes such a clone in `model.save`, that save should fail on all, which was not tried.

@@ -20,7 +20,7 @@ The source of a broadcast notes which of its objects are the latest of a series 
 latest of now (`rotation.py`), and the job's copy overrides it as it does any other.
 
 The first workers publish that their default group is foreign. A restart's `init_process_group` then makes a stand-in (`foreign.py`), which
-passes barriers and raises in any other call, with the line to change. NCCL has not been run.
+passes the set-up's barriers and raises in any other call, with the line to change. NCCL has not been run.
 
 Left: a path inside a dict or a list, and names whose numbers do not rise. Left to try: keep a hard link to the file while the job runs.
 
@@ -31,5 +31,16 @@ Expected to fail: `test_a_checkpoint_that_is_named_by_its_loss_has_a_successor`.
 
 ## Cost
 
-A broadcast of objects carries one more part. A worker that makes a Gloo group asks the store first. A script that broadcasts the latest of
-another running job's checkpoints, as a teacher, gets a later one on a restart if the first is gone, with only a warning.
+A broadcast of objects carries one more part. A worker that makes a Gloo group asks the store first. A restart that is given a
+later checkpoint searches its process once more.
+
+## Attack
+
+**Three new bugs, fixed.** Each had turned a crash or a hang into silence.
+
+- A restart loaded the later checkpoint into a teacher, and trained on with it. It now raises if it was given one and has an untracked second model:
+  `test_a_restart_that_may_have_loaded_a_later_checkpoint_into_a_teacher_is_refused`. What a script keeps of that file in plain variables is not seen.
+- The stand-in passed barriers in and after the loop, which the others had yet to come to. It now raises there:
+  `test_the_stand_in_for_gloo_passes_no_barrier_after_the_set_up`.
+- Workers that were launched while the job's last run still answered took the stand-in, and could begin a new job on it, in which no barrier
+  waited. They now raise: `test_a_new_job_does_not_begin_on_the_stand_in_that_a_lingering_one_has_caused`, which fakes that answer.

@@ -37,3 +37,6 @@ A load now counts as made in place only if it is given the parameters' own memor
 **Also fixed:** a rollback through a `state_dict()` that was taken before the last update kept the residuals. While the script holds the
 tensors of any `state_dict()`, the weights are now digested after each update, which costs such a script that digest in every step:
 `test_a_rollback_through_a_state_dict_of_an_earlier_step_gets_no_residual`.
+
+**A new bug, fixed:** that used `Module.register_state_dict_post_hook`, which came with PyTorch 2.5, and 2.4 is supported. It now uses the older, private
+form. `test_wrapping_needs_none_of_the_hooks_that_came_with_pytorch_2_5` takes the public one away; 2.4 itself was not run. The rest was only read.

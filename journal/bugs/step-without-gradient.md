@@ -32,3 +32,5 @@ reference job. What it keeps outside `state` and `param_groups` is not put back.
 **A new bug, fixed:** after such a step, an update from gradients that were made inside `no_sync()`
 was passed over in silence, where it should raise:
 `test_a_step_without_members_does_not_hide_the_next_steps_mistake`.
+
+The undoing of another package's update was only read, and its tests run. No fault was found in it.

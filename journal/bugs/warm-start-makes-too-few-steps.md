@@ -33,13 +33,18 @@ since it read `model.step`: `test_a_warm_start_is_noticed_whatever_else_the_set_
 So did a script that only printed `model.step`, and so reading it no longer counts.
 
 **New bugs, fixed:** the check refused honest resumes: with a longer stop, with a loop for each epoch, and after the last step's checkpoint.
-The state now carries a checksum of the command that saved it: its line less the stop, the job's name and the first learning rates. The same
-command resumes under any stop. What was saved after a run's only loop is a result, from which the same command may well mean to train as
+The state now carries a checksum of the command that saved it: its line less the stop, the job's name and the first learning rates. What was saved after a run's only loop is a result, from which the same command may well mean to train as
 many steps again, so that counts only if the store shows the run unfinished. Tests: `test_a_script_with_a_loop_for_each_epoch_resumes_from_its_optimizer`,
 `test_a_job_that_died_after_its_last_steps_checkpoint_ends_from_its_optimizer`, `test_a_job_that_died_after_its_first_epochs_loop_resumes_from_its_optimizer`,
 `test_only_a_commands_own_checkpoint_resumes_under_another_stop`, and the differential test's seeds 18 and 82, whose script is as it was again.
 
-**Given up:** a warm start from a checkpoint under the very same stop shows ringsum what `train.py --resume` shows it. One by the very
-same command, changed only in a file of settings, shows what a longer run shows. The last fix made that second one a warning, where it was an error.
+**That fix brought the wrong answer back, now fixed.** The same command resumed under any stop. So a fine-tune that was set up in a file, in the
+environment or in the script made too few steps, with a warning and exit 0, if its checkpoint was from inside the loop or from a run that had ever been
+resumed. Another stop now counts only if it is on the command line, or is that of the next of several loops, or the store shows the run unfinished. A
+longer run whose stop is in a file is refused again, with the line to write: it shows the very same, and a wrong answer is worse. Tests:
+`test_a_stop_that_the_command_line_does_not_give_may_be_another_jobs` and `test_a_script_with_a_loop_for_each_epoch_resumes_again_and_again`.
+
+**Given up:** a warm start from a checkpoint under the very same stop shows ringsum what `train.py --resume` shows it. One whose command line
+differs only in the stop shows what a longer run shows, and one from the end of the last of several loops shows what the next epoch does.
 Each pair needs opposite answers, and an error would meet the ordinary one. Expected to fail:
 `test_a_warm_start_under_the_same_stop_or_command_makes_all_its_steps`.

@@ -1,4 +1,4 @@
-//! The kinds of fault.
+//! The kinds of fault, and of the failures that they may cause.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Harm {
@@ -37,6 +37,35 @@ pub enum Harm {
     Newcomer,
     /// Half the time, it resumes from a checkpoint.
     JobRestart,
+    /// Some work never ends. Only rough schedules draw this and the next two.
+    Stall,
+    /// Up to as many newcomers as the job has workers come at once.
+    Crowd,
+    /// A bit of a residual flips, or it has grown so large that the sum overflows.
+    Rot,
+}
+
+/// Work that never ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stuck {
+    Job,
+    Settlement,
+    /// The caller's, to save or load its model.
+    Callback,
+}
+
+/// Why a worker may end itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cause {
+    Namesake,
+    NonFinite,
+    OtherBits,
+    LeftInARollback,
+    MissedCheckpoint,
+    TooFarBehind,
+    Stuck,
+    JobGone,
+    NoDonor,
 }
 
 impl Harm {

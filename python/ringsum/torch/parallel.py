@@ -418,16 +418,16 @@ class DataParallel(nn.Module):
         progress = self._progress
         is_stated = progress.source != "counting" or progress.is_new
         is_unfinished = getattr(self.ring, "_must_resume", False)
-        if not is_stated and self.step == progress.saved_step:
-            progress.is_resumed |= stop == progress.saved_stop
+        is_loaded = not is_stated and self.step == progress.saved_step
+        progress.is_resumed |= is_loaded and stop == progress.saved_stop
         if not is_stated and progress.is_own_checkpoint(stop, is_unfinished):
             is_stated = True
-            if self.step == progress.saved_step and stop != progress.saved_stop:
+            if is_loaded and stop != progress.saved_stop:
                 progress.warn_once(
                     f"the optimizer is from this command's own checkpoint, so the job goes on at "
                     f"step {self.step}. To count afresh, give model.steps() a start"
                 )
-        if not (is_stated or progress.is_resumed) and 0 < self.step == progress.saved_step < stop:
+        if is_loaded and 0 < self.step < stop and not (is_stated or progress.is_resumed):
             raise Unsupported(
                 f"the optimizer was saved at step {self.step} of another loop, so "
                 f"model.steps({stop}) may mean {stop} steps or {stop - self.step}. Write "

@@ -139,3 +139,15 @@ Each was judged by someone who did not write it.
 | 82e865c: refused replicas wait for one another | As strict, by reading: the same assertions, and all four processes must be refused. |
 | f286d30: replicas that differ begin to join together | The test was wrong: slow imports could use up the 5 s. Limit and assertions are the same. By reading. |
 | 3edf679: the member stands still while a joiner takes its copy | The test was wrong: a further step made another, correct error. The assertion is the same, but a member that steps on is no longer tried. By reading. |
+| 238a41b: a restart gets in after a rotation or under Gloo, where two expected failures asked for a refusal | Right, and stricter: a real death, and the job must end with 0. |
+| c831d0c: a step without members moves nothing under a scaler | Right: the old oracle excused the bug. Stricter. |
+| e12affe: `ringsum_origin` is ringsum's own key | Right. Only the new key is left out. |
+| c53557a: nanoGPT scripts give no start again | Stricter. Seed 18 passed only by a rule that let fine-tunes make too few steps; it now has its stop on the command line. |
+| 227c920: two honest resumes load their own job's checkpoint | Right: they loaded another job's, which must be refused. Slightly narrower: the last-step test saves inside the loop, and a resume from after the loop is a known issue. |
+| 59faf7d: a late returner must be told that the job is over | Stricter. |
+| 1128d39: five more seeds | Only adds. |
+| 35e58aa: the launcher's verdict in place of a file | Stricter. |
+| a69642e: the script that keeps who leads takes a `state_dict()` | Stricter; assertions unchanged. |
+| 35080b5: `launching.run` names the workers' errors | As strict: the same exit code is asserted. |
+| 8a24ffd: the oracle demands that a spare batch moves no buffer | After seed 12 failed. The oracle demanded the bug that had just been fixed. As strict: it accepts one value for each worker, as before. By reading. |
+| cd4bd0a: the differential scripts have their steps on the command line too | After seed 18 was refused. **Narrower:** a longer run whose stop is only in the environment is no longer tried. It is refused, and is a known issue. Scripts, seeds and oracle are unchanged. By reading. |

@@ -91,3 +91,91 @@ save under `is_leader` raised `Unfinished` once rank 0 had been away. Workers th
 that it had closed its model, one worker raised `TooFarBehind`, and one more raised after a copy from a later epoch; their jobs finished. Some jobs left hidden folders behind.
 
 **No verdict changes.** The failures fall under P36, P81 and P83, which were broken already. What was not exercised before still was not.
+
+## 2027-01-05, at 26404b0 and 33dcf58
+
+370 runs, 4,678 faults and 48,465 steps, of which 156 runs were at 33dcf58. Later fixes were not checked here. Seeds were drawn from 10770930, 13258050,
+157421460, 162850630, 136474140 and 66673530 on; the first runs of the new checks had seeds of their own. Jobs had up to 9 workers, two or more jobs to a core.
+
+| jobs | runs | faults | of what kinds |
+|---|--:|--:|---|
+| NumPy, on both stores | 36 | 875 | as before, and now with collectives at a `min_workers` of 1 or 2, and short views whose members die |
+| `DataParallel` and `Loader`, replayed in plain PyTorch | 85 | 1,780 | as before, and now with stops at an epoch's last step, and kills in a validation and before its sum |
+| saves and rotations in NumPy, PyTorch, replicas and the five frameworks | 64 | 1,667 | 1,384 struck just before a call on the disk, with 123 deaths of the whole job, most of them in jobs that merge or cannot exchange folders. 3,389 checkpoints were read as they appeared |
+| one run at a time | 58 | 58 | as before, and now `sys.exit(1)` and then a fresh run, cuts from the store with newcomers and a lease of 6 to 9 s, and a store that comes back empty |
+| a restarted rank 0 whose set-up clears the folder, in seven scripts | 12 | 12 | kills |
+| the frameworks against their own DDP, their samples, validations and refusals | 52 | 80 | kills, freezes |
+| a scene for each of eleven promises that had not been exercised | 52 | 124 | replicas that differ, lost quorums, forks, a sample that kills, late workers, half-loaded copies |
+| the launcher, strangers, a forger in etcd, repeatable bits | 11 | 82 | |
+
+No record had a wrong sum, a save that ringsum lost or that was not what its name says, two runs at once, or an exit 0 without its result. `EvalLoader`'s validations were all whole,
+after some 150 calls had raised `WorkerMissing` and begun again. **Eighteen runs failed by the system's fault.** None lost data or gave a wrong number:
+
+| runs | what happened | what it is |
+|--:|---|---|
+| 6 | All members of a view died inside a collective or a save. Evicted workers said "still trying" for good, and restarts waited for a new run. One view was too short to step, at `min_workers=3` of 4. The others could step, at 1 or 2. | P4, P83. The first is a known issue, but keeping `min_workers` below `workers` did not avoid it. The guarantees admit the others. Seeds 13258072, 162850654, 157421502, 136474176, 136474248, 136474268. |
+| 1 | In a NumPy job with no `finish()`, a worker was killed as the last commit spread. Two got it and closed. The other two were too few to learn it, and got `OutcomeUnknown` for good. | P4, P60 (X1). New. Seed 136474172. |
+| 2 | A worker was lost in set-up, and all restarted. Each restart took the others for a job that was setting up, and failed after 6 s. In the first it took 17 such lives and 43 s to start. | P36. New. Seeds 136474212, 66673543. |
+| 9 | An epoch's small last step lost a reader, and committed with under an eighth of a full one's samples, as 4 of 48. Each sample still counted once. | P78. New. Most runs of that scene. |
+
+In one of the six, `join` also gave up with "the store does not answer", though the store was never struck (P43, new). Two more jobs ended aloud, as X5 and X6 allow.
+Ten other runs failed by the checkers' fault, as listed at the end. With those mended, 26 more runs at 33dcf58, which are not counted above, all passed.
+
+### Verdicts
+
+They take the known issues as they stood at 33dcf58.
+
+**Kept (49):** P2, P3, P9 to P12, P14 to P32, P34, P39, P42, P44, P46, P47, P49 to P51, P53 to P55, P62, P63, P67 to P69, P72, P73, P80, P81, P90, P93, P95. P81 is kept
+by an error, which the script must catch.
+
+**Kept in the part that was exercised (17):** P33 (loads in NumPy; not a rollback through an earlier `state_dict()` under PyTorch), P45 (2.9 gradients when healthy and
+4.4 at the peak; no snapshot or holdback), P48 (a half-loaded model; no damaged chunk), P61 (`DataParallel`, buffers included; not `ddp_hook`), P64 (not the loader's
+place), P70 (not bit for bit under PyTorch), P75 (epochs' ends and restarts), P82 (one small job in each framework, with few options), P85 (step, epoch and best
+checkpoint), P88 (options and callbacks; not sharding or other releases), P94 (jobs that share a store; not two coordinators on one machine), P96 (`status` of a frozen
+worker), P99 to P102 (as before), P103 (a restart's copy under `DataParallel` unpickles nothing).
+
+| broken (36) | by | seen here |
+|---|---|---|
+| P1, P7, P13, P41 | two runs at once when the store forgets a silent one; a firewall that refuses; an etcd member with an old disk | no |
+| P4, P35, P37 | jobs that end though an evicted worker has the model, or after the store forgets; the first three findings above | yes |
+| P5, P98 | the recognizer's loss, which the documents admit; a spike just before step 100 | not run |
+| P6, P52 | untracked variables, sums divided by `world_size`, spare batches in a script's own sums, Trainer's count of tokens | no |
+| P8, P59, P87 | a script's own files, exports that are left to rank 0, and a set-up that deletes through another program. They held for every `save` | no |
+| P36 | a copy from a later epoch needs a restart; restarts that wait for one another's set-up | yes |
+| P38 | a cut may evict a healthy neighbour | no |
+| P40 | **newly, and on purpose**: a ring stops when its lease runs out, after 450 s without the store. The new rule held | yes |
+| P43 | `join` blames a store that was never struck | yes |
+| P56 | a call with the same values is taken for the repeat of an interrupted one | no |
+| P57 | as worded, and on purpose: rank 0 leads even when it did not count. The new rule held | yes |
+| P58 | **newly, and on purpose**: a restart is given the latest of a series of checkpoints, and not the path that the first workers got | no |
+| P60 | on purpose: a job that saves under `is_leader` exits 70 once rank 0 has been away; workers that miss the last commit | yes |
+| P65, P66 | a first `autograd.grad` in a replay; a later stage's own scheduler; weights that are cloned after wrapping | no |
+| P71 | an epoch counter of the script's own, a save after a `break`, a warm start that is taken for a resume | no |
+| P74, P76, P77, P79 | a stream that resumes on other workers misses and repeats samples, within `lost`; one pass of a short last step | the first |
+| P78 | a small step that loses a reader | yes |
+| P83 | the jobs that ended, above; a copy from a later epoch; exports that are left to rank 0 | the first |
+| P84 | Lightning's and Trainer's last epoch lacks what faults cost, aloud; streams. No sample counted again before all had | the first |
+| P86 | under Accelerate and Fabric a validation lacks a lost worker's samples, aloud. It held under Trainer and Lightning | yes |
+| P89, P92 | what a replica's script reads from `RANK` and the like | no |
+| P91 | a restart dies of loading a save of the script's own that was cut short | no |
+
+**Not exercised (1):** P97. Its known issue is gone, but no drill was run.
+
+Nothing here tested a power cut, a real NFS, cuts under PyTorch, a GPU or a large ring.
+
+### Rules of the checkers that changed
+
+Stricter: a validation that lacks samples, buffers from a batch that did not count, and a stream that repeats samples after a restart or a resume on as many workers now fail,
+where they were noted as limits. On other workers a stream's misses and repeats must stay within `lost`. Every check that chooses a port has a network of its own, which ends that race.
+
+Three follow a documented change. A step without members moves nothing under a scaler too (one run failed by the old rule). A step on spare batches alone must keep the old
+buffers (two runs). The script validates again on `WorkerMissing`.
+
+The other seven were mistakes in checks that are new, and were mended:
+
+- A script that saves at an epoch's last step raised after a copy from a later epoch. That is the known issue under P36, and is now noted like its other forms.
+- A script resumed from its best checkpoint without that one's score, and so wrote over it.
+- A job that needs all its workers had one killed for good at its end.
+- A listing raced with a draft's removal.
+- A collective's answer was unpickled, which the documents allow.
+- Lightning's and Trainer's warning of a short last epoch was not recognized (two runs). That is now noted as a limit, and P84 is broken.

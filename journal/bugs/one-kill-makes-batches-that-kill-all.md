@@ -20,5 +20,5 @@ after a drop or a resume with another batch size, is filled with repeats and wei
 **Attack.** 2,500 random sizes were dealt with no fault, one and two. No sample came twice, was missed or was dropped.
 In small jobs a fault could leave a last step with a batch of one. That step now shares with the one before:
 `test_one_kill_in_a_small_job_makes_no_batch_of_one`, in `tests/pytorch/test_right_data_variants.py`. It can still
-happen with a batch size of 3. **Open:** with `drop_last` and accumulation, an epoch's last step has short batches even
-without a fault, if its batches do not fill whole steps: `test_with_drop_last_and_accumulation_every_batch_is_full`.
+happen with a batch size of 3. With `drop_last` and accumulation, an epoch's last step had short batches even
+without a fault, if its batches did not fill whole steps. That has since been fixed: `test_with_drop_last_and_accumulation_every_batch_is_full`.

@@ -2,7 +2,12 @@
 
 import pytest
 import ringsum
-from threaded_job import Job
+from ringsum import set_up
+from ringsum.settings import resolve
+from ringsum.watch.observer import Observer
+from ringsum.watch.status import State
+from support import until
+from threaded_job import Job, crash
 
 
 def test_a_latecomer_gives_up_on_a_set_up_whose_workers_are_gone(job: Job) -> None:
@@ -17,3 +22,39 @@ def test_a_latecomer_gives_up_on_a_set_up_whose_workers_are_gone(job: Job) -> No
     with pytest.raises(ringsum.JoinError, match="restart it too"):
         again.broadcast(1, "w0")
     again.close()
+
+
+def settings_of(job: Job, name: str) -> dict[str, object]:
+    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+    return {"name": name, "workers": 2, "job": "job", **place}
+
+
+def restart_before_the_first_barrier(job: Job) -> tuple[set_up.SetUp, ringsum.Ring]:
+    """Returns w0's restart, which has found no log, and w1's small ring."""
+    lost, other = job.each(
+        ["w0", "w1"],
+        lambda name: set_up._join("job" + set_up.SUFFIX, resolve(**settings_of(job, name))),
+    )
+    crash(lost)
+    return set_up.SetUp(None, settings_of(job, "w0")), other
+
+
+def test_a_restart_does_not_keep_a_dead_set_up_alive_for_the_next_one(job: Job) -> None:
+    latecomer, other = restart_before_the_first_barrier(job)
+    crash(other)
+    restart = job.start(set_up.SetUp, None, settings_of(job, "w1"))
+    observer = Observer(job.coordinator.url, "job" + set_up.SUFFIX)
+    until(lambda: restart.done() or observer.look().state == State.FORMING)
+    assert not restart.done()
+    latecomer.close()
+    both = [set_up.SetUp(None, settings_of(job, "w0")), restart.result()]
+    assert [each._is_founder() for each in both] == [True, True]
+    job.each(both, set_up.SetUp.close)
+
+
+def test_a_set_up_goes_on_past_a_restart_that_came_before_its_first_barrier(job: Job) -> None:
+    latecomer, other = restart_before_the_first_barrier(job)
+    with other:
+        assert ringsum.Collectives(other).gather_bytes(b"7", "seed") == {"w1": b"7"}
+        assert latecomer.recall("seed", 0, 60).parts == {"w1": b"7"}
+        latecomer.close()

@@ -297,7 +297,12 @@ class SetUp:
                 _thread.start_new_thread(close_small_ring, ())
         if isinstance(found, Exception):
             raise found
-        return found
+        if found._core.collective_place()[1] is None:
+            return found
+        # A latecomer has no log to give. If it stayed, the ring would outlive the first workers,
+        # and take in their restarts as latecomers too.
+        found.close()
+        return None
 
     def _has_begun(self) -> bool:
         return self._fetch() or self.is_complete

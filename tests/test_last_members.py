@@ -11,6 +11,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 import ringsum
+from ringsum.watch.observer import Observer
+from ringsum.watch.status import State
 from support import until
 from threaded_job import SHAPES, crash, gradient
 
@@ -131,6 +133,29 @@ def test_a_worker_that_wakes_after_a_short_views_death_is_given_its_answers(shor
     sleeper.send_signal(signal.SIGCONT)
     sleeper.stdin.write(b"0\n")
     assert sleeper.stdout.readline() == b"1\n"
+
+
+def test_a_restart_that_finds_only_an_evicted_worker_does_not_blame_the_store(job):
+    """That worker hosted the rendezvous, and so shows each newcomer a view of the dead."""
+    command = [sys.executable, "-c", SLEEPS_THROUGH_A_SUM, job.coordinator.url, str(job.state_dir)]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    settings = {"shapes": {"w": (8,)}, "workers": 2, "min_workers": 2, "heartbeat_timeout": 1}
+    observer = Observer(job.coordinator.url, "default")
+    with subprocess.Popen(command, **pipes) as sleeper:
+        try:
+            until(lambda: observer.look().state == State.FORMING)
+            ring = job.join("w0", **settings)
+            ring.allreduce({"w": np.ones(8, np.float32)})
+            sleeper.stdout.readline()
+            sleeper.send_signal(signal.SIGSTOP)
+            assert ringsum.Collectives(ring).sum(1) == 1
+            crash(ring)
+            sleeper.send_signal(signal.SIGCONT)
+            with pytest.raises(ringsum.JoinError) as refusal:
+                job.join("w0", join_timeout=4, **settings)
+            assert "the store does not answer" not in str(refusal.value)
+        finally:
+            sleeper.kill()
 
 
 def test_a_restart_hears_what_the_lost_members_were_told_and_then_sums_and_saves(job, tmp_path):

@@ -32,6 +32,7 @@ const COUNT_EVERY: Duration = Duration::from_millis(250);
 pub async fn find_job(
     parts: &mut Parts,
     deadline: Instant,
+    was_gone: bool,
 ) -> Result<(Arc<View>, Vec<Inbound>), Error> {
     let Parts { config, workspace, rpc, registry, acceptor } = parts;
     let (worker, leftover) = (rpc.identity.me.clone(), workspace.residual.leftover(|_| true));
@@ -40,6 +41,7 @@ pub async fn find_job(
     let dial_timeout = config.dial_timeout().max(enrol_every(config.quorum.workers));
     let rendezvous = Rendezvous::new(me, config.quorum, job_config, random())
         .after(orders::from_env()?, last_closed(config));
+    let rendezvous = if was_gone { rendezvous.again() } else { rendezvous };
     let driver = Driver {
         config,
         registry,

@@ -26,6 +26,7 @@ const HOST_LOOKS_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A host that fails to answer this many times in a row has gone.
 const ENROLMENTS_UNANSWERED: u32 = 3;
+const NO_WORD_FROM_THE_STORE: &str = "the store does not answer";
 
 /// Each enrolment costs the host a handshake, and it is spared more than a hundred a second.
 pub fn enrol_every(workers: usize) -> Duration {
@@ -93,13 +94,20 @@ impl Rendezvous {
             is_hosting: false,
             roster: Roster::default(),
             most_present: 1,
-            waiting_for: "the store does not answer".to_owned(),
+            waiting_for: NO_WORD_FROM_THE_STORE.to_owned(),
         }
     }
 
     /// `closed` is the last run of this job that our process has closed.
     pub fn after(self, orders: Orders, closed: Option<Closed>) -> Self {
         Self { orders, closed, ..self }
+    }
+
+    /// For a worker that found the job earlier in this `join`, and then found its members gone.
+    pub fn again(self) -> Self {
+        let why = "no member of the job answers any more, and no new run has formed; if workers \
+                   that it evicted are still waiting, end them, and resume from a checkpoint";
+        Self { waiting_for: why.to_owned(), ..self }
     }
 
     /// Whether all have arrived, and only wait for the last run to be heard or given up.
@@ -231,6 +239,9 @@ impl Rendezvous {
     }
 
     fn look_at(&mut self, view: Option<Arc<View>>) -> Action {
+        if self.waiting_for == NO_WORD_FROM_THE_STORE {
+            self.waiting_for = "the store has answered, but no worker of the job has".to_owned();
+        }
         if !self.is_unchanged(&view) {
             (self.last_run, self.roster.last_run) = (view.map(LastRun::new), None);
         }
@@ -418,6 +429,16 @@ mod tests {
                 _ => Event::Silent,
             };
         }
+    }
+
+    #[test]
+    fn a_store_that_has_answered_is_not_blamed() {
+        let (quorum, me) = (Quorum { workers: 1, min_workers: 1 }, candidate("a", 0, &[]).worker);
+        let mut rendezvous = Rendezvous::new(me.into(), quorum, JobConfig([].into()), 7);
+        rendezvous.advance(Event::Waited, Duration::ZERO);
+        assert_eq!(rendezvous.waiting_for(), "the store does not answer");
+        rendezvous.advance(Event::View(None), Duration::ZERO);
+        assert_ne!(rendezvous.waiting_for(), "the store does not answer");
     }
 
     #[test]

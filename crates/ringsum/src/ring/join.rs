@@ -36,9 +36,9 @@ impl Ring {
     }
 
     fn keep_joining(config: &Config, caller: &mut dyn Caller) -> Result<Self, Error> {
-        let (mut progressed, mut is_half_loaded) = (Instant::now(), false);
+        let (mut progressed, mut is_half_loaded, mut was_gone) = (Instant::now(), false, false);
         loop {
-            let ring = Self::start(config, progressed + config.join_timeout, caller)?;
+            let ring = Self::start(config, progressed + config.join_timeout, was_gone, caller)?;
             let (is_founder, keeps_own) = {
                 let worker = &ring.node.state.lock().worker;
                 let keeps_own =
@@ -53,6 +53,7 @@ impl Ring {
             }
             match ring.call(Goal::Join { waited: progressed.elapsed() }, caller) {
                 Err(Error::JobGone) => {
+                    was_gone = true;
                     is_half_loaded |= ring.node.state.lock().worker.transfer().is_half_loaded();
                 }
                 outcome => return outcome.map(|_| ring),
@@ -60,7 +61,12 @@ impl Ring {
         }
     }
 
-    fn start(config: &Config, deadline: Instant, caller: &mut dyn Caller) -> Result<Self, Error> {
+    fn start(
+        config: &Config,
+        deadline: Instant,
+        was_gone: bool,
+        caller: &mut dyn Caller,
+    ) -> Result<Self, Error> {
         let workspace = Workspace::open(config).map_err(|error| no_workspace(config, &error))?;
         let large = workspace.codec.layout().buffer_len() > TWO_NETWORK_THREADS_ABOVE;
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -72,7 +78,7 @@ impl Ring {
 
         let start = async {
             let mut parts = open(config, workspace, deadline).await?;
-            let (view, inbound_links) = find_job(&mut parts, deadline).await?;
+            let (view, inbound_links) = find_job(&mut parts, deadline, was_gone).await?;
             Ok::<_, Error>(Node::start(parts, view, inbound_links))
         };
         let node = {

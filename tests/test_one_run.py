@@ -109,6 +109,21 @@ def test_a_requeued_job_starts_on_etcd_with_a_new_secret(
             job.each(rings, crash)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=ringsum.JoinError, reason="a new secret looks like a mistyped one"
+)
+def test_a_finished_job_is_launched_again_on_etcd_with_a_new_secret(
+    job: Job, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delenv("SLURM_RESTART_COUNT", raising=False)
+    with contextlib.closing(Site(None)) as site:
+        store = StoreKind.ETCD.create(site, "unused")
+        store.start()
+        for secret in ("0" * 32, "1" * 32):
+            with job.join("w0", SHAPES, workers=1, coordinator=store.url, secret=secret) as ring:
+                ring.allreduce(ONES)
+
+
 def test_a_second_job_does_not_enter_the_first_while_that_is_being_saved(
     job: Job, caplog: pytest.LogCaptureFixture
 ) -> None:

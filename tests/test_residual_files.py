@@ -2,6 +2,9 @@
 
 import math
 import os
+import signal
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -9,6 +12,18 @@ import ringsum
 from threaded_job import Job, bits_of, crash, gradient
 
 SHAPES = {"w": (600_000,)}
+
+DAMAGES_ITS_RESIDUAL = """
+import sys, pathlib, ringsum, numpy as np
+url, state_dir = sys.argv[1:]
+values = np.random.default_rng(0).standard_normal(600_000, np.float32)
+ring = ringsum.join({"w": values.shape}, url, name="w1", state_dir=state_dir, workers=2,
+                    min_workers=2, bits=2)
+ring.allreduce({"w": values})
+for path in pathlib.Path(state_dir).glob("*.w1.residual.*"):
+    np.memmap(path, np.uint32, "r+", shape=values.shape)[1234] ^= 1 << 30
+ring.allreduce({"w": values})
+"""
 
 
 @pytest.mark.parametrize("slot", "01")
@@ -68,6 +83,28 @@ def test_a_worker_announces_its_damaged_residual_before_it_leaves(job: Job, _rac
     job.step(others)
     for ring in others:
         assert [(lost.worker, math.isnan(lost.norm)) for lost in ring.write_offs] == [("w2", True)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="word of the damage dies with the process"
+)
+def test_a_damaged_residual_is_announced_though_its_worker_dies_first(job: Job) -> None:
+    settings = {"workers": 2, "min_workers": 2, "bits": 2}
+    command = [sys.executable, "-c", DAMAGES_ITS_RESIDUAL, job.coordinator.url, str(job.state_dir)]
+    with subprocess.Popen(command, env=os.environ | {"RINGSUM_FAILPOINT": "committed@1"}) as victim:
+        try:
+            ring = job.join("w0", SHAPES, **settings)
+            for _ in range(2):
+                ring.allreduce(gradient(SHAPES))
+            assert victim.wait() == -signal.SIGKILL
+        finally:
+            victim.kill()
+    rings = [ring, job.join("w1", SHAPES, **settings)]
+    list(rings[1].catch_up())
+    for _ in range(10):
+        job.each(rings, lambda ring: ring.allreduce(gradient(SHAPES)))
+    if [lost.worker for lost in ring.write_offs] != ["w1"]:
+        pytest.fail("no write-off tells of the damage")
 
 
 @pytest.mark.parametrize("is_down", [False, True])

@@ -1,6 +1,7 @@
 # A requeued Slurm job could never start on etcd
 
-**Fixed**, for a requeue that Slurm announces.
+**Fixed**, for a requeue that Slurm announces. **Open** for a finished job that is launched again by hand with a new secret:
+`test_a_finished_job_is_launched_again_on_etcd_with_a_new_secret` is expected to fail, and the last section has what is left to try.
 
 **How it showed.** The guide's script drew a new secret at each start, under the same job's name, and every worker was
 refused the first run's keys (`requeued_job_cannot_start`).

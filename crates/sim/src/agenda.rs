@@ -70,6 +70,8 @@ pub enum Order {
     /// Takes it back at once.
     TakeBack,
     Close,
+    /// Closes once it has been given its next step.
+    CloseAfterStep,
     Leave,
     Flush,
     WriteOff(Incarnation),

@@ -16,6 +16,7 @@
 //! stall W                      its next job on a chunk never ends
 //! stall-callback W             its next call to save or load its model never returns
 //! leave W                      it waits for its flush for as long as that takes
+//! close W                      its script ends with the next step that it is given
 //! interrupt W                  its trainer takes its gradient back
 //! poison W                     its gradients are not finite, until it is evicted
 //! corrupt W                    all the history that it sends from now on fails its digest
@@ -86,6 +87,7 @@ pub(crate) enum Deed {
     Pause(Duration),
     Hang(Duration),
     Leave,
+    Close,
     Interrupt,
     Poison,
     Corrupt,
@@ -241,6 +243,7 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("pause", Some(time)) => Deed::Pause(time),
         ("hang", Some(time)) => Deed::Hang(time),
         ("leave", None) => Deed::Leave,
+        ("close", None) => Deed::Close,
         ("interrupt", None) => Deed::Interrupt,
         ("poison", None) => Deed::Poison,
         ("corrupt", None) => Deed::Corrupt,

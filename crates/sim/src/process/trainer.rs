@@ -49,6 +49,7 @@ pub struct Trainer {
     /// Those that it has given up in its latest such round. One may count in place of the next.
     given_up: Vec<Gradient>,
     wants_to_leave: bool,
+    is_in_last_step: bool,
     /// It is to load a checkpoint before this round.
     loads_before: Option<u64>,
     /// The sums that it has taken part in since it came to want a flush.
@@ -186,6 +187,9 @@ impl Process {
         match (purpose, result) {
             (_, Ok(Some(outcome))) => {
                 self.see(&Rc::new(outcome), env);
+                if self.trainer.is_in_last_step && !self.is_dead() {
+                    return self.close(env);
+                }
                 catches_up =
                     matches!(purpose, Purpose::CatchUp) || env.rng.percent(CATCHES_UP_PERCENT);
             }
@@ -470,6 +474,7 @@ impl Process {
                 self.worker.write_off_absentee(of);
             }
             Order::Close => self.close(env),
+            Order::CloseAfterStep => self.trainer.is_in_last_step = true,
         }
     }
 

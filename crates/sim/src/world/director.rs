@@ -155,6 +155,10 @@ impl World {
                 self.tell(host, Input::Order(Order::Hang(now + time)));
             }
             Deed::Leave => self.inflict(Harm::Leave, host, now..now),
+            Deed::Close => {
+                self.count(Harm::Close);
+                self.tell(host, Input::Order(Order::CloseAfterStep));
+            }
             Deed::Interrupt => {
                 self.count(Harm::Withdraw);
                 self.tell(host, Input::Order(Order::TakeBack));

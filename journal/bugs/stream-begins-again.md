@@ -25,8 +25,7 @@ augmented stream `lost` counts batches that were not lost. An old state of a str
 **Given up.** A stream that shuffles by no seed, or that other ranks had, cannot give the samples that it owed. Its
 batches have no names, so nothing says which were given, and nothing makes it give them. Refusing it would refuse
 WebDataset's default shuffle and every augmented stream, which look the same. Test:
-`test_a_stream_that_never_has_the_same_order_resumes_with_the_samples_that_it_owed`. A stream that draws its seed once
-in each process is not even counted in `lost`.
+`test_a_stream_that_never_has_the_same_order_resumes_with_the_samples_that_it_owed`.
 
 **Attack.** With real processes, [a long read ended the job](a-long-stream-holds-up-the-job.md), which is mended. A seed
-that is drawn once in each process [is open](a-stream-seeded-in-each-process.md), since its repeats could be counted.
+that is drawn once in each process went unnoticed, and [its repeats are now counted](a-stream-seeded-in-each-process.md).

@@ -9,8 +9,9 @@ import test_right_data
 import torch
 from ringsum import StepAborted
 from ringsum.torch import Loader
+from ringsum.torch.lanes import ANEW, MARKS, Lanes, Layout
 from ringsum.torch.passing import Passing
-from test_right_data import Stream, train
+from test_right_data import Stream, names, train
 from torch.utils.data import DataLoader, IterableDataset
 
 start = test_right_data.start
@@ -90,7 +91,6 @@ def test_the_way_to_an_endless_streams_place_can_be_left():
     assert not passing._thread.is_alive()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing keeps its old first batch")
 def test_a_stream_that_draws_its_seed_once_in_each_process_counts_its_repeats_as_lost(start):
     def run(seed, state=None):
         with start(1) as (model,):
@@ -103,3 +103,49 @@ def test_a_stream_that_draws_its_seed_once_in_each_process_counts_its_repeats_as
     before = run(0)[0][:4]
     after, lost = run(1, before[-1][1])
     assert 8 - len({sample for sample, _ in before + after}) <= lost
+
+
+class Drawn(IterableDataset):
+    """It seeds a generator that the script may draw from too, as dropout does."""
+
+    def __init__(self, dice):
+        self.dice = dice
+
+    def __iter__(self):
+        self.dice.seed(0)
+        left = [*range(16)]
+        while left:
+            yield left.pop(self.dice.randrange(len(left)))
+
+
+@pytest.mark.parametrize("draws", [0, 5])
+def test_a_stream_that_shares_its_generator_with_the_script_counts_its_repeats(start, draws):
+    def run(state=None):
+        with start(1) as (model,):
+            loader, steps = Loader(model, DataLoader(Drawn(dice := random.Random()))), []
+            if state:
+                loader.load_state_dict(state)
+            for batch in loader:
+                train(model, batch)
+                dice.randbytes(4 * draws)
+                steps.append((int(batch), loader.state_dict()))
+        return steps, loader.lost
+
+    before = run()[0][:8]
+    after, lost = run(before[-1][1])
+    missed = 16 - len({sample for sample, _ in before + after})
+    assert 0 < missed <= lost if draws else missed == lost == 0
+
+
+@pytest.mark.parametrize("workers", [1, 88, 89, 256, 1000])
+def test_every_worker_has_its_turn_to_mark_a_batch_and_spoils_no_note(workers):
+    ranks = {name: rank for rank, name in enumerate(names(workers))}
+    lanes = Lanes(Layout("stream", ranks, None, {}, 0), 1, False)
+    while not all(task.mark for task in lanes.plan):
+        marks = {name: MARKS - ranks[name] for name in lanes.markers}
+        sums = sum(lanes.write(name, ANEW, marks.get(name, 0)) for name in ranks)
+        assert lanes.read(sums) == dict.fromkeys(ranks, ANEW)
+        lanes.keep_marks(sums)
+        lanes.advance(ranks, [], {})
+        assert lanes.steps <= 84
+    assert [task.mark for task in lanes.plan] == [MARKS - rank for rank in range(workers)]

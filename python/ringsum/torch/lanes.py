@@ -33,6 +33,7 @@ SEEKING = 3
 NOTE_FLOATS = 96
 _NOTES_IN_A_FLOAT = 12
 """Sums of float32 are exact to 24 bits."""
+MARKS = 1 << 23
 _SAVED = "steps epoch position length order _front _lost _planned _has_waited".split()  # noqa: SIM905
 
 
@@ -79,6 +80,9 @@ class Task:
     """The workers of those `tries`."""
     is_inexact: bool = False
     """Its stream has had another order in this epoch, or was cut otherwise, and so may repeat."""
+    marked: int = 0
+    mark: int = 0
+    """The number of a stream's batch that has counted lately, and a checksum of it, or 0."""
 
 
 class Lanes:
@@ -163,13 +167,29 @@ class Lanes:
     def task_of(self, worker: str) -> Task | None:
         return next((task for task in self.plan if task.worker == worker), None)
 
-    def write(self, worker: str, note: int) -> Array:
+    @property
+    def markers(self) -> list[str]:
+        """Those that send a `mark` in the next step. They take turns at the notes' spare floats."""
+        workers, room = self.workers, NOTE_FLOATS - math.ceil(len(self.workers) / _NOTES_IN_A_FLOAT)
+        count = min(room, len(workers)) if self.layout.kind == "stream" else 0
+        return [workers[(self.steps * count + at) % len(workers)] for at in range(count)]
+
+    def write(self, worker: str, note: int, mark: int = 0) -> Array:
         at, digit = divmod(self.workers.index(worker), _NOTES_IN_A_FLOAT)
         if len(self.workers) > NOTE_FLOATS * _NOTES_IN_A_FLOAT:
             raise Unsupported(f"a Loader serves {NOTE_FLOATS * _NOTES_IN_A_FLOAT} workers at most")
         values = np.zeros(NOTE_FLOATS, np.float32)
         values[at] = note / 4 ** (digit + 1)
+        if mark:
+            values[-1 - self.markers.index(worker)] = mark / MARKS
         return values
+
+    def keep_marks(self, sums: Array) -> None:
+        """Before `advance`."""
+        marks = dict(zip(self.markers, sums[::-1].tolist(), strict=False))
+        for task in self.plan:
+            if mark := marks.get(task.worker):
+                task.marked, task.mark = task.next, int(mark * MARKS)
 
     def read(self, sums: Array) -> dict[str, int]:
         digits = sums[:, None].astype(np.float64) * 4.0 ** np.arange(1, _NOTES_IN_A_FLOAT + 1)

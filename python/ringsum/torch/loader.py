@@ -583,14 +583,15 @@ class Loader:
         task = lanes.task_of(self._name)
         is_due = self._name in lanes.workers and not model._is_behind()
         if task is not None and is_due and (self._is_unannounced or self._reaches(lanes, task)):
-            note = RESTARTED
+            note, mark = RESTARTED, 0
             if not self._is_unannounced:
                 note = SEEKING
                 # Or it would be evicted, and its batch blamed for that.
                 if reader.seek(lanes, task, model.ring._step_timeout / 2):
                     real, is_last = reader.look(lanes, task, count)
                     note = LAST if is_last else ANEW * reader.is_anew
-            model._notes, model._is_empty = lanes.write(self._name, note), not real
+                    mark = reader.mark() if real and self._name in lanes.markers else 0
+            model._notes, model._is_empty = lanes.write(self._name, note, mark), not real
             self._ends_in = (lanes.plan, lanes.steps) if note == LAST else None
         if self._sharding and self._tail == "short":
             count = max(real, min(count, lanes.batches_left or count))
@@ -684,6 +685,8 @@ class Loader:
                 dealer.read(step.sums["(notes)"]) if step else dict.fromkeys(self._last_ones, LAST)
             )
             self._model._announced = {name for name in notes if dealer.says_only(notes[name])}
+            if step:
+                dealer.keep_marks(step.sums["(notes)"])
             dealer.advance(members, skipped, notes)
         else:
             dealer.advance(members, skipped)

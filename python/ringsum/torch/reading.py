@@ -10,6 +10,7 @@ import time
 import zlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from functools import cached_property
 from itertools import chain, islice, takewhile, tee
 from typing import Any
@@ -21,7 +22,7 @@ from ringsum.exchanges import by_number
 from ringsum.settings import rank_in
 from ringsum.torch import shards
 from ringsum.torch.dealing import TRIES
-from ringsum.torch.lanes import Lanes, Layout, Task
+from ringsum.torch.lanes import MARKS, Lanes, Layout, Task
 from ringsum.torch.passing import Passing
 from ringsum.torch.prefetch import Feed, loading_settings
 from ringsum.torch.support import Unsupported
@@ -172,6 +173,10 @@ class Reader:
         self._fill(count + 1, 0)
         return min(count, len(self._names)), len(self._names) <= count
 
+    def mark(self) -> int:
+        """Of the first of those, in a stream. By it another process knows that order again."""
+        return _mark(self._batches[0])
+
     def take(self, index: int) -> tuple[list[Any], Any]:
         """One of those batches, with its samples. The script may change it, so a copy is kept."""
         self._fill(0, index + 1)
@@ -298,7 +303,10 @@ class Reader:
         # Some count an epoch only at its end, which a worker that lags may never reach.
         self._counted_to = None if self._counters and not lanes._limit else epoch + 1
         rest = self._again(epoch) if task.next and is_unsure else chain(self._loader)
-        for batch in islice(rest, task.next):
+        marked, mark = task.marked, task.mark
+        for at, batch in enumerate(islice(rest, task.next)):
+            if mark and at == marked and _mark(batch) != mark:
+                self.is_anew = True
             self._spare = self._spare or [copy.deepcopy(batch)]  # `spare` would open it again.
             yield None
         yield _END
@@ -454,6 +462,13 @@ def _spelled(name: Any) -> bytes:
     if isinstance(name, Iterable) and not isinstance(name, Mapping):
         return b"[" + b"".join(map(_spelled, name)) + b"]"
     return pickle.dumps(name)
+
+
+def _mark(batch: Any) -> int:
+    """It looks only a few levels deep, since each sample may refer to a whole dataset."""
+    with suppress(RuntimeError, TypeError):  # Nested tensors, for one, have no plain bytes.
+        return 1 + shards.checksum(batch, 3) % MARKS
+    return 0
 
 
 def _may_begin_again(stage: object) -> bool:

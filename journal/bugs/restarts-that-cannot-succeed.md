@@ -45,5 +45,8 @@ later checkpoint searches its process once more.
 - Workers that were launched while the job's last run still answered took the stand-in, and could begin a new job on it, in which no barrier
   waited. They now raise: `test_a_new_job_does_not_begin_on_the_stand_in_that_a_lingering_one_has_caused`, which fakes that answer.
 
+**The first of those fixes had a bug, fixed.** It took the model's own frozen layers for a second model, so no such script could restart after a
+rotation. The job's copy overrides them, and they are now passed over: `test_a_frozen_layer_is_no_second_model`.
+
 `restart_can_never_return` fails on overloaded cores, and that was traced. The restart takes 2 s from wrapping to its first steps, where it takes 0.4 s
 on idle ones. It then replays no faster than the job steps, since the script sleeps in every turn, and the job ends after 200 steps. It is told so.

@@ -54,6 +54,25 @@ def after_step(step):
     assert run(program, tmp_path) == 0
 
 
+def test_a_frozen_layer_is_no_second_model(tmp_path):
+    program = """
+dist.init_process_group("ringsum")
+if rank == 0 and not is_restart:
+    torch.save(0, "step-9.pt")
+dist.broadcast_object_list(box := ["step-9.pt"])
+assert torch.load(box[0]) == is_restart
+def after_step(step):
+    if step == 1:
+        model.save(1, "step-10.pt", remove=["step-9.pt"])
+"""
+    train = TRAIN.replace("net.parameters()", "[net.weight]")
+    train = train.replace("optimizer =", "net.bias.requires_grad_(False)\noptimizer =")
+    command = [sys.executable, "-c", START + program + train, str(tmp_path)]
+    with Fleet(command, 2, env={"OMP_NUM_THREADS": "1"}) as fleet:
+        fleet.start()
+        assert fleet.wait(restarts=1) == 0
+
+
 def test_a_restart_that_may_have_loaded_a_later_checkpoint_into_a_teacher_is_refused(tmp_path):
     program = """
 dist.init_process_group("ringsum")

@@ -181,7 +181,8 @@ class Replica:
             self._searched_at = stage
 
     def may_equal_weights(self) -> Iterator[Any]:
-        """By right: a checkpoint that was loaded, and an optimizer's master copies."""
+        """By right: frozen layers, a loaded checkpoint, and an optimizer's master copies."""
+        yield from self._frozen
         yield from self.ignored.values()
         for each in self.optimizers:
             yield from private.leaves([*each.state.values(), each.param_groups])

@@ -40,3 +40,7 @@ word in a healthy run. Such a clone is mostly replaced unread. So a restart now 
 on any use but a look at the shape or an overwriting by `copy_`: `test_a_restart_may_clone_the_weights_if_it_never_reads_the_clone`.
 With real processes, such a script's restart counted again and all exited 0. An untracked moving average raised at its first update, and a tracked one
 ended equal on all. If a restarted worker writes such a clone in `model.save`, that save should fail on all, which was not tried.
+
+**A hole, fixed:** clones were looked for only at the loop's first top, and `next(iter(loader))` is one. A clone that the set-up made after such a
+look was read in silence. They are now looked for at the real top too, which costs such a restart one more search:
+`test_a_restart_cannot_read_a_clone_that_it_made_after_a_look_at_a_batch`.

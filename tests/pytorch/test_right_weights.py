@@ -9,6 +9,7 @@ import pytest
 import ringsum
 import torch
 from ringsum.torch import DataParallel, Diverged, Loader, Unsupported
+from ringsum.torch.copies import _Spoilt
 from support import until
 from torch import nn
 from torch.nn.utils import prune
@@ -229,6 +230,31 @@ def test_a_restart_that_clones_the_weights_of_now_is_refused(job, wrap):
             assert torch.equal(anchor[0], START.weight)
 
 
+def test_a_restart_cannot_read_a_clone_that_it_made_after_a_look_at_a_batch(job, wrap):
+    stop, started = threading.Event(), threading.Event()
+
+    def worker(rank):
+        model, optimizer = wrap(rank, 2)
+        loader = Loader(model, DataLoader(range(10**6)))
+        next(iter(loader))
+        anchor = model.module.weight.detach().clone()
+        with contextlib.closing(model):
+            for step, _ in enumerate(loader):
+                assert torch.equal(anchor, START.weight)
+                train(model, optimizer)
+                if model.collectives.max(stop.is_set()):
+                    return
+                if step == 2:
+                    started.set()
+
+    founders = [job.start(worker, rank) for rank in range(2)]
+    until(lambda: started.is_set() or founders[0].done())
+    error = job.start(worker, 2).exception()
+    stop.set()
+    [each.result() for each in founders]
+    assert isinstance(error, Unsupported) and "before wrapping" in str(error), error
+
+
 def test_a_restart_may_clone_the_weights_if_it_never_reads_the_clone(job, wrap, tmp_path):
     with running(job, wrap):
         model, optimizer = wrap(2, 2)
@@ -249,6 +275,23 @@ def test_a_restart_may_clone_the_weights_if_it_never_reads_the_clone(job, wrap, 
                 assert best[name].shape == value.shape
                 best[name].copy_(value)
             torch.testing.assert_close(best, model.module.state_dict(), rtol=0, atol=0)
+
+
+def spoilt():
+    (clone := torch.ones(2)).__class__ = _Spoilt
+    return clone
+
+
+def test_one_clone_of_a_restart_is_not_made_good_by_another():
+    with pytest.raises(Unsupported):
+        spoilt().copy_(spoilt(), True)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it asks no subclass")
+@pytest.mark.filterwarnings("ignore:To copy construct")
+def test_a_restart_cannot_read_a_clone_through_a_tensors_constructor():
+    with pytest.raises(Unsupported):
+        torch.tensor(spoilt()).sum()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a like shape is looked for")

@@ -40,7 +40,8 @@ class _Spoilt(Tensor):
 
     @classmethod
     def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        is_overwritten = func is Tensor.copy_ and type(args[0]) is cls and cls is not type(args[-1])
+        are_spoilt = [type(each) is cls for each in args[:2]]
+        is_overwritten = func is Tensor.copy_ and are_spoilt == [True, False]
         if not (is_overwritten or func in _FORM):
             raise Unsupported(
                 "this worker has restarted, and cannot use a tensor that its set-up cloned from "
@@ -60,8 +61,8 @@ class Copies:
         self._parameters = {name: p for name, p in parameters.items() if p in moving} or parameters
         self._own = {name: _sample(parameter) for name, parameter in parameters.items()}
         self._given: dict[torch.Size, list[tuple[str, Tensor]]] = {}
-        self._earlier: _Tensors | None = None
-        """Until the loop, the plain tensors that the script had when it wrapped the model."""
+        self._earlier: _Tensors = weakref.WeakValueDictionary()
+        """The plain tensors that the script had when it wrapped the model."""
         _wrapped.update((id(parameter), parameter) for parameter in parameters.values())
 
     def note_start(self, joined_late: bool) -> None:
@@ -70,15 +71,15 @@ class Copies:
         self._earlier = weakref.WeakValueDictionary(self._find(Tensor))
 
     def note_loop(self, tracked: Iterable[Any], innocent: Iterable[Any]) -> None:
-        """Spoils the set-up's clones. One that is made in the loop is meant to be of now."""
-        earlier, self._earlier = self._earlier, None
-        if earlier is None:
-            return
+        """Spoils the set-up's clones. One that is made in the loop is meant to be of now.
+
+        It comes again if the loop was only a look at a batch, and the set-up went on.
+        """
         # The memory that `torch.load` reads into cannot be resized.
         made = [
             each
             for key, each in self._find(Tensor).items()
-            if key not in earlier and each.untyped_storage().resizable()
+            if key not in self._earlier and each.untyped_storage().resizable()
         ]
         if clones := _except(made, tracked, innocent):
             memories = {each.untyped_storage().data_ptr() for each in clones}

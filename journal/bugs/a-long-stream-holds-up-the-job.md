@@ -22,3 +22,9 @@ another thread, and draws from the global generators beside the script.
 `StepAborted`, since those that read hand in nothing. Having them give up by the clock would make no long resume exact.
 Left to try: tell a reader that a step is waiting for it, which only its log knows now. Test:
 `test_a_worker_that_is_long_before_most_at_its_place_waits_for_them`.
+
+**Attack.** A stream that shares a generator with the script gets another order, in a thread or not. `lost` missed that,
+and [now counts it](a-stream-seeded-in-each-process.md). The fix has caused
+[a stream that is bound to its thread to raise](a-stream-is-bound-to-its-thread.md). The rest was only read: an epoch
+that ends meanwhile stops the thread after one batch, and a stream that blocks for good holds up its worker there or at
+its exit, as it would in any other read.

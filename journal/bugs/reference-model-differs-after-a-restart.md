@@ -44,3 +44,10 @@ ended equal on all. If a restarted worker writes such a clone in `model.save`, t
 **A hole, fixed:** clones were looked for only at the loop's first top, and `next(iter(loader))` is one. A clone that the set-up made after such a
 look was read in silence. They are now looked for at the real top too, which costs such a restart one more search:
 `test_a_restart_cannot_read_a_clone_that_it_made_after_a_look_at_a_batch`.
+
+`copy_(other, True)` made one such clone good from another, and now raises: `test_one_clone_of_a_restart_is_not_made_good_by_another`.
+Still **open**: `torch.tensor(clone)`, `new_tensor`, `set_` and an assignment to `.grad` ask no subclass, and so read it in silence. Left to try: fill it with NaN as well.
+Expected to fail: `test_a_restart_cannot_read_a_clone_through_a_tensors_constructor`.
+
+With real processes, a restart used its unread `best` at the end. Loading it raised there, and the other worker saved the right one. `model.save` of it was
+right if another worker wrote, and raised `SaveFailed` on all if the restart did. `torch.save` raised, and left a stump of a file. None saved wrong weights.

@@ -44,6 +44,9 @@ resumed. Another stop now counts only if it is on the command line, or is that o
 longer run whose stop is in a file is refused again, with the line to write: it shows the very same, and a wrong answer is worse. Tests:
 `test_a_stop_that_the_command_line_does_not_give_may_be_another_jobs` and `test_a_script_with_a_loop_for_each_epoch_resumes_again_and_again`.
 
+The last rule was attacked by reading only. A run that was once extended counts as one of several loops, so the same command resumes from its end
+under any stop. That falls under what follows.
+
 **Given up:** a warm start from a checkpoint under the very same stop shows ringsum what `train.py --resume` shows it. One whose command line
 differs only in the stop shows what a longer run shows, and one from the end of the last of several loops shows what the next epoch does.
 Each pair needs opposite answers, and an error would meet the ordinary one. Expected to fail:

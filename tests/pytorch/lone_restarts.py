@@ -8,13 +8,15 @@ import torch
 from forked_jobs import die, note, notes, once
 
 
-def save_before_the_first_backward_pass(loop):
+def save_before_the_first_backward_pass(loop, tries_the_model=False):
     """w0 gives the copy and admits w1 before a save, and dies. w1 has loaded an old optimizer."""
 
     def work(rank):
         module = torch.nn.Linear(4, 4)
         optimizer = torch.optim.AdamW(module.parameters())
         model = ringsum.torch.DataParallel(module, optimizer)
+        if tries_the_model:
+            model(torch.ones(4))
         scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
         if is_restart := model.ring.joined_late:
             optimizer.load_state_dict(torch.load("optimizer.pt"))

@@ -256,6 +256,29 @@ def a_restart_that_changes_one_shard_fetches_again_on_all():
     assert run(script, 3, restarts=1, **PATIENT) == [0, 0, 0]
 
 
+def a_restart_tries_its_model_on_one_process():
+    def script(rank):
+        model, optimizer = wrap("whole")
+        try:
+            if rank % 2 == 0:
+                model(torch.ones(WIDTH))
+            model.ring.processes.gather("a barrier", None)
+            if model.ring.joined_late:
+                once("set up")
+        finally:
+            if model.ring.joined_late:
+                once("tried")
+                os._exit(0)
+        while not (model.step and model.collectives.max(Path("tried").exists())):
+            train(model, optimizer)
+            if rank == 4 and model.step >= 2 and once("died"):
+                signal.raise_signal(signal.SIGKILL)
+            is_back(model)
+
+    run(script, 3, restarts=1, **PATIENT)
+    assert Path("set up").exists()
+
+
 def a_process_that_exits_while_it_gives_a_copy_ends_its_replica():
     class Tracked:
         def fingerprint(self):

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import sqlite3
 import threading
 
 import pytest
@@ -11,6 +12,7 @@ from ringsum import StepAborted
 from ringsum.torch import Loader
 from ringsum.torch.lanes import ANEW, MARKS, Lanes, Layout
 from ringsum.torch.passing import Passing
+from ringsum.torch.reading import Reader
 from test_right_data import Stream, names, train
 from torch.utils.data import DataLoader, IterableDataset
 
@@ -149,3 +151,17 @@ def test_every_worker_has_its_turn_to_mark_a_batch_and_spoils_no_note(workers):
         lanes.advance(ranks, [], {})
         assert lanes.steps <= 84
     assert [task.mark for task in lanes.plan] == [MARKS - rank for rank in range(workers)]
+
+
+@pytest.mark.xfail(strict=True, raises=sqlite3.ProgrammingError, reason="it changes threads")
+def test_a_stream_that_is_bound_to_its_thread_is_read_up_to_its_place():
+    class Rows(IterableDataset):
+        def __iter__(self):
+            rows = sqlite3.connect(":memory:", check_same_thread=True)
+            return (rows.execute("select ?", [at]).fetchone()[0] for at in range(8))
+
+    (lanes := Lanes(Layout("stream", {"w0": 0}, None, {}, 0), 1, False)).skip(4)
+    reader = Reader(DataLoader(Rows()), 1)
+    reader.read_towards(lanes, lanes.plan[0], 0, is_late=lambda: True)
+    reader.look(lanes, lanes.plan[0], 1)
+    assert reader.take(0)[1] == 4

@@ -15,4 +15,7 @@ asks for a later copy.
 
 **Cost.** Such a worker may fetch another copy before it learns that its name is taken. A job that shares no model is as before.
 
-**Attack.** It was read, and `earlier_life_in_members` still says OK.
+**Attack.** It was read, and `earlier_life_in_members` still says OK. A sweep of 370,000 rough schedules then broke it once, at seed 8660183829. A worker
+had sent its gradient, and missed the next ring, in which its namesake counted. Not knowing its own gradient's fate, it replayed that step. A gradient
+now may have counted only in the ring that it was sent in. `a_worker_that_has_missed_a_ring_is_not_named_for_a_gradient_of_that_ring` runs that seed,
+which a change to the protocol's messages can make stale.

@@ -66,3 +66,28 @@ fn workers_that_miss_the_last_commit_end_though_the_others_have_closed() {
                   mute w0 to w2 w4\nawait w1 w3 dead\nkill w0\nheal\nwithin 20s w2 w4 dead";
     assert_eq!(sweep(0..SEEDS, Some(&script.parse().unwrap()), 4, 1).1, []);
 }
+
+/// A namesake takes its place in a ring that it never sees, and has left by the next.
+#[test]
+fn a_worker_that_has_missed_a_ring_is_not_named_for_a_gradient_of_that_ring() {
+    assert_eq!(sweep(8660183829..8660183830, None, 1, 1).1, []);
+}
+
+/// Expected to fail: see journal/bugs/rough-schedules-that-fail.md, as for the next two.
+#[test]
+#[should_panic(expected = "computed other bits")]
+fn no_healthy_worker_is_ended_for_other_bits() {
+    assert_eq!(sweep(8660244304..8660244305, None, 1, 1).1, []);
+}
+
+#[test]
+#[should_panic(expected = "not healed")]
+fn a_worker_of_a_job_without_a_model_is_not_left_in_its_first_ring() {
+    assert_eq!(sweep(8660105098..8660105099, None, 1, 1).1, []);
+}
+
+#[test]
+#[should_panic(expected = "recovery: no step")]
+fn a_rough_schedule_recovers_within_its_bound() {
+    assert_eq!(sweep(8660217859..8660217860, None, 1, 1).1, []);
+}

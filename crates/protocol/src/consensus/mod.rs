@@ -308,6 +308,12 @@ impl Consensus {
         self.sent.filter(|(attempt, _)| attempt.round == round).map_or(Some(false), |sent| sent.1)
     }
 
+    /// Even if its fate is unknown, a gradient is in no sum of another ring than it was sent in.
+    pub fn may_have_counted(&self, round: u64, ring: RingId) -> bool {
+        let was_sent_there = self.sent.is_some_and(|(attempt, _)| attempt.ring == ring);
+        was_sent_there && self.has_counted(round) != Some(false)
+    }
+
     /// `view` is the first that we enter after our last attempt's ring.
     fn learn_fate(&mut self, view: &View) {
         let Some((attempt, fate @ None)) = &mut self.sent else { return };

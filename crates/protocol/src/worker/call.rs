@@ -374,9 +374,9 @@ fn next_round<B: Backend>(worker: &mut Worker<B>, now: Duration) -> Option<Turn<
                 let at = worker.consensus.position();
                 assert_eq!(shards[0].round.number, at.round, "rounds are fetched in order");
                 // A living namesake's gradient would be taken for the caller's own.
-                let Round { members, refusal, .. } = &shards[0].round;
+                let Round { members, refusal, ring, .. } = &shards[0].round;
                 let lists_us = refusal.is_none() && members.contains(&worker.consensus.me().name);
-                let is_anothers = lists_us && worker.consensus.has_counted(at.round) == Some(false);
+                let is_anothers = lists_us && !worker.consensus.may_have_counted(at.round, *ring);
                 if is_anothers && worker.settings.shares_model {
                     worker.catch_up.want_snapshot(at.round + 1);
                     return None;

@@ -442,6 +442,34 @@ def a_worker_is_lost_after_the_count_of_tokens():
     run(work, 2)
 
 
+def a_worker_is_lost_in_a_step_of_two_batches(kind):
+    """In the first of two steps. Under DDP every loss is 2, and so is every gradient's norm."""
+
+    class Counting(Model):
+        def forward(self, x, labels, **kwargs):
+            if RANK == 2:
+                fail_once("forward")
+            token = 2 + self.weight.sum() - self.weight.sum().detach()
+            # Trainer multiplies either by the workers, and adds up a step's batches.
+            summed, mean = token * labels.numel() / kwargs["num_items_in_batch"], token / 6
+            return {"loss": {"sum": summed, "mean": mean, "both": (summed + mean) / 2}[kind]}
+
+    def collate(samples):
+        return {"x": torch.ones(1), "labels": torch.ones(1, 100 + 200 * RANK).long()}
+
+    def work():
+        from ringsum.integrations.transformers import Trainer
+
+        options = {"gradient_accumulation_steps": 2, "max_steps": 2, "logging_steps": 1}
+        options |= {"max_grad_norm": 100, "save_strategy": "no", "use_cpu": True}
+        arguments = transformers.TrainingArguments("out", **options)
+        (trainer := Trainer(Counting(), arguments, collate, SAMPLES)).train()
+        logs = [log[key] for log in trainer.state.log_history[:2] for key in ("loss", "grad_norm")]
+        Path(f"logs-{RANK}").write_text(json.dumps(logs))
+
+    run(work, 3)
+
+
 def accelerate_validates_without_a_worker(when):
     def work():
         accelerator, _, steps = accelerated()

@@ -16,6 +16,7 @@ from launching import command
 from ringsum.integrations.folders import cannot_be_replaced, checkpoints_in, surplus
 from ringsum.integrations.job import most_trusted
 from ringsum.integrations.lone_saves import Turn, write_into
+from ringsum.torch.private import is_divided_by
 
 FAULTS = ["SIGKILL", "SIGSTOP"]
 
@@ -136,11 +137,32 @@ def test_a_validation_has_as_many_batches_as_its_len_says(run, tmp_path, when):
         pytest.fail(f"a mean over batches would be wrong: {counts}")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its tokens were counted")
 def test_trainer_divides_by_the_tokens_of_the_workers_whose_gradients_count(run, tmp_path):
     run("a_worker_is_lost_after_the_count_of_tokens")
     if float((tmp_path / "weight").read_text()) != pytest.approx(1):
         pytest.fail("a step's gradient has the wrong scale")
+
+
+MIXED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no one factor fits")
+
+
+@pytest.mark.parametrize("loss", ["sum", "mean", pytest.param("both", marks=MIXED)])
+def test_a_step_that_loses_a_worker_has_the_gradient_and_loss_of_the_rest(run, tmp_path, loss):
+    run("a_worker_is_lost_in_a_step_of_two_batches", loss)
+    for rank in 0, 1:
+        if (logs := json.loads((tmp_path / f"logs-{rank}").read_text())) != pytest.approx([2] * 4):
+            pytest.fail(f"the steps' losses and norms were {logs}")
+
+
+def test_a_loss_is_known_to_be_divided_by_the_count_only_if_all_its_terms_are():
+    total, count = torch.ones(3, requires_grad=True).exp().sum(), torch.tensor(7)
+    for loss in total / count, total / 7, 2 * (total / count.clamp(1) + total / count).half() / 4:
+        assert is_divided_by(loss, 7)
+    with torch.autograd.graph.saved_tensors_hooks(torch.clone, lambda _: pytest.fail("unpacked")):
+        offloaded = total / count
+    others = (total, total / 6, total.detach(), 7 / total, offloaded, total / count * count)
+    for loss in *others, total / count + total, (total / count).sqrt(), total * (total / count):
+        assert not is_divided_by(loss, 7)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its steps are fixed")

@@ -57,7 +57,8 @@ from ringsum.integrations.job import (
 )
 from ringsum.integrations.left_to_rank_0 import watch, watched
 from ringsum.integrations.lone_saves import LoneSaves, replace_files
-from ringsum.torch import Unsupported
+from ringsum.integrations.tokens import CountingExchange
+from ringsum.torch import DataParallel, Unsupported
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.prefetch import loading_settings
 from ringsum.torch.reading import is_stream
@@ -238,6 +239,7 @@ class Trainer(transformers.Trainer):
             batches = [copy.copy(batches[0]) for _ in range(room)]
             loader.samples, model._is_idle = [], True
         self._batches_in_epoch += len(batches)
+        (exchange := self.accelerator.exchange).note_count(0.0, 0.0, 0.0)
         with overriding(self.args, average_tokens_across_devices=False):
             batches, tokens = super().get_batch_samples(iter(batches), len(batches), device)
         if tokens is None or not self.args.average_tokens_across_devices:
@@ -251,7 +253,9 @@ class Trainer(transformers.Trainer):
         own = model._weight
         total, samples = self._job.sum_of_the_punctual(self._if_real(float(tokens), own))
         share = total * own / samples if loader.samples and total else float(tokens)
-        return batches, torch.full_like(tokens, round(share * self.accelerator.num_processes))
+        count = torch.full_like(tokens, round(share * self.accelerator.num_processes))
+        exchange.note_count(*self._if_real(float(tokens), share, float(count)))
+        return batches, count
 
     def evaluation_loop(self, dataloader: Any, *args: Any, **kwargs: Any) -> Any:
         """The workers that are there share all the samples. If one goes, they start again."""
@@ -373,7 +377,9 @@ class Trainer(transformers.Trainer):
         check_buffers(model, self.args.ddp_broadcast_buffers)
         module = self.accelerator.prepare_model(model, evaluation_mode=True)
         self._lone_saves.begin([self.optimizer])
-        wrapper = self._job.wrap(module, [self.optimizer], scaler=self.accelerator.scaler)
+        with overriding(DataParallel, _Exchange=CountingExchange):
+            wrapper = self._job.wrap(module, [self.optimizer], scaler=self.accelerator.scaler)
+        self.accelerator.exchange = wrapper._exchange
         let_save_pretrained(module, lambda: self._has_trained and self._job.writes_unasked())
         self._loader.follow(wrapper)
         wrapper.track(follower := _Follower(self, self._loader))
@@ -391,6 +397,7 @@ class Trainer(transformers.Trainer):
                 workers, total, seen = self._job.collectives.sum(own)
             self.state.num_input_tokens_seen += int(seen)
             self._loss_scale = tokens * workers / total if total else is_real
+        self._loss_scale *= self.accelerator.exchange.correction
 
     def _maybe_log_save_evaluate(self, loss: torch.Tensor, *args: Any, **kwargs: Any) -> None:
         if self._loss_scale != 1:
@@ -550,6 +557,12 @@ class _Accelerator(Gathering):
     """The workers among which the data of the evaluation under way is sharded."""
     tokens = 0.0
     """That this worker has seen in the step."""
+    exchange: CountingExchange | None = None
+
+    def backward(self, loss: torch.Tensor, **kwargs: Any) -> Any:
+        if self.exchange is not None:
+            self.exchange.note_loss(loss)
+        return super().backward(loss, **kwargs)
 
     def gather(self, tensor: Any) -> Any:
         """Trainer sums the tokens of each batch, where all would wait for the latest worker."""

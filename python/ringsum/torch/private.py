@@ -79,6 +79,37 @@ def unnoticed(tensors: Iterable[torch.Tensor]) -> Iterator[None]:
         yield
 
 
+_LINEAR = {
+    f"{name}Backward0"
+    for name in ("Add", "Sub", "Neg", "Sum", "Mean", "ToCopy", "Clone", "View", "Squeeze", "Stack")
+}
+
+
+def is_divided_by(loss: Tensor, count: float) -> bool:
+    """Whether its graph shows that each of its terms is. It changes nothing, and runs no hook."""
+    nodes: list[Any] = [loss.grad_fn]
+    seen = set(nodes)
+    while nodes:
+        if (node := nodes.pop()) is None:
+            return False
+        name, inputs = node.name(), [each for each, _ in node.next_functions]
+        if name in ("MulBackward0", "DivBackward0") and (None in inputs):
+            side = "self" if inputs[0] is None else "other"
+            is_hooked = getattr(getattr(node, f"_raw_saved_{side}"), "unpack_hook", None)
+            if is_hooked or (name, side) == ("DivBackward0", "self"):
+                return False
+            constant = torch.as_tensor(getattr(node, f"_saved_{side}"))
+            if constant.numel() == 1 and constant.item() == count:
+                if name == "MulBackward0":
+                    return False
+                continue
+        elif name not in _LINEAR:
+            return False
+        nodes += {*inputs} - seen - {None}
+        seen.update(inputs)
+    return True
+
+
 class GraphCutter:
     """Saves a worker that is behind its backward pass, unless the script has other uses for it."""
 

@@ -1,6 +1,6 @@
 # Some validations lack a dead worker's samples
 
-**Fixed** inside Lightning's `fit()`, and in a script's own loop for a worker that had gone by the last step. **Open** in that loop for one that goes later, and for a stream.
+**Fixed** inside Lightning's `fit()`, and in a script's own loop for a worker that had gone by the last step. **Open** in that loop for one that goes later, and for a stream that picks its own part.
 
 ## How it showed
 
@@ -17,15 +17,20 @@ Under Lightning each worker reads a first batch as its neighbour's rank. If all 
 ranks' batches in turn. Otherwise the scores are marked partial: checkpoints, early stopping and plateau schedulers pass over them, the model is saved
 as `unranked.ckpt`, and a job that ends so exits 70.
 
-Under Fabric and Accelerate an evaluation's pass is cut among the workers of the last step, which all know with no call.
+Under Fabric and Accelerate an evaluation's pass is cut among the workers of the last step, which all know with no call. That includes a stream whose batches
+Accelerate deals out. Persistent loader processes have a copy of the old cut, so they are started again when it changes.
 
 **Open** for a worker that is lost after that step. Its sums are in the script's variables, so the pass cannot start again. More batches at the loop's end,
 as `EvalLoader` gives, would spoil a script that divides by a `len(loader)` taken before, which looks like one that gave it to a progress bar.
-Left to try: raise at the gather. That ends the job at each such death, against P83. Streams could be read as under Lightning.
+Left to try: raise at the gather. That ends the job at each such death, against P83.
+
+A stream that picks its own part, as every one under Fabric does, or that `datasets` shards, is **open** too. Left to try: read it as under Lightning.
+The check that it follows its rank is a call, which a script that validates on one worker cannot make, and a gather in each batch needs as many batches on all.
 
 ## Test
 
-`test_a_validation_that_ringsum_cannot_cut_anew_still_covers_every_sample`, the case `validations_of_streams` beside it, and
+`test_a_validation_that_ringsum_cannot_cut_anew_still_covers_every_sample`, the case `validations_of_streams` beside it,
+`test_a_validation_from_a_stream_has_a_lost_workers_samples`, whose case `fabric` is expected to fail, and
 `test_a_scripts_own_validation_has_the_samples_of_a_worker_that_is_lost`, whose case `in` is expected to fail.
 
 ## Cost

@@ -11,6 +11,7 @@ import signal
 import sys
 import time
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 
 import pytest
@@ -19,7 +20,7 @@ import torch
 import torch._dynamo
 import transformers.trainer
 from safetensors.torch import load_file
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, IterableDataset
 from transformers import EarlyStoppingCallback, TrainerCallback
 
 SAMPLES = [{"x": torch.ones(4), "labels": index} for index in range(840)]
@@ -484,6 +485,60 @@ def accelerate_validates_without_a_worker(when):
         with torch.no_grad():
             seen = torch.cat([*map(accelerator.gather_for_metrics, validation)])
         Path(f"seen-{RANK}").write_text(json.dumps([seen.tolist(), len(validation)]))
+
+    run(work, 3)
+
+
+class Stream(IterableDataset):
+    def __init__(self, *part):
+        self.samples = range(24)[slice(*part)]
+
+    def __iter__(self):
+        return iter(self.samples)
+
+
+def validate_around_a_loss(steps, batches):
+    """After each of three steps. Rank 1 is lost between the first validation and the next step."""
+    seen = []
+    for _ in islice(steps, 3):
+        with torch.no_grad():
+            seen.append(sorted(torch.cat([*batches()]).flatten().tolist()))
+        if RANK == 1:
+            fail_once("step")
+    Path(f"seen-{RANK}").write_text(json.dumps(seen))
+
+
+def accelerate_validates_from_a_stream(processes):
+    def work():
+        accelerator, _, steps = accelerated()
+        accelerator.dataloader_config.dispatch_batches = False
+        loading = {"num_workers": processes, "persistent_workers": bool(processes)}
+        validation = accelerator.prepare(DataLoader(Stream(None), 2, **loading))
+        validate_around_a_loss(steps, lambda: map(accelerator.gather_for_metrics, validation))
+
+    run(work, 3)
+
+
+def fabric_validates_from_a_stream(processes):
+    import lightning
+
+    def work():
+        from ringsum.integrations.fabric import RingsumStrategy
+
+        (fabric := lightning.Fabric("cpu", RingsumStrategy())).launch()
+        module = torch.nn.Linear(1, 1)
+        model, optimizer = fabric.setup(module, torch.optim.SGD(module.parameters(), 1.0))
+        own = DataLoader(Stream(RANK, None, 3), 2, num_workers=processes)
+        validation = fabric.setup_dataloaders(own)
+
+        def steps():
+            for _ in model.steps(3):
+                fabric.backward(model(torch.ones(1)).sum())
+                optimizer.step()
+                optimizer.zero_grad()
+                yield
+
+        validate_around_a_loss(steps(), lambda: map(fabric.all_gather, validation))
 
     run(work, 3)
 

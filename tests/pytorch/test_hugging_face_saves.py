@@ -126,6 +126,22 @@ def test_a_scripts_own_validation_has_the_samples_of_a_worker_that_is_lost(run, 
         assert batches == 6
 
 
+OWN_PART = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it cuts itself")
+
+
+@pytest.mark.parametrize(
+    ("framework", "processes"),
+    [("accelerate", 0), ("accelerate", 1), pytest.param("fabric", 0, marks=OWN_PART)],
+)
+def test_a_validation_from_a_stream_has_a_lost_workers_samples(run, tmp_path, framework, processes):
+    run(f"{framework}_validates_from_a_stream", processes)
+    for rank in 0, 2:
+        whole, *later = json.loads((tmp_path / f"seen-{rank}").read_text())
+        assert whole == [*range(24)]
+        if later != [whole] * 2:
+            pytest.fail(f"it had {later}")
+
+
 KEPT = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it was cut anew since")
 
 

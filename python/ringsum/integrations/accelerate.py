@@ -40,6 +40,7 @@ from ringsum.torch.reading import is_stream
 logger = logging.getLogger("ringsum")
 
 _PLAIN = (DistributedType.NO, DistributedType.MULTI_CPU, DistributedType.MULTI_GPU)
+_SHARDS = (BatchSamplerShard, IterableDatasetShard)
 
 recut_in_each_pass(DataLoaderShard)
 MultiProcessAdapter._should_log = staticmethod(watch.excusing()(MultiProcessAdapter._should_log))
@@ -230,10 +231,12 @@ class Accelerator(Gathering):
                 "leave out shuffle=, and give a stream DataLoaderConfiguration(dispatch_batches="
                 "False). Prepare the training loader in one call with the model"
             )
-        for shard in getattr(prepared, "batch_sampler", None), getattr(prepared, "sampler", None):
-            if isinstance(shard, BatchSamplerShard) and shard.num_processes == self.num_processes:
+        for name in "batch_sampler", "sampler", "dataset":
+            shard = getattr(prepared, name, None)
+            if isinstance(shard, _SHARDS) and shard.num_processes == self.num_processes:
                 shard.process_index = int(shard.process_index)  # Its tests are not the script's.
-                prepared._recut = Recut(self._job, shard)
+                copier = prepared.base_dataloader if name == "dataset" else None
+                prepared._recut = Recut(self._job, shard, copier)
         return prepared
 
     def register_load_state_pre_hook(self, hook: Any) -> Any:
@@ -425,7 +428,7 @@ def unprepared(prepared: Any) -> "DataLoader[Any]":
     """This worker's shard, as a plain loader. A newcomer beyond the first workers has another's."""
     loader: DataLoader[Any] = prepared.base_dataloader
     for shard in (loader.dataset, loader.sampler, loader.batch_sampler):
-        if isinstance(shard, BatchSamplerShard | IterableDatasetShard):
+        if isinstance(shard, _SHARDS):
             shard.process_index %= shard.num_processes
     return loader
 

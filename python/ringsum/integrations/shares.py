@@ -20,10 +20,15 @@ from ringsum.torch.reading import ranked_layers
 
 class Recut:
     """For a loader that the script loops over itself. Each pass that is an evaluation's is cut
-    among the workers of the last step. So is its `len()`, from then on."""
+    among the workers of the last step. So is its `len()`, from then on.
 
-    def __init__(self, job: Job, sampler: Any) -> None:
-        self._job, self._sampler = job, sampler
+    If `sampler` is a stream's shard, `copier` is the loader whose processes have copies of it.
+    """
+
+    def __init__(self, job: Job, sampler: Any, copier: Any = None) -> None:
+        self._job, self._sampler, self._copier = job, sampler, copier
+        self._copied: list[int] = []
+        """The ranks of the last pass."""
         self._usual: dict[str, int] = {}
         self._was_evaluation = True
         self._read_at: int | None = None
@@ -35,10 +40,15 @@ class Recut:
         return type(None), ()
 
     def update(self, *, is_pass: bool) -> None:
-        if is_pass:
-            self._read_at = self._job.round
-        elif self._read_at == self._job.round:
+        if not is_pass and self._read_at == self._job.round:
             return  # The script may divide by it, though a worker has gone since that pass began.
+        self._cut(is_pass)
+        if is_pass:
+            if self._copier is not None and self.ranks != self._copied:
+                self._copier._iterator = None  # Persistent processes would keep the old cut.
+            self._read_at, self._copied = self._job.round, self.ranks
+
+    def _cut(self, is_pass: bool) -> None:
         is_evaluation = not self._job.is_training() or (self._was_evaluation and not is_pass)
         self._was_evaluation = is_evaluation
         vars(self._sampler).update(self._usual)

@@ -448,7 +448,9 @@ def a_worker_is_lost_in_a_step_of_two_batches(kind):
 
     class Counting(Model):
         def forward(self, x, labels, **kwargs):
+            Path(f"counted-{RANK}").touch()
             if RANK == 2:
+                wait_for("counted-0", "counted-1")
                 fail_once("forward")
             token = 2 + self.weight.sum() - self.weight.sum().detach()
             # Trainer multiplies either by the workers, and adds up a step's batches.
@@ -503,7 +505,9 @@ def validate_around_a_loss(steps, batches):
     for _ in islice(steps, 3):
         with torch.no_grad():
             seen.append(sorted(torch.cat([*batches()]).flatten().tolist()))
+        Path(f"validated-{RANK}").touch()
         if RANK == 1:
+            wait_for("validated-0", "validated-2")
             fail_once("step")
     Path(f"seen-{RANK}").write_text(json.dumps(seen))
 
@@ -525,7 +529,7 @@ def fabric_validates_from_a_stream(processes):
     def work():
         from ringsum.integrations.fabric import RingsumStrategy
 
-        (fabric := lightning.Fabric("cpu", RingsumStrategy())).launch()
+        (fabric := lightning.Fabric(accelerator="cpu", strategy=RingsumStrategy())).launch()
         module = torch.nn.Linear(1, 1)
         model, optimizer = fabric.setup(module, torch.optim.SGD(module.parameters(), 1.0))
         own = DataLoader(Stream(RANK, None, 3), 2, num_workers=processes)

@@ -1,6 +1,6 @@
 # Trainer divides by the tokens of a worker whose gradient did not count
 
-**Fixed** for a loss that is a sum over the count. **Open** for one that has another term too, or whose division is compiled, fused or offloaded.
+**Fixed** for a loss that is a sum over the count. **Open** for one that has another term too, as with label smoothing, or whose division is compiled, fused or offloaded.
 
 ## How it showed
 
@@ -20,6 +20,7 @@ and its share of the count. If all say yes, the average and the logged loss are 
 The count is not passed as a tensor with a gradient, as was first planned: that would raise in a healthy script that takes `count // n` or `count.numpy()`.
 
 **Open** for any other loss that uses the count, whose step is left as it was. No one factor fits a sum over the count plus a mean, such as a router's loss.
+Label smoothing divides its second term by a multiple of the count, which is not recognized.
 Left to try: discard such a step as one that overflowed, and make it again with the members' count.
 
 ## Test

@@ -11,6 +11,7 @@ import signal
 import sys
 import time
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 
 import pytest
@@ -19,7 +20,7 @@ import torch
 import torch._dynamo
 import transformers.trainer
 from safetensors.torch import load_file
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, IterableDataset
 from transformers import EarlyStoppingCallback, TrainerCallback
 
 SAMPLES = [{"x": torch.ones(4), "labels": index} for index in range(840)]
@@ -442,6 +443,36 @@ def a_worker_is_lost_after_the_count_of_tokens():
     run(work, 2)
 
 
+def a_worker_is_lost_in_a_step_of_two_batches(kind):
+    """In the first of two steps. Under DDP every loss is 2, and so is every gradient's norm."""
+
+    class Counting(Model):
+        def forward(self, x, labels, **kwargs):
+            Path(f"counted-{RANK}").touch()
+            if RANK == 2:
+                wait_for("counted-0", "counted-1")
+                fail_once("forward")
+            token = 2 + self.weight.sum() - self.weight.sum().detach()
+            # Trainer multiplies either by the workers, and adds up a step's batches.
+            summed, mean = token * labels.numel() / kwargs["num_items_in_batch"], token / 6
+            return {"loss": {"sum": summed, "mean": mean, "both": (summed + mean) / 2}[kind]}
+
+    def collate(samples):
+        return {"x": torch.ones(1), "labels": torch.ones(1, 100 + 200 * RANK).long()}
+
+    def work():
+        from ringsum.integrations.transformers import Trainer
+
+        options = {"gradient_accumulation_steps": 2, "max_steps": 2, "logging_steps": 1}
+        options |= {"max_grad_norm": 100, "save_strategy": "no", "use_cpu": True}
+        arguments = transformers.TrainingArguments("out", **options)
+        (trainer := Trainer(Counting(), arguments, collate, SAMPLES)).train()
+        logs = [log[key] for log in trainer.state.log_history[:2] for key in ("loss", "grad_norm")]
+        Path(f"logs-{RANK}").write_text(json.dumps(logs))
+
+    run(work, 3)
+
+
 def accelerate_validates_without_a_worker(when):
     def work():
         accelerator, _, steps = accelerated()
@@ -456,6 +487,62 @@ def accelerate_validates_without_a_worker(when):
         with torch.no_grad():
             seen = torch.cat([*map(accelerator.gather_for_metrics, validation)])
         Path(f"seen-{RANK}").write_text(json.dumps([seen.tolist(), len(validation)]))
+
+    run(work, 3)
+
+
+class Stream(IterableDataset):
+    def __init__(self, *part):
+        self.samples = range(24)[slice(*part)]
+
+    def __iter__(self):
+        return iter(self.samples)
+
+
+def validate_around_a_loss(steps, batches):
+    """After each of three steps. Rank 1 is lost between the first validation and the next step."""
+    seen = []
+    for _ in islice(steps, 3):
+        with torch.no_grad():
+            seen.append(sorted(torch.cat([*batches()]).flatten().tolist()))
+        Path(f"validated-{RANK}").touch()
+        if RANK == 1:
+            wait_for("validated-0", "validated-2")
+            fail_once("step")
+    Path(f"seen-{RANK}").write_text(json.dumps(seen))
+
+
+def accelerate_validates_from_a_stream(processes):
+    def work():
+        accelerator, _, steps = accelerated()
+        accelerator.dataloader_config.dispatch_batches = False
+        loading = {"num_workers": processes, "persistent_workers": bool(processes)}
+        validation = accelerator.prepare(DataLoader(Stream(None), 2, **loading))
+        validate_around_a_loss(steps, lambda: map(accelerator.gather_for_metrics, validation))
+
+    run(work, 3)
+
+
+def fabric_validates_from_a_stream(processes):
+    import lightning
+
+    def work():
+        from ringsum.integrations.fabric import RingsumStrategy
+
+        (fabric := lightning.Fabric(accelerator="cpu", strategy=RingsumStrategy())).launch()
+        module = torch.nn.Linear(1, 1)
+        model, optimizer = fabric.setup(module, torch.optim.SGD(module.parameters(), 1.0))
+        own = DataLoader(Stream(RANK, None, 3), 2, num_workers=processes)
+        validation = fabric.setup_dataloaders(own)
+
+        def steps():
+            for _ in model.steps(3):
+                fabric.backward(model(torch.ones(1)).sum())
+                optimizer.step()
+                optimizer.zero_grad()
+                yield
+
+        validate_around_a_loss(steps(), lambda: map(fabric.all_gather, validation))
 
     run(work, 3)
 

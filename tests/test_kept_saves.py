@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 import ringsum
+from ringsum.switches import Switch
 from test_saving import contents, file_of, folder_of, start, visible
 
 IMPORTS = "import os, shutil, sys, tempfile, ringsum; from pathlib import Path\n"
@@ -57,6 +58,18 @@ def test_in_a_merged_folder_only_what_was_merged_is_kept_from_a_restart(job, gro
     assert errors_of(job.coordinator.url, out, own) == ""
     assert "joined_late()" in errors_of(job.coordinator.url, out, "open('weights', 'w')")
     assert visible(out) == {"arguments": "0", "config": "1", "weights": "1"}
+
+
+def test_a_restart_takes_no_new_name_from_a_switch(job, group, out, monkeypatch):
+    def restart_and_point(switch, path, to):
+        if path.name == "current":
+            errors_of(job.coordinator.url, out, "shutil.rmtree('.', ignore_errors=True)")
+        point(switch, path, to)
+
+    point = Switch._point
+    monkeypatch.setattr(Switch, "_point", restart_and_point)
+    group.save(folder_of(config="1", weights="1"), out, merge=True)
+    assert contents(out) == {"config": "1", "weights": "1"}
 
 
 def test_a_restart_may_make_a_temporary_file_in_a_folder_that_holds_a_save(job, group, out):

@@ -155,7 +155,9 @@ class _Keeper:
     def _check(self, verb: str, name: Any, folder: int = -1) -> None:
         path = _path(name, folder)
         # `tempfile` tells of a new file as if it wrote over the folder.
-        is_there = os.path.isfile(path) or (verb != "overwrite" and os.path.isdir(path))
+        # A switch's link to a file that only the new save has leads nowhere yet.
+        is_entry = os.path.isdir(path) or (os.path.islink(path) and not os.path.exists(path))
+        is_there = os.path.isfile(path) or (verb != "overwrite" and is_entry)
         if not is_there or "__pycache__" in path:
             return
         entry = Path(os.path.realpath(path)) if verb == "overwrite" else _entry(path)

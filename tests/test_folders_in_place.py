@@ -174,3 +174,17 @@ def test_a_death_in_a_folders_save_and_one_in_its_subfolders_lose_no_file(tmp_pa
     assert is_killed(prepared(path / "sub", {"b": "3", "c": "3"}, True)[0], 3)
     save(path, {"other": "4"}, True)
     assert as_a_script_reads(path) == dict.fromkeys(files, "2") | {"other": "4"}
+
+
+def test_a_death_while_a_subfolders_switch_is_built_bars_no_save_of_the_folder(tmp_path):
+    def die(*_, **__):
+        raise Killed
+
+    files = ("a", "sub/b", "sub/c")
+    fill(path := tmp_path / "last", dict.fromkeys(files, "1"))
+    draft, _ = prepared(path / "sub", {"b": "2", "c": "2"}, True)
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(Killed):
+        patch.setattr(os, "link", die)
+        draft.publish()
+    save(path, dict.fromkeys(files, "3"), True)
+    assert as_it_lies(path) == dict.fromkeys(files, "3")

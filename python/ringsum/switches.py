@@ -76,8 +76,9 @@ class Switch:
 
     def _settle_inside(self, names: Iterable[str]) -> None:
         """A subfolder's switch may lead through ours, and is none of that subfolder's files."""
-        for inner in (self._folder / name for name in sorted(names, reverse=True)):
-            if is_folder(inner):
+        for name in sorted(names, reverse=True):
+            is_in_draft = any(map(_DRAFT.fullmatch, Path(name).parts))  # It may be half built.
+            if is_folder(inner := self._folder / name) and not is_in_draft:
                 Switch(inner, self._draft, self._sync).settle_earlier()
 
     def _fill(self, side: Path, root: Path, files: list[str], present: set[str]) -> None:

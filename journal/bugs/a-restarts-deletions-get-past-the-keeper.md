@@ -23,3 +23,8 @@ format is not kept while the store is down, and nothing is kept if the coordinat
 **Cost.** A script that deletes old checkpoints and only then starts its own coordinator must swap the two. A restart that writes a file which
 a merge also writes now raises, until the line is guarded. A set-up that replaces other files while the store is silent loses 4 s in every 30.
 A save's report has one more field, and the published names are a list.
+
+**Attack.** By reading, and one test. **Found and fixed:** the hook passed over a link that leads nowhere. In a switch, each name that only the new save has is such a link
+until `current` turns. A restart's `rmtree` took those, and the save was confirmed without them. They are now kept as any entry is, at no cost
+(`test_a_restart_takes_no_new_name_from_a_switch`). Only read, and not reproduced: a restart that has heard from the job once does not wait for a store that then goes
+down, so of a later save it spares only PyTorch's files, and only from deletion. And the one member that it asks may have missed a save.

@@ -15,3 +15,8 @@ and went with the files' last links. An outer switch also took an inner one for 
 `test_a_death_in_a_subfolders_save_and_one_in_the_folders_bar_no_later_save`.
 
 **Cost.** A few more listings of each subfolder that a switch changes.
+
+**Attack.** **Found and fixed:** the search for inner switches went into a dead writer's draft, and found one there that was half built and had no plan. Every later save that
+held that subfolder then raised `FileNotFoundError`. Drafts are now passed over (`test_a_death_while_a_subfolders_switch_is_built_bars_no_save_of_the_folder`).
+After that, 400 random series of up to five saves at three depths, which died at a link, a new folder or a rename, never read as anything but one save. In 41 of them a save of a whole
+folder raised `FileExistsError`, and changed nothing. In the three that were looked at, it held the dead draft of a subfolder, which the error names.

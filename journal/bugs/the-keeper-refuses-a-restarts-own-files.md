@@ -15,3 +15,6 @@ file that the process has made itself.
 `test_in_a_merged_folder_only_what_was_merged_is_kept_from_a_restart` and `test_a_restart_with_a_loop_of_its_own_ends_its_set_up_at_its_first_step`.
 
 **Cost.** None.
+
+**Attack.** Only read, and nothing ordinary is refused. A name that the restart has made itself stays its own: if the job then saves a file there that is not
+PyTorch's, the job is not asked before that is deleted. That was not reproduced.

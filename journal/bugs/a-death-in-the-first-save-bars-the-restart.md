@@ -1,6 +1,6 @@
 # A job that died in its first save could never start again
 
-**Fixed** for `save()`. **Open** for a script's own first `torch.save`. **Given up** for its other writes, where no fix is possible.
+**Fixed** for `save()`. **Given up** for a script's own writes, `torch.save` too, where no fix is possible.
 
 **How it showed.** In the check of the promises: every restart was told to load a checkpoint that did not exist. After a first fix that
 still happened to a job that was killed between the whole draft and its rename.
@@ -12,7 +12,7 @@ it has renamed the draft, before it tells the others, and they note it before th
 A note for good cannot be taken back, so a worker that is slow or has restarted does no harm.
 
 **Given up.** A script takes its state, writes its own file, and is killed in that write or just after it. Both make the same calls, and
-leave the same note, and ringsum knows no file's name. The first should start again, and the second must not, or it overwrites its only
+leave the same note. The first should start again, and the second must not, or it overwrites its only
 checkpoint. To note the checkpoint only at the next call would lose just that one, which is what a preempted script does. So both are
 refused, with an error that names `RINGSUM_START_OVER=1`. The same holds between taking the state and calling `save()`.
 
@@ -24,5 +24,12 @@ refused, with an error that names `RINGSUM_START_OVER=1`. The same holds between
 **Cost.** Two more calls to the store in a worker's first save, of up to 2 s each if it is down. If the whole job dies between the
 first save's rename and the note, a script with no code to resume overwrites that save, which was never confirmed.
 
-**Attack.** Only read. Ringsum is now told the name that `torch.save` writes (`before_torch_save`), so the proof does not hold for that. Left to try: put
-the name in the note, and let a run start again if that file is there and cut short.
+**Attack.** Only read. It found that ringsum is now told the name that `torch.save` writes, so the proof needed more.
+
+**Tried, for `torch.save`.** A leader's took the note back as it opened its draft, and noted it for good before the rename, as `save()` does. A script that
+died in that write then started again. But so did one that had first written its whole checkpoint by other means, and died in a `torch.save` of an export in
+the same step. Its next run began at step 0, to overwrite that checkpoint. The attempt was undone, since that loses data, and the bug only costs a variable that the error names.
+
+A name in the note would do no better. In both scripts it is that of a file that was never finished. The difference is a write by native code, another process or
+another worker, which ringsum cannot see. With `save()` the script says which file is its checkpoint. The two are
+`test_a_death_in_torch_save_after_a_checkpoint_by_other_means_must_be_resumed_from` and, expected to fail, `test_a_script_that_dies_in_its_first_torch_save_starts_again`.

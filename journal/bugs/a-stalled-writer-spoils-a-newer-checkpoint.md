@@ -1,6 +1,6 @@
 # A writer that stalled spoils a newer checkpoint
 
-**Fixed** by `save()`. **Open** for a script's own `torch.save` to a path. **Given up** for its other writes, where no fix is possible.
+**Fixed** by `save()`, and for a leader's own `torch.save` to a path. **Open** for a rename that follows that. **Given up** for its other writes, where no fix is possible.
 
 ## How it showed
 
@@ -21,7 +21,20 @@ listing that it made *before* an agreement in which it counted, which therefore 
 
 The scripts that showed the bug were rerun with their write moved into `model.save`, and with the same freeze inside it.
 
-**Given up, for a script that writes its own files:** the late write still happens. No fix is possible from a library. The process has been told that it
+**A leader's own `torch.save`** goes through a draft too (`own_saves.py`), with no agreement, since only one worker calls it. The draft is named by its round.
+Its writer seals it, and looks for a later round's sealed draft, and then for a later round's stamp in the file. If there is neither, it takes earlier
+drafts away and renames its own. Otherwise it writes nothing, and the job exits 70 as before, since its other files are not fenced. The stamp is an empty
+record in the archive, and no file beside it, which would break scripts that list their folder. A worker that has led every round leaves none.
+An earlier run has rounds too, so a stamp or a draft counts only if its time of day is later than the start of the reader's previous round.
+
+Links are followed, and the mode, the group, extended attributes and the archive's inner name are kept. These are written in place, and not fenced: a device or a FIFO, a file
+that is empty, another user's, has a second name or is open for writing in this process, one in a folder that allows no new names, and a save from another thread.
+Where the rename is refused, the draft is copied.
+
+**Open:** a leader that stalls *before* `torch.save(state, draft)` finds no stamp, since that has been renamed away, and then renames its whole, older file over the
+newer. Left to try: compare the two files' stamps in an audit hook on `os.rename`. That leaves the moment between the hook and the call.
+
+**Given up, for a script's other writes:** the late write still happens. No fix is possible from a library. The process has been told that it
 leads, makes no further call to ringsum, and may be stopped inside `write(2)`; and ringsum knows neither the file nor the descriptor. What ringsum can
 know is that the job may be damaged, and it no longer exits 0:
 
@@ -39,8 +52,9 @@ Nor would it help to kill a leader that learns of its eviction. A frozen one wri
 
 `test_a_writer_that_is_lost_at_any_point_and_wakes_later_changes_nothing` stops the writer before each action of a save with a rotation, for a file,
 a folder, a folder behind a link and a merge. `test_a_job_survives_a_writer_that_is_frozen_and_one_that_is_killed` uses real signals.
-For own files: `test_all_fail_if_a_leader_may_have_written_over_a_later_file`, `test_a_leader_that_raises_in_a_late_write_of_its_own_fails_the_job`, and, expected to fail,
-`test_a_leader_that_stalls_in_a_write_of_its_own_spoils_no_later_file`.
+For own files: `test_all_fail_if_a_leader_may_have_written_over_a_later_file`, `test_a_leader_that_raises_in_a_late_write_of_its_own_fails_the_job`,
+`test_a_leader_that_stalls_in_a_write_of_its_own_spoils_no_later_file` and `tests/pytorch/test_leaders_own_saves.py`, which stops either leader at each stage. Expected to fail there:
+`test_a_leader_that_wakes_before_its_draft_renames_none_over_a_later_file` and `test_a_leader_that_wakes_writes_nothing_by_other_means_over_a_later_file`.
 
 ## Cost
 
@@ -49,6 +63,10 @@ Every worker takes the `state_dict()`. The disk holds the old file and the draft
 again changes [through a switch](a-folder-leaves-its-name-on-nfs.md).
 A leader that raises in a step in which it took the state waits up to 2 s to hear whether it was evicted.
 
+A leader's own `torch.save` needs room for two files as well, and gives the file a new inode. A kill leaves a hidden draft until that name is saved again. After a change of leader
+the archive has one more record. If a successor's clock lags by more than an eviction takes, the old leader still wins. If the last run's writer had a clock that
+is ahead by more than the requeue took, and had left a stamp, the new run's saves to that name are dropped for that long, and it exits 70.
+
 ## Attack
 
 Four processes saved and rotated in every step, as a file, a folder and a merge, with names given through a link, with `..` and as absolute
@@ -56,5 +74,4 @@ paths. Ranks 0 and 1 were killed or frozen at random, 41 times in 1,600 steps, a
 **Found and fixed:** [the launcher forgave a leader that had spoilt a file](launcher-excuses-what-the-others-cannot-know.md). It still exits 0 if that leader
 is killed before it learns of its eviction. **Fixed since:** [a whole job's death in a merge](a-merge-is-left-half-done.md).
 
-The proof above does not hold for `torch.save` to a path, whose name ringsum is now told (`before_torch_save`). Left to try: send that write through
-a draft that is fenced by its round, as `lone_saves.write_into` does.
+Nobody else has attacked the fence for `torch.save`.

@@ -22,7 +22,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from ringsum import ending, exchanges, saving
+from ringsum import ending, exchanges, own_saves, saving
 from ringsum.errors import (
     CallMismatch,
     CollectiveTimeout,
@@ -157,6 +157,9 @@ class Collectives:
         self._saved_in: int | None = None
         """The round of its last call of `save`."""
         self._has_advised = False
+        self._has_always_led = True
+        self._rounds_began = time.time_ns(), time.time_ns()
+        """When it came to the last round, and to this. No later one can predate the first."""
         self._first_asked: int | None = None
         """The round in which the script first asked who leads, once it was training."""
         self._doubt = -1, ""
@@ -209,6 +212,8 @@ class Collectives:
             if is_named and not is_current and place.leader:
                 logger.warning("%s: it is replaying, so this step has no leader", self.name)
             self._place = replace(place, is_leader=is_named and is_current)
+        if self._place.is_leader:
+            own_saves.note_leader(self)
         return self._tell(bool(self._place.is_leader))
 
     def attach(self, ring: Ring) -> None:
@@ -620,7 +625,15 @@ class Collectives:
         else:
             self._place = _Place(round, leader)
             self._set_up.end()
+        self._has_always_led &= self._place.leader == self._worker
+        self._rounds_began = self._rounds_began[1], time.time_ns()
         return self._place
+
+    def _may_write_as_leader(self) -> bool:
+        ring = self._set_up.ring
+        if ring is None or ring._is_closed or self._is_writing or os.getpid() != self._pid:
+            return False
+        return bool(self._locate().is_leader) and self._place.round > 0
 
     def _tell(self, leads: bool) -> bool:
         round, ring = self._place.round, self._set_up.ring

@@ -13,6 +13,7 @@ import os
 import re
 import secrets
 import shutil
+import stat
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -52,6 +53,9 @@ class Draft:
             _sync(missing.parent)
         for folder in (self.folder, self.new.parent, *[self.new] * self._merge):
             folder.mkdir()
+        return self.others()
+
+    def others(self) -> list[str]:
         entries = (entry for place in self._places for entry in _entries(place))
         found = (_token_in(entry, self._name, "draft") for entry in entries)
         return [token for token in found if token and token != self._token]
@@ -149,6 +153,54 @@ class Draft:
         """It is deleted with this attempt's folder, so no name ever stands for half of it."""
         if path is not None and os.path.lexists(path):
             path.rename(self.folder / new_token())
+
+
+class FileDraft(Draft):
+    """Stands for a plain write, and so makes no sync. `name` is the one that the script gave."""
+
+    def __init__(self, path: str, token: str, name: str) -> None:
+        super().__init__(path, token)
+        self.new, self._places, self._has_begun = self.new.with_name(name), [self._parent], False
+
+    @property
+    def is_taken(self) -> bool:
+        return self._has_begun and not self.folder.exists() and self._parent.exists()
+
+    def begin(self) -> None:
+        self.folder.mkdir()
+        self._has_begun = True
+        self.new.parent.mkdir()
+        if self.path.exists():
+            self.new.touch(0o600)
+            with suppress(FileNotFoundError):  # Its writer may just have renamed it.
+                if (group := self.path.stat().st_gid) != self.new.stat().st_gid:
+                    os.chown(self.new, -1, group)
+                shutil.copystat(self.path, self.new)
+
+    def seal(self) -> None:
+        self.whole.parent.mkdir()
+
+    def has_sealed(self, token: str) -> bool:
+        return (self._parent / _hidden(self._name, token, "draft") / "whole").exists()
+
+    def put_in_place(self) -> None:
+        try:
+            self.new.replace(self.path)
+        except OSError:  # A file that is a mount, or a file system with no renames.
+            shutil.copyfile(self.new, self.path)
+
+
+def is_plain_file(name: str) -> bool:
+    """Whether a rename to where `name` leads does for a write. Nobody else must hold its inode."""
+    try:
+        found, path = os.stat(name), Path(os.path.realpath(name))
+    except FileNotFoundError:
+        return os.path.isdir(os.path.dirname(name) or ".") and not name.endswith("/")
+    except (OSError, ValueError):
+        return False
+    is_alone = stat.S_ISREG(found.st_mode) and found.st_nlink == 1 and not _is_open(path)
+    is_ours = found.st_uid == os.geteuid() and os.access(path, os.W_OK)
+    return is_alone and is_ours and found.st_size > 0  # An empty one may be `mkstemp`'s.
 
 
 def save_alone(write: Callable[[str], T], path: str) -> T:

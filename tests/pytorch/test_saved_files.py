@@ -54,9 +54,6 @@ def test_all_fail_if_a_leader_may_have_written_over_a_later_file(overwritten):
     assert any("w1: w0 lost its place in the ring while it led" in line for line in lines)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="nothing can stop a write of the script's own", raises=AssertionError
-)
 def test_a_leader_that_stalls_in_a_write_of_its_own_spoils_no_later_file(overwritten):
     assert step_in(overwritten[2] / "best.pt") == 4
 

@@ -15,7 +15,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from ringsum import ending, keeping
+from ringsum import ending, keeping, own_saves
 from ringsum.collectives import Collectives
 from ringsum.errors import WorkerMissing
 from ringsum.exchanges import some_of
@@ -302,6 +302,7 @@ def _unpack(data: bytes) -> list[bytes]:
 
 dist.Backend.register_backend(NAME, _create, devices=["cpu", "cuda"])
 private.skip_rendezvous_for(NAME)
+private.around_torch_save(own_saves.open_archive)
 private.before_torch_save(keeping.keeper.before_writing)
 if keeping.is_worker() and "RINGSUM_REPLICA" not in os.environ:
     foreign.install(NAME)

@@ -555,6 +555,12 @@ def before_torch_save(hook: Callable[[Any], None]) -> None:
     torch.serialization._open_zipfile_writer = open_writer  # type: ignore[assignment]
 
 
+def around_torch_save(open_archive: Callable[[Any, Any], Any]) -> None:
+    """It is given what usually opens the archive, and the path or buffer."""
+    usual = torch.serialization._open_zipfile_writer
+    torch.serialization._open_zipfile_writer = partial(open_archive, usual)
+
+
 def file_being_saved() -> str | None:
     """By the `torch.save` that has called us, unless that writes to memory."""
     for frame, _ in traceback.walk_stack(sys._getframe()):

@@ -31,6 +31,8 @@ Links are followed, and the mode, the group, extended attributes and the archive
 that is empty, another user's, has a second name or is open for writing in this process, one in a folder that allows no new names, and a save from another thread.
 Where the rename is refused, the draft is copied.
 
+The scripts that overwrote `best.pt` and `last.pt` now keep the later step unchanged. So does the old recipe's, once its freeze watches the hidden draft.
+
 **Open:** a leader that stalls *before* `torch.save(state, draft)` finds no stamp, since that has been renamed away, and then renames its whole, older file over the
 newer. Left to try: compare the two files' stamps in an audit hook on `os.rename`. That leaves the moment between the hook and the call.
 

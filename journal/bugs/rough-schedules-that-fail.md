@@ -1,21 +1,0 @@
-# About one rough schedule in 40,000 ends a healthy worker, or recovers late
-
-**Open.** These are probably several bugs, and none has been traced.
-
-**How it showed.** A sweep at 8290fb4, from seed 8659934592, stopped at its tenth failure, after 370,241 passes. One was
-[a wrong name in `members`](a-namesakes-gradient-in-members.md), which is fixed. The other nine had no wrong sum:
-
-| seeds | what happened |
-|---|---|
-| 8660029257, 8660244304, 8660272135, 8660304833 | A healthy worker was ended for computing other bits. In the second a rollback was under way, and in the others another worker did compute other bits. |
-| 8660105098 | In a job that shares no model, one worker stayed in the first ring for good. |
-| 8659970607, 8660078784, 8660217859, 8660291997 | No step came within the bound for recovery, after a pause, a one-way split or a hang. |
-
-**Cause.** Not known. The simulator's own bounds and excuses are new in these schedules, and may be at fault in some.
-
-**Fix.** None has been tried. `ringsum-sim replay SEED` tells each story.
-
-**Test.** `no_healthy_worker_is_ended_for_other_bits`, `a_worker_of_a_job_without_a_model_is_not_left_in_its_first_ring` and
-`a_rough_schedule_recovers_within_its_bound` each run one seed, and are expected to fail. A change to the protocol's messages shifts the seeds.
-
-**Cost.** None.

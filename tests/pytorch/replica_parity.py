@@ -159,6 +159,11 @@ def train(name, layout, rank, world, mesh, device):
 
 
 def whole(tensor):
+    if isinstance(tensor, DTensor) and tensor.is_cuda:  # `full_tensor()` crashes there on Gloo.
+        group = tensor.device_mesh.get_group(tensor.device_mesh.ndim - 1)
+        shards = [None] * group.size()
+        dist.all_gather_object(shards, tensor.to_local().detach().cpu(), group)
+        return torch.cat(shards, tensor.placements[-1].dim)
     tensor = tensor.full_tensor() if isinstance(tensor, DTensor) else tensor
     return None if tensor is None else tensor.cpu().clone()
 

@@ -11,6 +11,7 @@ import ringsum
 import torch
 from launching import DEVICES, assert_identical
 from ringsum.torch import DataParallel, Diverged, Unsupported
+from ringsum.torch.cuda import CudaDevice
 from support import until
 from torch import nn
 from torch.nn.utils import prune
@@ -718,7 +719,17 @@ def test_a_view_of_a_gradient_that_was_taken_once_shows_every_average(job, wrap,
 
 @pytest.mark.parametrize("device", DEVICES)
 @pytest.mark.parametrize("sets_to_none", [True, False])
-def test_an_average_is_not_copied_when_the_script_has_no_view(wrap, device, sets_to_none):
+def test_an_average_is_not_copied_when_the_script_has_no_view(
+    wrap, device, sets_to_none, monkeypatch
+):
+    """PyTorch counts a real device's uploads as writes, and no other way of placing an average."""
+    uploads, upload = [], CudaDevice.upload
+
+    def noting(self, copies, after):
+        uploads.extend(target.untyped_storage().data_ptr() for _, target in copies)
+        return upload(self, copies, after)
+
+    monkeypatch.setattr(CudaDevice, "upload", noting)
     module = nn.Linear(WIDTH, WIDTH, device=device)
     model = wrap(module, torch.optim.SGD(module.parameters()))
     for _ in range(4):
@@ -728,7 +739,9 @@ def test_an_average_is_not_copied_when_the_script_has_no_view(wrap, device, sets
         )
         model(torch.ones(WIDTH, device=device)).sum().backward()
         hook.remove()
-        assert seen[0][0]._version == seen[0][1]
+        gradient, version = seen[0]
+        assert gradient._version == version + uploads.count(gradient.untyped_storage().data_ptr())
+        uploads.clear()
         model.zero_grad(sets_to_none)
 
 

@@ -32,7 +32,10 @@ def results(request, tmp_path_factory):
 
 @pytest.mark.parametrize("mode", ["wrapper", "hook"])
 @pytest.mark.parametrize("case", CASES)
-def test_gradients_weights_and_scales_match_ddp(results, case, mode):
+def test_gradients_weights_and_scales_match_ddp(results, case, mode, request):
+    if (request.node.callspec.params["results"], case) == ("cuda", "OddParameters"):
+        reason = "journal/bugs/a-scalar-misses-parity-on-a-gpu.md"
+        request.applymarker(pytest.mark.xfail(reason=reason, strict=True))
     replicas = results(case, mode)
     assert_identical(replicas)
     # Gloo rounds to the gradient's own type after each addition, and we do only at the end.

@@ -50,7 +50,7 @@ bench-pytorch: everything
 	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES)
 	$(PYTHON) -m benchmarks.pytorch
 
-# Needs a CUDA device with 80 GB, and 64 GB of host memory. It has yet to run on one.
+# Needs a CUDA device with 80 GB, and 64 GB of host memory.
 gpu: everything
 	scripts/try-gpu
 

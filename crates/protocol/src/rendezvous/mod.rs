@@ -26,7 +26,6 @@ const HOST_LOOKS_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A host that fails to answer this many times in a row has gone.
 const ENROLMENTS_UNANSWERED: u32 = 3;
-const NO_WORD_FROM_THE_STORE: &str = "the store does not answer";
 
 /// Each enrolment costs the host a handshake, and it is spared more than a hundred a second.
 pub fn enrol_every(workers: usize) -> Duration {
@@ -48,6 +47,8 @@ pub struct Rendezvous {
     is_hosting: bool,
     roster: Roster,
     waiting_for: String,
+    /// The store is what `waiting_for` blames.
+    blames_store: bool,
     most_present: usize,
 }
 
@@ -94,7 +95,8 @@ impl Rendezvous {
             is_hosting: false,
             roster: Roster::default(),
             most_present: 1,
-            waiting_for: NO_WORD_FROM_THE_STORE.to_owned(),
+            waiting_for: "the store does not answer".to_owned(),
+            blames_store: true,
         }
     }
 
@@ -107,7 +109,7 @@ impl Rendezvous {
     pub fn again(self) -> Self {
         let why = "no member of the job answers any more, and no new run has formed; if workers \
                    that it evicted are still waiting, end them, and resume from a checkpoint";
-        Self { waiting_for: why.to_owned(), ..self }
+        Self { waiting_for: why.to_owned(), blames_store: false, ..self }
     }
 
     /// Whether all have arrived, and only wait for the last run to be heard or given up.
@@ -160,7 +162,7 @@ impl Rendezvous {
     pub fn advance(&mut self, event: Event, now: Duration) -> Action {
         match (std::mem::replace(&mut self.state, State::Starting), event) {
             (_, Event::StoreUnreachable(why)) => {
-                (self.waiting_for, self.is_waiting_out) = (why, false);
+                (self.waiting_for, self.blames_store, self.is_waiting_out) = (why, true, false);
                 Action::Wait(RETRY_AFTER)
             }
             (State::ReadingView, Event::View(view)) => self.look_at(view),
@@ -239,7 +241,7 @@ impl Rendezvous {
     }
 
     fn look_at(&mut self, view: Option<Arc<View>>) -> Action {
-        if self.waiting_for == NO_WORD_FROM_THE_STORE {
+        if std::mem::take(&mut self.blames_store) {
             self.waiting_for = "the store has answered, but no worker of the job has".to_owned();
         }
         if !self.is_unchanged(&view) {
@@ -439,6 +441,16 @@ mod tests {
         assert_eq!(rendezvous.waiting_for(), "the store does not answer");
         rendezvous.advance(Event::View(None), Duration::ZERO);
         assert_ne!(rendezvous.waiting_for(), "the store does not answer");
+    }
+
+    #[test]
+    fn a_store_that_has_come_back_is_not_blamed() {
+        let (quorum, me) = (Quorum { workers: 1, min_workers: 1 }, candidate("a", 0, &[]).worker);
+        let mut rendezvous = Rendezvous::new(me.into(), quorum, JobConfig([].into()), 7);
+        for event in [Event::StoreUnreachable("down".into()), Event::Waited, Event::View(None)] {
+            rendezvous.advance(event, Duration::ZERO);
+        }
+        assert_ne!(rendezvous.waiting_for(), "down");
     }
 
     #[test]

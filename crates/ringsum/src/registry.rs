@@ -1,112 +1,216 @@
 //! A job's keys in the store: its ring's view, the worker that newcomers should call, and the note
 //! on how its run fares.
+//!
+//! etcd keeps them for good, under the secret of the run that wrote them. Once that run has
+//! finished, a worker with another secret takes them for deleted. It cannot verify the finish, but
+//! whoever could forge one could as well delete the keys. All secrets share the view's key, so two
+//! runs never begin side by side.
 
+use std::future::ready;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
-use ringsum_protocol::encoding::encode;
+use futures_util::stream::{self, StreamExt};
+use ringsum_protocol::encoding::{digest, encode};
 use ringsum_protocol::rendezvous::RunNote;
 use ringsum_protocol::{Incarnation, Peer, Stored, View};
 use ringsum_secure::Secret;
-use ringsum_store::{Reading, Store, StoreError};
+use ringsum_store::{Entry, Found, Guarded, Reading, Store, StoreError};
 use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
 use tokio::sync::OnceCell;
+use tokio::time::timeout;
 
 use crate::orders;
+
+const KNOCKS_AT_ONCE: usize = 64;
+const KNOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Registry {
     pub store: Store,
     job: String,
+    secret: Secret,
     requeues: u64,
     keys: OnceCell<Keys>,
+    follows_another_secret: AtomicBool,
 }
 
 struct Keys {
     ring: String,
     rendezvous: String,
     note: String,
+    is_a_requeues: bool,
 }
 
 impl Keys {
     fn under(folder: &str) -> Self {
         let [ring, rendezvous, note] =
             ["ring", "rendezvous", "run"].map(|key| format!("ringsum/{folder}/{key}"));
-        Self { ring, rendezvous, note }
+        Self { ring, rendezvous, note, is_a_requeues: false }
     }
 }
 
 impl Registry {
     pub fn open(url: &str, job: &str, secret: &Secret) -> Result<Self, StoreError> {
-        let (store, requeues) = (Store::open(url, secret)?, orders::launch().requeues);
-        Ok(Self { store, job: job.to_owned(), requeues, keys: OnceCell::new() })
+        Ok(Self {
+            store: Store::open(url, secret)?,
+            job: job.to_owned(),
+            secret: secret.clone(),
+            requeues: orders::launch().requeues,
+            keys: OnceCell::new(),
+            follows_another_secret: AtomicBool::new(false),
+        })
+    }
+
+    /// Whether we have found a finished run of this job whose secret was not ours.
+    pub fn follows_another_secret(&self) -> bool {
+        self.follows_another_secret.load(Relaxed)
     }
 
     /// A job that was requeued with a new secret cannot read what it wrote before, and leaves that.
     async fn keys(&self) -> Result<&Keys, StoreError> {
         let choose = async || {
             let (job, requeues, usual) = (&self.job, self.requeues, Keys::under(&self.job));
-            if requeues == 0 {
+            // Every run writes the rendezvous first, unless it has followed another secret.
+            if requeues == 0
+                || matches!(self.store.find(&usual.rendezvous).await?, Found::Ours(_))
+                || self.is_written_by_us(&usual.ring).await?
+            {
                 return Ok(usual);
             }
-            // Every run writes this key first.
-            match self.store.read(&usual.rendezvous).await {
-                Err(StoreError::Denied(_)) => Ok(Keys::under(&format!("{job}/requeue-{requeues}"))),
-                read => read.map(|_| usual),
-            }
+            Ok(Keys { is_a_requeues: true, ..Keys::under(&format!("{job}/requeue-{requeues}")) })
         };
         self.keys.get_or_try_init(choose).await
     }
 
+    /// It exists once a requeue has taken keys of its own. The usual ones then tell of an old run.
+    fn requeue_mark(&self) -> String {
+        format!("ringsum/{}/requeued", self.job)
+    }
+
+    async fn is_written_by_us(&self, key: &str) -> Result<bool, StoreError> {
+        Ok(self.store.find(key).await?.or_missing().value.is_some())
+    }
+
+    /// The version of the view, if that is of a run which had another secret, and has finished.
+    async fn finished_under_another_secret(&self, keys: &Keys) -> Result<Option<u64>, StoreError> {
+        let Some((version, Some(view))) = self.store.guarded(&keys.ring).unverified().await? else {
+            return Ok(None);
+        };
+        let note = self.store.find(&keys.note).await?.unchecked().value.unwrap_or_default();
+        let (Ok(view), Ok(note)) =
+            (postcard::from_bytes::<View>(&view), postcard::from_bytes::<RunNote>(&note))
+        else {
+            return Ok(None);
+        };
+        // The members of a large ring do not all get to note their close.
+        let open = Vec::from_iter(note.open(&view).map(|member| member.address));
+        let has_finished = open.len() < view.members.len()
+            && !note.must_be_resumed(&view)
+            && self.store.find(&self.requeue_mark()).await?.unchecked().value.is_none()
+            && open.iter().all(|address| self.secret.suffices_for(address.ip()))
+            && all_refuse(open).await;
+        self.follows_another_secret.fetch_or(has_finished, Relaxed);
+        Ok(has_finished.then_some(version))
+    }
+
+    async fn on_view<'a, T, F: Future<Output = Result<T, StoreError>>>(
+        &'a self,
+        call: impl Fn(Guarded<'a>) -> F,
+    ) -> Result<T, StoreError> {
+        let keys = self.keys().await?;
+        let guarded = self.store.guarded(&keys.ring);
+        match call(guarded).await {
+            // If we find no finished run, one of ours may just have replaced it.
+            Err(StoreError::Denied(_)) => match self.finished_under_another_secret(keys).await? {
+                Some(version) => call(guarded.without(version)).await,
+                None => call(guarded).await,
+            },
+            outcome => outcome,
+        }
+    }
+
     /// The view, as a hint of whom to ask. It may be an old one. This costs etcd least.
     pub async fn peek_view(&self) -> Result<Option<Arc<View>>, StoreError> {
-        let key = &self.keys().await?.ring;
-        decode(key, self.store.guarded(key).peek().await?)
+        let value = self.on_view(|it| async move { it.peek().await }).await?;
+        decode(&self.keys().await?.ring, value)
     }
 
     /// The view and whether it is possibly rolled back, for one who must write nothing.
     pub async fn inspect_view(&self) -> Result<Stored, StoreError> {
-        let key = &self.keys().await?.ring;
-        stored(key, self.store.guarded(key).inspect().await?)
+        let reading = self.on_view(|it| async move { it.inspect().await }).await?;
+        stored(&self.keys().await?.ring, reading)
     }
 
     /// The view, for one who may write the next.
     pub async fn view(&self) -> Result<Stored, StoreError> {
-        let key = &self.keys().await?.ring;
-        stored(key, self.store.guarded(key).read().await?)
+        let reading = self.on_view(|it| async move { it.read().await }).await?;
+        stored(&self.keys().await?.ring, reading)
     }
 
     /// The same for a member, which thereby shows newcomers that its run is alive.
     pub async fn view_as_member(&self, me: Incarnation) -> Result<Stored, StoreError> {
         let key = &self.keys().await?.ring;
-        let lists_us = |value: &[u8]| {
+        let lists_us = move |value: &[u8]| {
             postcard::from_bytes::<View>(value).is_ok_and(|view| view.rank_of(me).is_some())
         };
-        let guarded = self.store.guarded(key);
-        let reading = guarded.read_as_owner(|it| it.is_none_or(lists_us)).await?;
-        Ok(Stored { empty_for: guarded.empty_for(&reading).await, ..stored(key, reading)? })
+        let reading = self
+            .on_view(|it| async move { it.read_as_owner(|view| view.is_none_or(lists_us)).await })
+            .await?;
+        let empty_for = self.store.guarded(key).empty_for(&reading).await;
+        Ok(Stored { empty_for, ..stored(key, reading)? })
     }
 
     /// The same for one who would replace the run, with the challenge that stands against it.
     pub async fn challenge(&self) -> Result<(Stored, u64), StoreError> {
-        let key = &self.keys().await?.ring;
-        let (reading, challenge) = self.store.guarded(key).challenge().await?;
-        Ok((stored(key, reading)?, challenge))
+        let (reading, challenge) = self.on_view(|it| async move { it.challenge().await }).await?;
+        Ok((stored(&self.keys().await?.ring, reading)?, challenge))
     }
 
     pub async fn swap_view(&self, version: u64, view: &View) -> Result<bool, StoreError> {
         self.store.guarded(&self.keys().await?.ring).swap(version, &encode(view)).await
     }
 
+    /// Its key and entry. After a run of another secret, each secret has a rendezvous of its own,
+    /// so that a worker whose secret is mistyped cannot shut the others out.
+    async fn rendezvous(&self) -> Result<(String, Entry), StoreError> {
+        let keys = self.keys().await?;
+        let refusal = match self.store.read(&keys.rendezvous).await {
+            Err(refusal @ StoreError::Denied(_)) => refusal,
+            read => return Ok((keys.rendezvous.clone(), read?)),
+        };
+        // In this order, since a run of ours may replace the finished one at any moment.
+        if self.finished_under_another_secret(keys).await?.is_none()
+            && !self.is_written_by_us(&keys.ring).await?
+        {
+            return Err(refusal);
+        }
+        let tag = digest(&&self.secret.sign(b"the name of a rendezvous")[..]);
+        let key = format!("{}-{tag:016x}", keys.rendezvous);
+        self.store.read(&key).await.map(|entry| (key, entry))
+    }
+
     pub async fn host(&self) -> Result<(u64, Option<Peer>), StoreError> {
-        self.read(&self.keys().await?.rendezvous).await
+        let (key, entry) = self.rendezvous().await?;
+        Ok((entry.version, decode(&key, entry.value)?))
     }
 
     pub async fn swap_host(&self, version: u64, host: &Peer) -> Result<bool, StoreError> {
-        self.store.swap(&self.keys().await?.rendezvous, version, &encode(host)).await
+        if self.keys().await?.is_a_requeues {
+            let mark = self.store.find(&self.requeue_mark()).await?.unchecked();
+            if mark.value.is_none() {
+                self.store.swap(&self.requeue_mark(), mark.version, &[]).await?;
+            }
+        }
+        self.store.swap(&self.rendezvous().await?.0, version, &encode(host)).await
     }
 
     /// It may be of any run.
     pub async fn note(&self) -> Result<RunNote, StoreError> {
-        Ok(self.read(&self.keys().await?.note).await?.1.unwrap_or_default())
+        Ok(self.read_note().await?.1.unwrap_or_default())
     }
 
     /// Returns false if another worker wrote first.
@@ -116,7 +220,7 @@ impl Registry {
         amend: impl Fn(&mut RunNote),
     ) -> Result<bool, StoreError> {
         let key = &self.keys().await?.note;
-        let (version, old) = self.read::<RunNote>(key).await?;
+        let (version, old) = self.read_note().await?;
         let old =
             old.filter(|note| note.run == run).unwrap_or(RunNote { run, ..RunNote::default() });
         let mut new = old.clone();
@@ -124,10 +228,20 @@ impl Registry {
         Ok(new == old || self.store.swap(key, version, &encode(&new)).await?)
     }
 
-    async fn read<T: DeserializeOwned>(&self, key: &str) -> Result<(u64, Option<T>), StoreError> {
-        let entry = self.store.read(key).await?;
+    async fn read_note(&self) -> Result<(u64, Option<RunNote>), StoreError> {
+        let key = &self.keys().await?.note;
+        let entry = self.store.find(key).await?.or_missing();
         Ok((entry.version, decode(key, entry.value)?))
     }
+}
+
+/// It sends nothing. A handshake would fail with a live worker of another secret too.
+async fn all_refuse(addresses: Vec<SocketAddr>) -> bool {
+    let refuses = |address| async move {
+        let knock = timeout(KNOCK_TIMEOUT, TcpStream::connect(address)).await;
+        matches!(knock, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
+    };
+    stream::iter(addresses).map(refuses).buffer_unordered(KNOCKS_AT_ONCE).all(ready).await
 }
 
 fn stored(key: &str, reading: Reading) -> Result<Stored, StoreError> {

@@ -55,14 +55,13 @@ pub async fn find_job(
     };
     let mut links = Vec::new();
     let view = tokio::select! {
-            view = driver.search() => view?,
-            view = driver.accept(acceptor, &mut links) => view,
-            never = driver.remind() => match never {},
-            () = driver.run_out_of_time(deadline) => {
-                let rendezvous = driver.rendezvous.lock();
-    return Err(Error::join_timed_out(&config.job, config.join_timeout, rendezvous.waiting_for()));
-            }
-        };
+        view = driver.search() => view?,
+        view = driver.accept(acceptor, &mut links) => view,
+        never = driver.remind() => match never {},
+        () = driver.run_out_of_time(deadline) => {
+            return Err(Error::join_timed_out(&config.job, config.join_timeout, &driver.waiting_for()));
+        }
+    };
     Ok((view, links))
 }
 
@@ -223,10 +222,18 @@ impl Driver<'_> {
         Error::Join(format!("{} cannot join job '{}': {why}", self.config.name, self.config.job))
     }
 
+    fn waiting_for(&self) -> String {
+        let mut why = self.rendezvous.lock().waiting_for().to_owned();
+        if self.registry.follows_another_secret() {
+            why += "; the job's last run had a different secret, so check this RINGSUM_SECRET";
+        }
+        why
+    }
+
     async fn remind(&self) -> Infallible {
         loop {
             sleep(REMIND_EVERY).await;
-            let line = format!("waiting to join: {}", self.rendezvous.lock().waiting_for());
+            let line = format!("waiting to join: {}", self.waiting_for());
             self.config.log.say(Level::Warning, line);
         }
     }

@@ -14,15 +14,18 @@ use ringsum_secure::random;
 use serde::{Deserialize, Serialize};
 
 use crate::etcd::{self, Process};
-use crate::{Client, Entry, Serial, Store, StoreError};
+use crate::{Client, Entry, Found, Serial, Store, StoreError};
 
 /// A read may have to write, and others may be doing the same.
 const READ_TRIES: usize = 8;
 
 /// One key of a [`Store`]. It must be read and written only through this.
+#[derive(Clone, Copy)]
 pub struct Guarded<'a> {
     pub(crate) store: &'a Store,
     pub(crate) key: &'a str,
+    /// The version of an unverified value that is taken for missing.
+    pub(crate) void: Option<u64>,
 }
 
 /// What a [`Guarded`] key holds.
@@ -64,6 +67,18 @@ enum Check {
 }
 
 impl Guarded<'_> {
+    /// The version and the value, if our secret does not verify them. Anyone may have written them.
+    pub async fn unverified(&self) -> Result<Option<(u64, Option<Vec<u8>>)>, StoreError> {
+        let Found::Unverified(entry) = self.store.find(self.key).await? else { return Ok(None) };
+        let envelope = entry.value.and_then(|bytes| postcard::from_bytes::<Envelope>(&bytes).ok());
+        Ok(Some((entry.version, envelope.and_then(|envelope| envelope.value))))
+    }
+
+    /// Takes the unverified value of this version for deleted. Any other is still an error.
+    pub fn without(self, version: u64) -> Self {
+        Self { void: Some(version), ..self }
+    }
+
     /// The value, rolled back or not. This is cheap, and writes nothing.
     pub async fn peek(&self) -> Result<Option<Vec<u8>>, StoreError> {
         Ok(self.open().await?.1.value)
@@ -171,7 +186,12 @@ impl Guarded<'_> {
     }
 
     async fn open(&self) -> Result<(Entry, Envelope), StoreError> {
-        let mut entry = self.store.read(self.key).await?;
+        let mut entry = match self.store.find(self.key).await? {
+            Found::Unverified(entry) if Some(entry.version) != self.void => {
+                return Err(etcd::unverified(self.key));
+            }
+            found => found.or_missing(),
+        };
         let envelope = entry.value.take().map(|bytes| postcard::from_bytes(&bytes)).transpose();
         Ok((entry, envelope.map_err(|_| StoreError::foreign(self.key))?.unwrap_or_default()))
     }

@@ -40,6 +40,31 @@ pub struct Entry {
     pub value: Option<Vec<u8>>,
 }
 
+/// What a key holds, whoever wrote it.
+#[derive(Clone, Debug)]
+pub enum Found {
+    /// A holder of our secret wrote it, or it is missing.
+    Ours(Entry),
+    /// It is of another secret, or forged. Only etcd can hold such a value.
+    Unverified(Entry),
+}
+
+impl Found {
+    /// What it says, which may be a lie.
+    pub fn unchecked(self) -> Entry {
+        let (Self::Ours(entry) | Self::Unverified(entry)) = self;
+        entry
+    }
+
+    /// What is not ours is taken for missing, and a swap replaces it.
+    pub fn or_missing(self) -> Entry {
+        match self {
+            Self::Ours(entry) => entry,
+            Self::Unverified(entry) => Entry { value: None, ..entry },
+        }
+    }
+}
+
 /// Which write of which life of a key left a value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Serial {
@@ -116,13 +141,21 @@ impl Store {
 
     /// A key whose reader must know if its value may be an old one.
     pub fn guarded<'a>(&'a self, key: &'a str) -> Guarded<'a> {
-        Guarded { store: self, key }
+        Guarded { store: self, key, void: None }
     }
 
     /// Reads a key, and sees every write that finished before the call.
     pub async fn read(&self, key: &str) -> Result<Entry, StoreError> {
+        match self.find(key).await? {
+            Found::Ours(entry) => Ok(entry),
+            Found::Unverified(_) => Err(etcd::unverified(key)),
+        }
+    }
+
+    /// As [`Store::read`], but a value that our secret does not verify is no error.
+    pub async fn find(&self, key: &str) -> Result<Found, StoreError> {
         match &self.client {
-            Client::Embedded(client) => client.read(key).await,
+            Client::Embedded(client) => client.read(key).await.map(Found::Ours),
             Client::Etcd(client) => client.read(key).await,
         }
     }
@@ -157,7 +190,7 @@ impl Store {
             return Ok(answer.value);
         }
         // The swap was sent more than once, and may have lost to its own first copy.
-        if self.read(key).await?.version == write.version {
+        if self.find(key).await?.unchecked().version == write.version {
             return Ok(true);
         }
         Err(StoreError::Unreachable(format!("{} lost its answer to a write of {key}", self.url)))

@@ -75,6 +75,13 @@ impl RunNote {
         self.run == view.run && !self.closed.is_empty()
     }
 
+    /// Whether the run leaves a checkpoint that a run from step 0 would overwrite.
+    pub fn must_be_resumed(&self, view: &View) -> bool {
+        let is_finished = self.is_closing(view) && self.round > 0 && !self.has_error;
+        let has_checkpoint = self.run == view.run && self.checkpoint.is_some();
+        !is_finished && (has_checkpoint || view.must_resume)
+    }
+
     /// The members that are not known to have closed.
     pub fn open<'a>(&self, view: &'a View) -> impl Iterator<Item = &'a Peer> {
         let members = view.members.iter().map(|member| &member.worker);
@@ -224,12 +231,8 @@ impl LastRun {
         self.note.is_closing(&self.view) && closer.is_none()
     }
 
-    /// Whether it leaves a checkpoint that a run from step 0 would overwrite.
     pub fn must_be_resumed(&self) -> bool {
-        let is_finished =
-            self.note.is_closing(&self.view) && self.note.round > 0 && !self.note.has_error;
-        let has_checkpoint = self.note.run == self.view.run && self.note.checkpoint.is_some();
-        !is_finished && (has_checkpoint || self.view.must_resume)
+        self.note.must_be_resumed(&self.view)
     }
 
     /// Why it has not ended.

@@ -23,7 +23,7 @@ use processes::{LiveProcesses, ProcessList};
 
 use crate::failover::{Answer, Failover};
 use crate::url::Url;
-use crate::{Entry, Serial, StoreError, Write};
+use crate::{Entry, Found, Serial, StoreError, Write};
 
 /// All our keys start with this, so that an etcd role can be confined to them.
 const KEY_PREFIX: &str = "/ringsum/";
@@ -46,22 +46,21 @@ impl Client {
         })
     }
 
-    pub async fn read(&self, key: &str) -> Result<Entry, StoreError> {
+    pub async fn read(&self, key: &str) -> Result<Found, StoreError> {
         let request = RangeRequest { key: prefixed(key), ..RangeRequest::default() };
         let response: RangeResponse = self.ask(RANGE, &request).await?.value;
         let Some(found) = response.kvs.first() else {
-            return Ok(Entry { version: MISSING_VERSION, serial: Serial::default(), value: None });
+            let (version, serial) = (MISSING_VERSION, Serial::default());
+            return Ok(Found::Ours(Entry { version, serial, value: None }));
         };
-        let (version, value) = seal::unseal(&self.secret, key, &found.value).ok_or_else(|| {
-            StoreError::Denied(format!(
-                "{KEY_PREFIX}{key} in etcd was written with a different secret, or has been \
-                 altered: use the job's RINGSUM_SECRET, or for a new job a new name"
-            ))
-        })?;
+        let ours = seal::unseal(&self.secret, key, &found.value);
+        let (version, value) =
+            ours.or_else(|| seal::strip(&found.value)).ok_or_else(|| unverified(key))?;
         let cluster = response.header.map_or(0, |header| header.cluster_id);
         let (created, writes) = (found.create_revision as u64, found.version as u64);
         let serial = Serial { cluster, created, writes };
-        Ok(Entry { version, serial, value: Some(value.to_vec()) })
+        let entry = Entry { version, serial, value: Some(value.to_vec()) };
+        Ok(if ours.is_some() { Found::Ours(entry) } else { Found::Unverified(entry) })
     }
 
     /// Asks after etcd's processes, until a majority of its members are found among `process_ids`.
@@ -96,6 +95,13 @@ impl Client {
         };
         self.failover.call(exchange).await
     }
+}
+
+pub(crate) fn unverified(key: &str) -> StoreError {
+    StoreError::Denied(format!(
+        "{KEY_PREFIX}{key} in etcd was written with a different secret, or has been altered: use \
+         the job's RINGSUM_SECRET, or for a new job a new name"
+    ))
 }
 
 fn prefixed(key: &str) -> Vec<u8> {

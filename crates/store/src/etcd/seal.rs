@@ -23,6 +23,12 @@ pub(super) fn unseal<'a>(secret: &Secret, key: &str, sealed: &'a [u8]) -> Option
         .then_some((u64::from_be_bytes(*version), value))
 }
 
+/// The same with no check, so anyone may have written them.
+pub(super) fn strip(sealed: &[u8]) -> Option<(u64, &[u8])> {
+    let (version, value) = sealed.split_last_chunk::<SIGNATURE_LEN>()?.0.split_first_chunk()?;
+    Some((u64::from_be_bytes(*version), value))
+}
+
 fn signed_bytes(key: &str, body: &[u8]) -> Vec<u8> {
     [&(key.len() as u64).to_be_bytes(), key.as_bytes(), body].concat()
 }

@@ -73,10 +73,13 @@ pub trait Backend {
     fn residual_norm(&self) -> Option<f64>;
     /// A round has been refused since its sum overflowed. Until the next step, the residual may be to blame.
     fn note_overflow(&mut self) {}
-    /// Whether, since the last call, a step has counted that dropped a damaged part of the residual.
-    fn take_loss(&mut self) -> bool {
-        false
+    /// The last ring in which a step has counted that dropped a damaged part of the residual. It is
+    /// kept with the residual, and so outlives the process.
+    fn loss(&self) -> Option<u32> {
+        None
     }
+    /// A view has announced that loss.
+    fn forget_loss(&mut self) {}
 
     /// The codec's state and the epoch, for another worker of this run.
     fn save_state(&self, step: u64) -> Vec<u8> {

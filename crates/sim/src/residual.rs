@@ -10,6 +10,8 @@ use crate::tokens::Token;
 pub struct Residual {
     pub stamp: Stamp,
     pub tokens: Rc<[Token]>,
+    /// As in [`Backend::loss`](ringsum_protocol::Backend::loss).
+    pub loss: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -36,7 +38,9 @@ impl ResidualFile {
         match settlement {
             Settlement::Use(slot) => self.current = slot,
             Settlement::StartFromZero(stamp) => {
-                self.slots = [Some(Residual { stamp, tokens: Rc::default() }), None];
+                let of_run = self.slots.iter().flatten().filter(|it| it.stamp.run == stamp.run);
+                let loss = of_run.filter_map(|it| it.loss).max();
+                self.slots = [Some(Residual { stamp, tokens: Rc::default(), loss }), None];
                 self.current = 0;
             }
             Settlement::Wait => {}
@@ -47,10 +51,16 @@ impl ResidualFile {
         self.slots[1 - self.current] = None;
     }
 
-    pub fn seal(&mut self, attempt: Attempt, flushed: bool, tokens: Rc<[Token]>) {
-        let stamp = self.current().expect("a member's residual is settled").stamp;
+    pub fn seal(&mut self, attempt: Attempt, flushed: bool, tokens: Rc<[Token]>, drops: bool) {
+        let &Residual { stamp, loss, .. } = self.current().expect("a member's residual is settled");
+        let loss = drops.then_some(attempt.ring.number).or(loss);
         let version = ResidualVersion { counted: Some(attempt), flushed, ..stamp.version };
-        self.slots[1 - self.current] = Some(Residual { stamp: Stamp { version, ..stamp }, tokens });
+        self.slots[1 - self.current] =
+            Some(Residual { stamp: Stamp { version, ..stamp }, tokens, loss });
+    }
+
+    pub fn forget_loss(&mut self) {
+        self.slots[self.current].iter_mut().for_each(|residual| residual.loss = None);
     }
 
     pub fn commit(&mut self) {

@@ -126,9 +126,8 @@ pub struct Toy {
     diverges: Cell<bool>,
     /// Its residual is to overflow so many more rounds, and then to be left out of one.
     pub damage: Option<u32>,
-    /// The staged residual follows a loss, and then the current one.
+    /// The staged residual follows a loss.
     staged_loss: Cell<bool>,
-    has_lost: bool,
     /// By a job that never ends. The worker would wait for it, and do nothing else ever again.
     pub is_held: Cell<bool>,
     /// It has been, since this was last taken.
@@ -153,7 +152,6 @@ impl Toy {
             diverges: false.into(),
             damage: None,
             staged_loss: false.into(),
-            has_lost: false,
             is_held: false.into(),
             has_diverged: false.into(),
         }
@@ -161,7 +159,7 @@ impl Toy {
 
     fn adopt_staged(&mut self) {
         if self.staged_loss.take() {
-            (self.damage, self.has_lost) = (None, true);
+            self.damage = None;
         }
     }
 
@@ -253,7 +251,8 @@ impl Backend for Toy {
     fn seal(&self, attempt: Attempt, flushed: bool, _: u64) {
         let ours = self.contribution.take();
         self.staged_loss.set(ours.drops_residual);
-        self.change_file(|file| file.seal(attempt, flushed, ours.residual_after[..].into()));
+        let tokens = ours.residual_after[..].into();
+        self.change_file(|file| file.seal(attempt, flushed, tokens, ours.drops_residual));
         self.effects.borrow_mut().push(Effect::Sealed(attempt, ours));
     }
 
@@ -327,8 +326,12 @@ impl Backend for Toy {
         self.damage = self.damage.map(|overflows| overflows.saturating_sub(1));
     }
 
-    fn take_loss(&mut self) -> bool {
-        std::mem::take(&mut self.has_lost)
+    fn loss(&self) -> Option<u32> {
+        self.file.borrow().current()?.loss
+    }
+
+    fn forget_loss(&mut self) {
+        self.change_file(ResidualFile::forget_loss);
     }
 
     fn residual_norm(&self) -> Option<f64> {

@@ -134,10 +134,9 @@ impl Consensus {
         self.proposals.push(proposal);
     }
 
-    /// Has a view announce that we have dropped part of our residual.
-    pub fn report_damage(&mut self) {
-        let (worker, ring) = (self.me().name.clone(), self.view.ring.number);
-        self.propose(Proposal::Damaged { worker, ring });
+    /// Has a view announce that we have dropped part of our residual in `ring`, unless one has.
+    pub fn report_damage(&mut self, ring: u32) {
+        self.propose(Proposal::Damaged { worker: self.me().name.clone(), ring });
     }
 
     pub(super) fn is_current(&self, proposal: &Proposal) -> bool {

@@ -175,11 +175,11 @@ impl<B: Backend> Worker<B> {
         settle.inspect(|_| self.watchdog.note_begun())
     }
 
-    pub fn settled(&mut self, Settled { erased, norm, has_lost }: Settled) {
+    pub fn settled(&mut self, Settled { erased, norm, loss }: Settled) {
         self.watchdog.note_done();
         self.settling.done();
-        if has_lost {
-            self.consensus.report_damage();
+        if let Some(ring) = loss {
+            self.consensus.report_damage(ring);
         }
         norm.into_iter().for_each(|norm| self.consensus.set_residual_norm(norm));
         match erased {

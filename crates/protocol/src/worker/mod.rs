@@ -480,8 +480,8 @@ impl<B: Backend> Worker<B> {
         let codec = (was_late && is_step).then(|| self.backend.read().save_codec(at.step));
         if is_step {
             self.backend.write().commit(at, &mut sums, &results, !round.skipped.is_empty());
-            if self.backend.write().take_loss() {
-                self.consensus.report_damage();
+            if let Some(ring) = self.backend.read().loss() {
+                self.consensus.report_damage(ring);
             }
         } else if round.refusal.as_ref().is_some_and(|it| it.grounds == Grounds::Overflow) {
             self.backend.write().note_overflow();

@@ -32,13 +32,15 @@ pub struct Settle {
     is_member: bool,
     /// The first view announces what an earlier run has left with the job's first workers.
     is_announced: bool,
+    /// The last ring to list a write-off in our name.
+    written_off_in: Option<u32>,
 }
 
 pub struct Settled {
     /// The norm of an earlier run's residual that was erased unannounced, or zero.
     pub(super) erased: Result<f64, String>,
     pub(super) norm: Option<f64>,
-    pub(super) has_lost: bool,
+    pub(super) loss: Option<u32>,
 }
 
 impl Settling {
@@ -65,11 +67,13 @@ impl Settling {
             return None;
         }
         (self.stage, self.is_busy) = (Stage::Underway, true);
+        let ours = view.write_offs.iter().filter(|lost| lost.worker == *name);
         Some(Settle {
             run: view.run,
             version: view.find(name).map(|(_, version)| version),
             is_member,
-            is_announced: view.write_offs.iter().any(|lost| lost.ring == 1 && lost.worker == *name),
+            is_announced: ours.clone().any(|lost| lost.ring == 1),
+            written_off_in: ours.map(|lost| lost.ring).max(),
         })
     }
 
@@ -93,8 +97,10 @@ impl Settle {
         let erases = matches!(settlement, Settlement::StartFromZero(_)) && !self.is_announced;
         let erased = if erases { backend.leftover(self.run) } else { 0.0 };
         let erased = backend.settle(settlement, self.is_member).map(|()| erased);
-        let has_lost = backend.take_loss();
+        if backend.loss().is_some_and(|ring| Some(ring) < self.written_off_in) {
+            backend.forget_loss();
+        }
         let norm = backend.residual_norm().filter(|_| settlement != Settlement::Wait);
-        Settled { erased, norm, has_lost }
+        Settled { erased, norm, loss: backend.loss() }
     }
 }

@@ -335,7 +335,11 @@ impl Backend for Workspace {
         self.overflows = self.overflows.saturating_add(1);
     }
 
-    fn take_loss(&mut self) -> bool {
-        self.residual.take_loss()
+    fn loss(&self) -> Option<u32> {
+        self.residual.loss()
+    }
+
+    fn forget_loss(&mut self) {
+        self.residual.forget_loss();
     }
 }

@@ -33,8 +33,6 @@ pub struct Residual {
     /// As in [`Position::epoch`](ringsum_protocol::Position::epoch), but counting a load that has
     /// yet to commit. Loading a checkpoint changes only this, and leaves the files alone.
     pub epoch: u64,
-    /// A version that counted was staged without some of the one before it.
-    has_lost: bool,
     log: Log,
 }
 
@@ -80,13 +78,7 @@ impl Residual {
                 first.remove();
             }
         })?;
-        Ok(Self {
-            slots: [first, second],
-            current: None,
-            epoch: 0,
-            has_lost: false,
-            log: log.clone(),
-        })
+        Ok(Self { slots: [first, second], current: None, epoch: 0, log: log.clone() })
     }
 
     /// See [`Backend::reread`](ringsum_protocol::Backend::reread).
@@ -103,11 +95,12 @@ impl Residual {
     }
 
     /// The norm of the last residual known to have counted, among those that an earlier life left
-    /// here and whose stamp `matches`. Zero if there is none.
+    /// here and whose stamp `matches`. Zero if there is none, and NaN if only a loss is left.
     pub fn leftover(&mut self, matches: impl Fn(Stamp) -> bool) -> f64 {
         let slot = self.latest(matches).map(|slot| &self.slots[slot]);
+        let is_owed = slot.is_some_and(|slot| slot.loss().is_some());
         let slot = slot.filter(|slot| slot.stamp().is_some_and(|s| !s.version.is_zero(0)));
-        slot.map_or(0.0, |slot| slot.norm().unwrap_or(f64::NAN))
+        slot.map_or(if is_owed { f64::NAN } else { 0.0 }, |slot| slot.norm().unwrap_or(f64::NAN))
     }
 
     fn latest(&mut self, matches: impl Fn(Stamp) -> bool) -> Option<usize> {
@@ -128,9 +121,10 @@ impl Residual {
             Settlement::Use(slot) => {
                 self.current = Some(slot);
                 self.slots[slot].mark_committed();
-                self.has_lost |= self.slots[slot].take_loss();
             }
             Settlement::StartFromZero(stamp) => {
+                let is_of_run = |slot: &&Slot| slot.stamp().is_some_and(|it| it.run == stamp.run);
+                let loss = self.slots.iter().filter(is_of_run).filter_map(Slot::loss).max();
                 // Another run's residual stays until its slot is needed. If this run is abandoned
                 // before its first step, the next one can then announce the loss.
                 let kept = self.latest(|old| old.run != stamp.run);
@@ -139,6 +133,7 @@ impl Residual {
                 }
                 self.current = kept;
                 self.begin_staging();
+                self.slots[self.spare()].set_loss(loss);
                 self.slots[self.spare()].seal(stamp, UNWRITTEN);
                 self.commit();
             }
@@ -170,7 +165,7 @@ impl Residual {
     }
 
     /// What an attempt feeds back for these blocks: zeros, if they have changed since they were
-    /// staged. If the attempt commits, [`Residual::take_loss`] then says so.
+    /// staged. If the attempt commits, [`Residual::loss`] then says so.
     pub fn checked_values(&self, codec: &Codec, blocks: Range<usize>) -> Cow<'_, [f32]> {
         let range = codec.layout().values(blocks.clone());
         // SAFETY: as in `values`.
@@ -199,8 +194,13 @@ impl Residual {
         self.slots[self.spare()].note_staged(blocks, checksum);
     }
 
-    pub fn take_loss(&mut self) -> bool {
-        std::mem::take(&mut self.has_lost)
+    /// See [`Backend::loss`](ringsum_protocol::Backend::loss).
+    pub fn loss(&self) -> Option<u32> {
+        self.slots[self.current?].loss()
+    }
+
+    pub fn forget_loss(&mut self) {
+        self.current.into_iter().for_each(|current| self.slots[current].set_loss(None));
     }
 
     /// Where an attempt writes the next version.
@@ -218,14 +218,15 @@ impl Residual {
         let stamp = self.stamp().expect("a member's residual is settled");
         let version = ResidualVersion { counted: Some(attempt), flushed, ..stamp.version };
         let stamp = Stamp { version, ..stamp };
-        self.slots[self.spare()].seal(stamp, checksum);
+        let staged = &self.slots[self.spare()];
+        staged.set_loss(staged.follows_loss().then_some(attempt.ring.number).or(self.loss()));
+        staged.seal(stamp, checksum);
     }
 
     /// Swaps the staged version in.
     pub fn commit(&mut self) {
         let staged = self.spare();
         self.slots[staged].mark_committed();
-        self.has_lost |= self.slots[staged].take_loss();
         self.current = Some(staged);
     }
 

@@ -29,6 +29,8 @@ const COMMITTED_AT: usize = SEAL_FLOATS - 1;
 /// Where the words up to that one have the last holder's [`Home::store`], and then zeros.
 const STORE_AT: usize = SEAL_FLOATS / 4;
 const STORE_BYTES: usize = 4 * (COMMITTED_AT - STORE_AT);
+/// Where one word, just before those, has [`Slot::loss`].
+const LOSS_AT: usize = STORE_AT - 1;
 /// The checksum of a version that has never counted. It stands for zeros, whatever the slot holds.
 pub const UNWRITTEN: u64 = 0;
 
@@ -53,7 +55,7 @@ pub struct Slot {
     /// Of the values, unless a step staged them. The protocol hears of those with our vote.
     norm: Option<f64>,
     pieces: RwLock<Pieces>,
-    /// It was staged without some of the version before it, and nobody has been told.
+    /// It is being staged without some of the version before it.
     follows_loss: AtomicBool,
 }
 
@@ -136,8 +138,23 @@ impl Slot {
         !self.follows_loss.swap(true, Relaxed)
     }
 
-    pub fn take_loss(&mut self) -> bool {
-        std::mem::take(self.follows_loss.get_mut())
+    pub fn follows_loss(&self) -> bool {
+        self.follows_loss.load(Relaxed)
+    }
+
+    /// The ring that last dropped a part of this version or an earlier one, until a view says so.
+    pub fn loss(&self) -> Option<u32> {
+        Some(self.on_loss_word(|word| word.to_bits())).filter(|&ring| ring > 0)
+    }
+
+    pub fn set_loss(&self, ring: Option<u32>) {
+        self.on_loss_word(|word| *word = f32::from_bits(ring.unwrap_or(0)));
+    }
+
+    fn on_loss_word<T>(&self, act: impl FnOnce(&mut f32) -> T) -> T {
+        let (_page, at) = (self.stamp.lock(), self.home.values + LOSS_AT);
+        // SAFETY: as in `write_seal`.
+        act(&mut unsafe { self.floats.slice_mut(at..at + 1) }[0])
     }
 
     /// Declares the values, which have this checksum, to be the version that `stamp` names.
@@ -157,8 +174,8 @@ impl Slot {
     fn write_seal(&self, stamp: Option<Stamp>, seal: u64) {
         let mut current = self.stamp.lock();
         let bytes = encode(&(stamp, seal));
-        // SAFETY: through `&self`, the seal's page is reached only here, under the lock.
-        let page = unsafe { self.floats.slice_mut(self.home.values..self.home.values + STORE_AT) };
+        // SAFETY: through `&self`, the seal's page is reached only under the lock.
+        let page = unsafe { self.floats.slice_mut(self.home.values..self.home.values + LOSS_AT) };
         bytemuck::cast_slice_mut(page)[..bytes.len()].copy_from_slice(&bytes);
         *current = stamp;
     }

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ringsum_protocol::rendezvous::RunNote;
 use ringsum_protocol::{RingId, Stored, View};
 
 use crate::rng::Rng;
@@ -23,6 +24,8 @@ pub struct Store {
     /// Every state that it has been in during this run of the job.
     pub backups: Vec<Backup>,
     pub down_until: Duration,
+    /// Of all that a run notes, only its last commit is simulated here.
+    pub note: RunNote,
     /// When it last came back with nothing, as the embedded coordinator does.
     emptied: Option<Duration>,
 }
@@ -40,6 +43,7 @@ impl Store {
         (self.version, self.view, self.signpost) = (version, view, None);
         self.lacks_process_ids = true;
         self.written.clear();
+        self.note = RunNote::default();
     }
 
     /// As in `ringsum_store::Guarded`, the first read after a restart casts doubt on the view.

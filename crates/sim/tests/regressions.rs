@@ -58,9 +58,7 @@ fn a_member_whose_only_neighbour_is_cut_off_is_found_in_time() {
     assert_eq!(sweep(0..1000, Some(&script.parse().unwrap()), 4, 1).1, []);
 }
 
-/// Expected to fail: see journal/bugs/workers-that-miss-the-last-commit.md.
 #[test]
-#[should_panic(expected = "within 20s w2 w4 dead")]
 fn workers_that_miss_the_last_commit_end_though_the_others_have_closed() {
     let script = "ring 5 min 3\nawait all counts\nawait w2 votes\nawait w4 votes\nclose w1-w4\n\
                   mute w0 to w2 w4\nawait w1 w3 dead\nkill w0\nheal\nwithin 20s w2 w4 dead";

@@ -9,6 +9,7 @@ use crate::blocked::Blocked;
 use crate::commit_tree::{self, Votes};
 use crate::decide::Proposal;
 use crate::message::Body;
+use crate::rendezvous::{LastCommit, RunNote};
 use crate::reports::{Fault, Progress, Report, Reports};
 use crate::skipping::Role;
 use crate::succession::{Standing, Successor, check_acks};
@@ -239,6 +240,27 @@ impl Consensus {
         {
             let ours = Suspicion { suspect, observer: self.rank };
             change.gossip.has_news |= change.reports.suspicions.withdraw(ours);
+        }
+    }
+
+    /// For the run's note, when we close.
+    pub fn last_commit(&self) -> LastCommit {
+        LastCommit { ring: self.view.ring, position: self.position }
+    }
+
+    /// Whether we are ready with an attempt whose fate no view is about to tell. All who know it may
+    /// have closed, so the driver should [`read_note`](Self::read_note) after each read of the store.
+    pub fn may_have_missed_a_commit(&self) -> bool {
+        self.blocked().is_some() && matches!(self.progress, Progress::Ready(_))
+    }
+
+    /// A member's note is as good as its report.
+    pub fn read_note(&mut self, note: &RunNote, now: Duration) {
+        if let Some(LastCommit { ring, position }) = note.last_commit
+            && (note.run, ring) == (self.view.run, self.view.ring)
+            && self.is_stopped()
+        {
+            self.commit_if_passed(position, now);
         }
     }
 

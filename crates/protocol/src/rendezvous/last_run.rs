@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::names::some_of;
-use crate::view::{Incarnation, Launch, Peer, View, fingerprint};
+use crate::view::{Incarnation, Launch, Peer, Position, RingId, View, fingerprint};
 
 /// Refusals that last this long come from no firewall that is being reloaded.
 pub const REFUSED_FOR: Duration = Duration::from_secs(5);
@@ -36,9 +36,24 @@ pub struct RunNote {
     pub has_error: bool,
     /// The first round at which a script took a checkpoint, or 0 if one is known to be on a disk.
     pub checkpoint: Option<u64>,
+    /// The furthest that a member had come when it closed. Others may have missed that commit.
+    pub last_commit: Option<LastCommit>,
+}
+
+/// Where a member of `ring` stood when it closed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LastCommit {
+    pub ring: RingId,
+    pub position: Position,
 }
 
 impl RunNote {
+    pub fn add_commit(&mut self, commit: LastCommit) {
+        if self.last_commit.is_none_or(|last| last.position.round < commit.position.round) {
+            self.last_commit = Some(commit);
+        }
+    }
+
     /// Whatever closed before this round, the run has gone on without it.
     pub fn reach(&mut self, round: u64) {
         if round > self.round {

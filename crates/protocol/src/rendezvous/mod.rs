@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::last_run::{Heard, LastRun};
-pub use self::last_run::{Orders, REFUSED_FOR, RunNote, SILENT_FOR};
+pub use self::last_run::{LastCommit, Orders, REFUSED_FOR, RunNote, SILENT_FOR};
 pub use self::messages::{Action, Closed, Doubt, Event, JobConfig, Query, Refusal, Reply};
 use self::roster::Roster;
 use crate::decide::{Founder, bootstrap};

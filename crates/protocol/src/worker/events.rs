@@ -17,6 +17,7 @@ use crate::frame::Frame;
 use crate::history::shard::Shard;
 use crate::message::Message;
 use crate::refusal::{Grounds, Refusal};
+use crate::rendezvous::RunNote;
 use crate::reports::Fault;
 use crate::skipping::Role;
 use crate::transfer::{Manifest, Request, Response, Transfer, Unreachable};
@@ -60,6 +61,10 @@ impl<B: Backend> Worker<B> {
 
     pub fn store_swapped(&mut self, result: Result<(), String>, now: Duration) {
         self.consensus.store_swapped(result, now);
+    }
+
+    pub fn read_note(&mut self, note: &RunNote, now: Duration) {
+        self.consensus.read_note(note, now);
     }
 
     pub fn challenged(&mut self, standing: Option<u64>, now: Duration) {

@@ -78,6 +78,9 @@ impl Node {
                     worker.store_read(stored, now);
                     worker.consensus().view().clone()
                 });
+                if view.is_some() {
+                    node.look_for_a_missed_commit().await;
+                }
                 // A worker that has slept through several views looks nothing up, since it is still
                 // a member of its own.
                 if let Some(view) = view

@@ -114,13 +114,14 @@ impl Node {
 
     /// Waits a moment for the store. A worker that has failed or ended closes nothing.
     pub fn note_closing(&self, finished: bool) {
-        let (view, round, is_member) = {
+        let (view, round, commit) = {
             let worker = &self.state.lock().worker;
             if worker.failure().is_some() {
                 return;
             }
             let consensus = worker.consensus();
-            (consensus.view().clone(), worker.latest().round, consensus.rank().is_some())
+            let commit = consensus.rank().map(|_| consensus.last_commit());
+            (consensus.view().clone(), worker.latest().round, commit)
         };
         let (run, Config { job, name, rank, .. }) = (view.run, &self.config);
         // Before the first step, a script that closes and joins is trying its set-up again.
@@ -130,16 +131,17 @@ impl Node {
             let round = if rank.is_some() && finished { u64::MAX } else { round };
             CLOSED.lock().push((job.clone(), name.clone(), Closed { run, round }));
         }
-        if !is_member {
-            return;
-        }
+        let Some(commit) = commit else { return };
         if finished {
             crate::last_close::remember(&self.config, run, round);
         }
         let (done, ended) = channel::<()>();
         self.spawn(|node| async move {
             let amend = if finished { RunNote::close } else { RunNote::fail };
-            let close = |note: &mut RunNote| amend(note, node.me().incarnation, round);
+            let close = |note: &mut RunNote| {
+                amend(note, node.me().incarnation, round);
+                note.add_commit(commit);
+            };
             let trying = async {
                 for _ in 0..(TRIES_OF_A_RING / view.members.len()).clamp(1, MOST_TRIES) {
                     if !matches!(node.registry.amend_note(run, close).await, Ok(false)) {
@@ -151,6 +153,14 @@ impl Node {
             drop(done);
         });
         _ = ended.recv_timeout(LONGEST_WAIT);
+    }
+
+    pub(super) async fn look_for_a_missed_commit(&self) {
+        if self.state.lock().worker.consensus().may_have_missed_a_commit()
+            && let Ok(note) = self.registry.note().await
+        {
+            self.update(|state, now| state.worker.read_note(&note, now));
+        }
     }
 
     /// For a worker that can reach no member: ends it, if they have closed and none is left.

@@ -168,7 +168,13 @@ impl Process {
                 };
                 self.worker.link_failed(peer, fault, now);
             }
-            Input::Read(result) => self.worker.store_read(result, now),
+            Input::Read(result) => {
+                let has_view = result.as_ref().is_ok_and(|stored| stored.view.is_some());
+                self.worker.store_read(result, now);
+                if has_view && self.consensus().may_have_missed_a_commit() {
+                    self.worker.read_note(&env.store.note, now);
+                }
+            }
             Input::Swapped(result) => self.worker.store_swapped(result, now),
             Input::LookedUp(view) => self.worker.looked_up(view.as_deref()),
             Input::Query(from, id, query) => self.answer(&from, id, query, env),

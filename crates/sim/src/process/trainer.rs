@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ringsum_protocol::rendezvous::RunNote;
 use ringsum_protocol::transfer::{self, Chunk, Outline};
 use ringsum_protocol::{
     Backend, Call, Checkpoint, Error, Goal, NON_FINITE_LIMIT, Performed, Position, Task, Turn,
@@ -511,6 +512,13 @@ impl Process {
     fn close(&mut self, env: &mut Env) {
         if !self.consensus().is_flushed() {
             env.checker.forfeits(self.name);
+        }
+        if self.consensus().rank().is_some() && env.reaches_store(self.host()) {
+            let (note, run) = (&mut env.store.note, self.consensus().view().run);
+            if note.run != run {
+                *note = RunNote { run, ..RunNote::default() };
+            }
+            note.add_commit(self.consensus().last_commit());
         }
         self.worker.close(env.now());
         self.worker.advance(env.now());

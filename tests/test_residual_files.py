@@ -85,9 +85,6 @@ def test_a_worker_announces_its_damaged_residual_before_it_leaves(job: Job, _rac
         assert [(lost.worker, math.isnan(lost.norm)) for lost in ring.write_offs] == [("w2", True)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="word of the damage dies with the process"
-)
 def test_a_damaged_residual_is_announced_though_its_worker_dies_first(job: Job) -> None:
     settings = {"workers": 2, "min_workers": 2, "bits": 2}
     command = [sys.executable, "-c", DAMAGES_ITS_RESIDUAL, job.coordinator.url, str(job.state_dir)]
@@ -120,3 +117,37 @@ def test_another_job_of_the_same_name_leaves_a_residual_alone(job: Job, is_down:
     crash(rings[1])
     restarted = job.join("w1", workers=3)
     assert bits_of(restarted.residuals()) == residual
+
+
+def die_in_a_flush_that_drops_damage(job: Job) -> ringsum.Ring:
+    """Returns the survivor. The victim's residual is zero, and so has nothing to write off."""
+    command = [sys.executable, "-c", DAMAGES_ITS_RESIDUAL, job.coordinator.url, str(job.state_dir)]
+    with subprocess.Popen(command, env=os.environ | {"RINGSUM_FAILPOINT": "committed@1"}) as victim:
+        try:
+            ring = job.join("w0", SHAPES, workers=2, min_workers=2, bits=2)
+            ring.request_flush(1)
+            for _ in range(2):
+                ring.allreduce(gradient(SHAPES))
+            assert victim.wait() == -signal.SIGKILL
+        finally:
+            victim.kill()
+    return ring
+
+
+def test_the_next_run_announces_damage_that_a_last_flush_dropped(job: Job) -> None:
+    crash(die_in_a_flush_that_drops_damage(job))
+    for ring in job.found(2, SHAPES, min_workers=2, bits=2):
+        assert [(lost.worker, math.isnan(lost.norm)) for lost in ring.write_offs] == [("w1", True)]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only its disk knew")
+def test_damage_that_a_flush_dropped_is_announced_though_its_machine_is_lost(job: Job) -> None:
+    ring = die_in_a_flush_that_drops_damage(job)
+    for path in job.state_dir.glob("*.w1.residual.*"):
+        path.unlink()
+    rings = [ring, job.join("w1", SHAPES, workers=2, min_workers=2, bits=2)]
+    list(rings[1].catch_up())
+    for _ in range(10):
+        job.each(rings, lambda ring: ring.allreduce(gradient(SHAPES)))
+    if not ring.write_offs:
+        pytest.fail("no write-off tells of the damage")

@@ -15,6 +15,8 @@ import numpy as np
 import pytest
 import ringsum
 from ringsum import drafts
+from ringsum.watch.observer import Observer
+from ringsum.watch.status import State
 from support import until
 from threaded_job import Job, crash
 
@@ -327,6 +329,14 @@ def test_a_ring_between_two_steps_shows_an_empty_store_where_it_is(job: Job) -> 
     job.coordinator.close()
     job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
     until(is_found)
+
+
+def test_the_status_tells_of_a_ring_that_the_store_has_lost(job: Job) -> None:
+    step(job, job.found(2, SHAPES))
+    job.coordinator.close()
+    job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
+    observer = Observer(job.coordinator.url, "default")
+    until(lambda: observer.look().state != State.NOT_RUNNING)
 
 
 def test_a_restart_that_comes_after_the_end_is_told_that_the_job_has_finished(job: Job) -> None:

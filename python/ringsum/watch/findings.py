@@ -64,6 +64,11 @@ def of_no_answer(job: str, unanswered: Sequence[Mapping[str, str]]) -> tuple[Sta
     return State.UNREACHABLE, Finding(Cause.JOB, text, fix)
 
 
+def of_lost_view(job: str) -> Finding:
+    text = f"job '{job}' is running, but the store has lost its ring"
+    return Finding(Cause.STORE, text, "Its members put that back within two steps.")
+
+
 def of_rendezvous(rendezvous: Rendezvous) -> Finding:
     missing = _missing(rendezvous)
     text = f"{len(rendezvous.present)} of {rendezvous.workers} workers have arrived"

@@ -46,6 +46,8 @@ class Observer:
         if not seen["metrics"]:
             state, finding = findings.of_no_answer(self.job, seen["unanswered"])
             return self._status(state, [finding])
+        if not seen["ring"]:
+            return self._status(State.CHANGING, [findings.of_lost_view(self.job)])
         ring, metrics = _ring(seen["ring"]), _metrics(seen["metrics"])
         return self._status(
             _state(metrics),

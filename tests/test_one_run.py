@@ -109,9 +109,6 @@ def test_a_requeued_job_starts_on_etcd_with_a_new_secret(
             job.each(rings, crash)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ringsum.JoinError, reason="a new secret looks like a mistyped one"
-)
 def test_a_finished_job_is_launched_again_on_etcd_with_a_new_secret(
     job: Job, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -1,0 +1,126 @@
+"""etcd keeps a job's keys for good, and its next launch may have another secret."""
+
+import base64
+import contextlib
+import json
+import urllib.request
+from collections.abc import Iterator
+from typing import Any
+
+import pytest
+import ringsum
+from ringsum.lab.site import Site
+from ringsum.lab.stores import StoreKind
+from ringsum.watch.observer import Observer
+from ringsum.watch.status import State
+from support import until
+from threaded_job import Job, crash
+
+SHAPES = {"w": (8,)}
+OLD, NEW, WRONG = (digit * 32 for digit in "012")
+
+
+class Launcher:
+    def __init__(self, job: Job, url: str) -> None:
+        self.job, self.url = job, url
+
+    def join(self, name: str, secret: str, **settings: Any) -> ringsum.Ring:
+        settings = {"workers": 2, "coordinator": self.url, "secret": secret, **settings}
+        return self.job.join(name, SHAPES, **settings)
+
+    def launch(self, secret: str) -> list[ringsum.Ring]:
+        rings = self.job.each(["w0", "w1"], lambda name: self.join(name, secret))
+        self.job.step(rings)
+        return rings
+
+    def finish(self, secret: str) -> None:
+        for ring in self.launch(secret):
+            ring.close()
+
+    def assert_refused(self, secret: str) -> None:
+        for error in self.job.errors(["w0", "w1"], lambda name: self.join(name, secret)):
+            assert isinstance(error, ringsum.JoinError)
+            assert "was written with a different secret" in str(error)
+
+    def call_etcd(self, method: str, key: str, **fields: str) -> Any:
+        fields["key"] = base64.b64encode(f"/ringsum/ringsum/default/{key}".encode()).decode()
+        url = f"{self.url.replace('etcd:', 'http:').split(',')[0]}/v3/kv/{method}"
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(url, json.dumps(fields).encode()) as answer:
+            return json.load(answer)
+
+
+@pytest.fixture
+def etcd(job: Job, monkeypatch: pytest.MonkeyPatch) -> Iterator[Launcher]:
+    for name in ("SLURM_RESTART_COUNT", "SLURM_JOB_ID"):
+        monkeypatch.delenv(name, raising=False)
+    with contextlib.closing(Site(None)) as site:
+        store = StoreKind.ETCD.create(site, "unused")
+        store.start()
+        yield Launcher(job, store.url)
+        job.each(job._rings, ringsum.Ring.close)  # While it is up, or each would wait for it.
+
+
+def test_any_secret_follows_a_finished_run_and_none_a_live_one(etcd: Launcher) -> None:
+    for secret, other in [(OLD, NEW), (NEW, OLD), (OLD, NEW), (WRONG, OLD)]:
+        rings = etcd.launch(secret)
+        etcd.assert_refused(other)
+        etcd.job.step(rings)
+        etcd.job.each(rings, ringsum.Ring.close)
+
+
+def test_a_mistyped_secret_that_comes_first_shuts_nobody_out(etcd: Launcher) -> None:
+    etcd.finish(OLD)
+    mistyped = etcd.job.start(etcd.join, "w1", WRONG)
+    until(lambda: Observer(etcd.url, "default", WRONG).look().state == State.FORMING)
+    etcd.launch(NEW)
+    assert "different secret" in str(mistyped.exception())
+
+
+def test_of_two_launches_with_new_secrets_one_runs(etcd: Launcher) -> None:
+    etcd.finish(OLD)
+    launches = [etcd.job.start(etcd.join, secret[0], secret, workers=1) for secret in (NEW, WRONG)]
+    assert sorted(each.exception() is None for each in launches) == [False, True]
+
+
+def test_a_run_has_finished_only_once_its_last_member_has_gone(etcd: Launcher) -> None:
+    saver, other = etcd.launch(OLD)
+    other.close()
+    etcd.assert_refused(NEW)
+    crash(saver)  # As if it had failed to note its close.
+    etcd.launch(NEW)
+
+
+def test_a_new_secret_does_not_follow_a_run_that_was_killed(etcd: Launcher) -> None:
+    etcd.job.each(etcd.launch(OLD), crash)
+    etcd.assert_refused(NEW)
+
+
+def test_a_new_secret_does_not_start_beside_a_requeue(
+    etcd: Launcher, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    etcd.finish(OLD)
+    monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
+    etcd.launch(NEW)
+    monkeypatch.delenv("SLURM_RESTART_COUNT")
+    etcd.assert_refused(WRONG)
+
+
+def test_a_requeued_task_finds_a_run_that_followed_another_secret(
+    etcd: Launcher, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    etcd.finish(OLD)
+    _, lost = etcd.launch(NEW)
+    crash(lost)
+    monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
+    assert Observer(etcd.url, "default", NEW).look().ring is not None
+
+
+def test_a_live_run_takes_a_forged_finish_for_the_loss_of_its_keys(etcd: Launcher) -> None:
+    etcd.finish(OLD)
+    finish = {key: etcd.call_etcd("range", key)["kvs"][0]["value"] for key in ("run", "ring")}
+    rings, observer = etcd.launch(NEW), Observer(etcd.url, "default", NEW)
+    until(lambda: etcd.call_etcd("range", "run")["kvs"][0]["value"] != finish["run"])
+    for key, value in finish.items():
+        etcd.call_etcd("put", key, value=value)
+    until(lambda: etcd.job.step(rings) and observer.look().ring is not None)

@@ -331,6 +331,19 @@ def test_a_ring_between_two_steps_shows_an_empty_store_where_it_is(job: Job) -> 
     until(is_found)
 
 
+def test_newcomers_that_waited_for_the_store_do_not_replace_the_ring_that_it_forgot(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    step(job, rings := job.found(2, SHAPES))
+    job.coordinator.close()
+    settings = {"workers": 2, "state_dir": job.state_dir / "other machines"}
+    newcomers = [job.start(job.join, ring.name, SHAPES, **settings) for ring in rings]
+    until(lambda: caplog.text.count("waiting to join") >= 2)
+    job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
+    assert all("already running" in str(each.exception()) for each in newcomers)
+    step(job, rings)
+
+
 def test_the_status_tells_of_a_ring_that_the_store_has_lost(job: Job) -> None:
     step(job, job.found(2, SHAPES))
     job.coordinator.close()

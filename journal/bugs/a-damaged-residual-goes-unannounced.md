@@ -1,6 +1,6 @@
 # A damaged residual was dropped, and no view said so
 
-**Fixed**, for a worker that lives. **Open** for one that dies first.
+**Fixed**, for a worker that lives or restarts. **Open** for one that drops the part in a flush, and whose files are then lost.
 
 **How it showed.** In the simulator, once residuals could rot. Only the worker's own log told of the loss, and `write_offs`
 never did, if the worker was evicted just after that step, or found the damage in the flush that let it leave.
@@ -12,18 +12,32 @@ before the commit, which tells of the damage, had been carried out.
 
 **Test.** The scripts `a_loss_is_announced_though_its_worker_is_evicted_first` and `a_leaver_announces_its_loss_first`.
 
-**Cost.** A leaver with such a loss must be admitted again before it goes. A worker that dies first still tells only its log.
+**Cost.** A leaver with such a loss must be admitted again before it goes.
 
 **Attack.** It was read. `flipped_residual_bit` announced its damage in 21 jobs of 22. The other, on busy cores, had right sums and no write-off, and its log was not
 kept: the job may have ended before the next view, or both flips may have met the spare file.
 
-## Still open: the worker dies first
+## The worker dies first
 
-Word of the damage is only in the process's memory, from the commit that drops the part until a view announces it. The residual's
-file is sound again by then, so a restart takes it up and has nothing to report. The loss is a part of one residual, which was
-already beyond repair, and no sum is wrong.
+Word of the damage was only in the process's memory, from the commit that dropped the part until a view announced it. The file was sound again
+by then, so a restart had nothing to report.
 
-`test_a_damaged_residual_is_announced_though_its_worker_dies_first` kills the worker just after that commit, and is expected to fail.
+**Fix.** The seal's page has the number of the ring that dropped the part. It is written before the seal, passed on to each later version, and cleared
+once a later view lists a write-off in the worker's name. A restart proposes it again. A new run announces it with what the last one left, as NaN if
+that is otherwise zero. A worker that never returns has its whole residual written off anyway.
 
-**Left to try:** seal a mark of the loss into the residual's header, and clear it once a view has announced it. That changes the
-file's format, and there was no time to test it.
+**Test.** `test_a_damaged_residual_is_announced_though_its_worker_dies_first` and `test_the_next_run_announces_damage_that_a_last_flush_dropped`.
+The simulator's files keep the word too.
+
+**Cost.** One word in the seal's page. A death between the view and the clearing may announce a loss twice, if a new run follows.
+
+## Still open: the step was a flush, and the files are lost
+
+The residual is then zero, so nothing is written off, and only the lost files knew. No sum is wrong.
+`test_damage_that_a_flush_dropped_is_announced_though_its_machine_is_lost` is expected to fail.
+
+The others would have to hear of it before the step can commit. The vote cannot tell them, since a view may commit a step for which the dead
+worker never voted. Nor can the roll, which may leave before the damaged chunk is checked. A write-off for every worker that dies after a flush
+would break the promise that a zero residual is never written off.
+
+**Left to try:** a flag in each chunk's frame, which relays pass on as they do a refusal.

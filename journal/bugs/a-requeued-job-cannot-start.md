@@ -1,7 +1,6 @@
 # A requeued Slurm job could never start on etcd
 
-**Fixed**, for a requeue that Slurm announces. **Open** for a finished job that is launched again by hand with a new secret:
-`test_a_finished_job_is_launched_again_on_etcd_with_a_new_secret` is expected to fail, and the last section has what is left to try.
+**Fixed**, for a requeue that Slurm announces, and for a finished job that is launched again with a new secret.
 
 **How it showed.** The guide's script drew a new secret at each start, under the same job's name, and every worker was
 refused the first run's keys (`requeued_job_cannot_start`).
@@ -20,26 +19,27 @@ Slurm does.
 `SLURM_RESTART_COUNT` to find it.
 
 **Attack.** The rule on `SLURM_RESTART_COUNT` took a part of the job for the whole: see
-`a-requeued-task-shuns-its-running-job.md`. The reproducer was not rerun.
+`a-requeued-task-shuns-its-running-job.md`.
 
-## Why the reproducer as written must be refused
+## A new secret after a finished run
 
-It draws a new secret and does not set `SLURM_RESTART_COUNT`, which Slurm sets at every requeue. Its workers then see
-a job's keys that their secret does not verify, and nothing else. So do workers that are given a wrong secret while
-that job is running, and they need the opposite answer: with keys of their own, enough of them would begin a second
-run beside the first, and both would write the same checkpoints.
+The reproducer as written sets no `SLURM_RESTART_COUNT`. Its workers see keys that their secret does not verify, as do workers that are
+given a wrong secret while the job runs. But its first run has finished, and the keys can be read without the secret.
 
-Nothing that they can trust tells the two apart. They cannot ask the members, who refuse their secret. They could read
-an unverified mark that the run has finished, or its members' addresses, but then whoever can write to etcd could send
-a running job's restarts off to a second run, and it is promised that such a one cannot steer the job. A preempted run
-leaves no such mark anyway. The refusal is aloud, comes before any damage, and names the secret.
+**Fix** (`registry.rs`). A view of another secret is taken for deleted if the note beside it says that members have closed, no checkpoint is
+owed a resume, and the other members refuse a bare TCP connection. Three things could go wrong with that:
 
-**A second opinion.** The argument from etcd's writers is not enough, since such a one can already delete the keys. And the
-reproducer's first run does finish. So newcomers could trust an unverified mark of that, in one of two ways. Neither was built.
+- *The finish is not verified.* But members of a live run treat a forged one as they treat the loss of their keys, and put their view back. So
+  the forger gains only what deleting the keys gave already.
+- *A mistyped secret comes first.* Each new secret has a rendezvous key of its own, and the view is replaced only by a full roster. So one worker
+  overwrites nothing.
+- *Two launches come with two secrets.* They swap the same key, and the loser is refused. A requeue that takes keys of its own leaves a mark, after which
+  the usual keys never count as finished.
 
-- They overwrite the keys. But the reproducer's first worker sees just what one mistyped secret sees, if it comes first when
-  a finished job is launched again. That one worker would then lock all the others out for good, where now it alone is refused.
-- They take keys of their own. Then two launches with different secrets no longer see each other, unless every `join` also
-  lists all the job's keys and judges runs that it cannot verify. That is a new layout of the store.
+A run that was killed, or whose unnoted members are silent, still refuses another secret. It may be alive, and nobody can ask it.
 
-Either would serve only a finished run, which Slurm does not requeue unasked, and a real requeue sets the variable.
+**Test.** `test_a_finished_job_is_launched_again_on_etcd_with_a_new_secret`, and `tests/test_new_secret.py` for the cases above. The reproducer says OK
+as written.
+
+**Cost.** The worker with the mistyped secret waits, and names the secret every 10 s, where it was refused at once. A run that followed another secret reads etcd
+two more times to find its rendezvous. Whoever can write to etcd can have workers open connections, on which nothing is sent, to addresses of its choice.

@@ -1,6 +1,6 @@
 # A run that the store has forgotten can get a rival
 
-**Given up**, for newcomers that have never seen the run's view and a ring that is silent. Two other cases are fixed.
+**Given up**, for newcomers that have never seen the run's view and a ring that is silent. Three other cases are fixed.
 
 **How it showed.** The coordinator restarts empty, and `workers` newcomers arrive before the ring has restored it. They begin at step 0.
 
@@ -11,16 +11,21 @@
 - Newcomers that were waiting for a silent run forgot it when the store did, and began at once, with no word of its checkpoint. They now keep
   what they have seen, and wait on.
 - A live ring told an empty store where it was only at its next steps, which may be minutes away. It now does at its first read, within 2 s.
+- Newcomers that waited for the store to come back nearly always beat that read, since they ask ten times a second. In 8 tries of 8 they began a run
+  beside a healthy ring. A host that has found the store down, and then empty, now waits 7 s, and in 8 tries of 8 was told of the ring.
 
 **Why no more is possible.** Take a job's first launch, and a launch on fresh machines while the old ring is frozen and the coordinator has an
 empty disk. The store, the newcomers' disks and every packet that they get are the same in both. The first must start, and the second must not.
 To wait `RINGSUM_REPLACE_AFTER` at every empty store would hold up every `ringsum run` for ten minutes. A disk for the coordinator, or a look at the
 residuals that old processes hold on the same machine, only moves the case to an empty disk or another machine; etcd is the store with a disk.
+Newcomers that all arrive within the live ring's 2 s, and never saw the store down, also see a first launch. Only a wait at every start would stop them.
 The frozen ring reads the store before its next step, and ends. One that is cut off stops when [its lease](a-cut-off-ring-gets-a-rival.md) does.
 
 **Test.** `newcomers_go_on_waiting_for_a_silent_run_when_the_store_forgets_it` and `test_a_ring_between_two_steps_shows_an_empty_store_where_it_is`.
+`newcomers_give_a_live_ring_time_to_find_a_store_that_has_come_back` and `test_newcomers_that_waited_for_the_store_do_not_replace_the_ring_that_it_forgot`.
 `test_newcomers_do_not_replace_a_silent_run_that_the_store_has_forgotten` is expected to fail.
 
-**Cost.** To restart the coordinator no longer cuts the newcomers' wait short. `RINGSUM_REPLACE_AFTER=0` does.
+**Cost.** To restart the coordinator no longer cuts the newcomers' wait short. `RINGSUM_REPLACE_AFTER=0` does. A job whose workers start before its
+store begins 7 s later.
 
 **Attack.** Only read. The two launches do look the same, so the reason to give up is sound.

@@ -19,4 +19,5 @@ error then says, as before, that none has handed it over.
 
 **Cost.** None: only the message changes. That such a job ends is still a known issue.
 
-**Attack.** None: it was among the last fixes.
+**Attack.** By reading: only the first reason was withdrawn, so a store that had failed once and then answered was still blamed while the
+members were being called. Any answer now withdraws the blame (`a_store_that_has_come_back_is_not_blamed`).

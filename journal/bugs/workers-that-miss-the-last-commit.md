@@ -1,6 +1,6 @@
 # Workers that miss the last commit never learn it
 
-**Open.**
+**Fixed.**
 
 **How it showed.** In the check of the promises (seed 136474172): a NumPy job of 5 workers with `min_workers=3`, whose script does not call
 `collectives.finish()`. Rank 0 was killed as the last commit spread. Two workers got it, closed and exited 0. The other two raised
@@ -10,12 +10,13 @@
 know it can go. Those that are left are too few for a view. Nor are they told that the job has finished: `end_if_finished` is only for a
 worker that has been evicted or can reach no member, and these are members that reach one another.
 
-**Test.** `workers_that_miss_the_last_commit_end_though_the_others_have_closed`, in the simulator, is expected to fail. The scripts have a new
-deed for it, `close`. 20 seeds of 200 end as the record did, and none does if rank 0's commit is let through.
+**Fix.** A member that closes already writes to the run's note, and now adds its ring and position. A member that has voted, and is blocked, reads the
+note after each read of the store. It takes that position as it would the same member's report, and so commits, and its caller is given the step.
+To have `close()` wait for the others was not chosen, since that would change how every healthy job ends, and its wait would need a bound.
 
-**Left to try.** Neither was built, since each changes how every job ends, and there was no time to test that.
+If no closer could write the note, or the store has lost it, nobody who lives knows the outcome, and `OutcomeUnknown` is the true answer. `finish()` needs no store.
 
-- `close()` stays, for a bounded time, until each member that lives has shown that it has the last round. `finish()` does that already, so
-  a script that calls it has the remedy.
-- A blocked member reads the run's note, and ends aloud if members have closed at a round that it lacks. It must not end a ring that a
-  restart could still carry on. The simulator's workers write no note, so this one needs a test with processes.
+**Test.** `workers_that_miss_the_last_commit_end_though_the_others_have_closed`, in the simulator, whose closers now leave that part of the note. 20 seeds of 200
+failed before. `test_a_worker_learns_the_last_commit_from_those_that_have_closed` has real sockets and a real store.
+
+**Cost.** The note has a new field. A blocked member that has voted reads the store twice as often.

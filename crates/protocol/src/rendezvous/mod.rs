@@ -23,6 +23,8 @@ use crate::names::some_of;
 use crate::view::{Incarnation, Peer, Quorum, View};
 
 const HOST_LOOKS_EVERY: Duration = Duration::from_secs(1);
+/// A live ring finds a store that has come back empty within this: a call that hangs, and the next.
+const RING_FINDS_THE_STORE: Duration = Duration::from_secs(7);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A host that fails to answer this many times in a row has gone.
 const ENROLMENTS_UNANSWERED: u32 = 3;
@@ -49,6 +51,9 @@ pub struct Rendezvous {
     waiting_for: String,
     /// The store is what `waiting_for` blames.
     blames_store: bool,
+    has_missed_store: bool,
+    /// Until then, that the store holds no view may only mean that it has come back empty.
+    doubts_store_until: Duration,
     most_present: usize,
 }
 
@@ -97,6 +102,8 @@ impl Rendezvous {
             most_present: 1,
             waiting_for: "the store does not answer".to_owned(),
             blames_store: true,
+            has_missed_store: false,
+            doubts_store_until: Duration::ZERO,
         }
     }
 
@@ -163,9 +170,16 @@ impl Rendezvous {
         match (std::mem::replace(&mut self.state, State::Starting), event) {
             (_, Event::StoreUnreachable(why)) => {
                 (self.waiting_for, self.blames_store, self.is_waiting_out) = (why, true, false);
+                self.has_missed_store = true;
                 Action::Wait(RETRY_AFTER)
             }
-            (State::ReadingView, Event::View(view)) => self.look_at(view),
+            (State::ReadingView, Event::View(view)) => {
+                // A store that fails now and then must not put the start off for ever.
+                if std::mem::take(&mut self.has_missed_store) && now >= self.doubts_store_until {
+                    self.doubts_store_until = now + RING_FINDS_THE_STORE;
+                }
+                self.look_at(view)
+            }
             (State::AskingMembers, Event::Reply(member, reply)) => {
                 self.conclusion(member, reply).unwrap_or_else(|| self.hear(Heard::Closing, now))
             }
@@ -270,6 +284,10 @@ impl Rendezvous {
         }
         if self.roster.len() < self.quorum.workers {
             return self.wait_for_more(now);
+        }
+        if self.last_run.is_none() && now < self.doubts_store_until {
+            let why = "the store was out of reach, and may have forgotten a running job".to_owned();
+            return self.wait_in_doubt(Doubt { why, is_passing: true });
         }
         let founders = self.roster.founders();
         if self.last_run.as_ref().is_none_or(|last| last.has_ended(&self.orders)) {
@@ -451,6 +469,33 @@ mod tests {
             rendezvous.advance(event, Duration::ZERO);
         }
         assert_ne!(rendezvous.waiting_for(), "down");
+    }
+
+    /// When a lone newcomer begins a run on an empty store, which `is_down` at times.
+    fn beginning(is_down: impl Fn(Duration) -> bool) -> Duration {
+        let (quorum, me) = (Quorum { workers: 1, min_workers: 1 }, candidate("a", 0, &[]).worker);
+        let mut rendezvous = Rendezvous::new(me.clone().into(), quorum, JobConfig([].into()), 7);
+        let (mut event, mut now) = (Event::Waited, Duration::ZERO);
+        loop {
+            event = match rendezvous.advance(event, now) {
+                Action::Wait(time) => {
+                    now += time;
+                    Event::Waited
+                }
+                _ if is_down(now) => Event::StoreUnreachable("down".into()),
+                Action::PeekView => Event::View(None),
+                Action::ReadHost => Event::Host { version: 0, host: Some(me.clone()) },
+                _ => return now,
+            };
+        }
+    }
+
+    #[test]
+    fn newcomers_give_a_live_ring_time_to_find_a_store_that_has_come_back() {
+        let minute = Duration::from_secs(60);
+        assert_eq!(beginning(|_| false), Duration::ZERO);
+        assert_eq!(beginning(|now| now < minute), minute + RING_FINDS_THE_STORE);
+        assert!(beginning(|now| now < minute && now.as_secs() % 5 == 0) < minute);
     }
 
     #[test]

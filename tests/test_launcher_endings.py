@@ -135,3 +135,26 @@ with ringsum.join({{"x": (4,)}}) as ring:
 """)
     with launch(tmp_path, f"exec {sys.executable} train.py", "-n3") as launcher:
         assert (launcher.wait(300) == 0) == succeeds
+
+
+RAISES = """
+import pathlib, sys, numpy, ringsum
+def main():
+    with ringsum.join({"w": (8,)}, min_workers=2) as ring:
+        collectives = ringsum.Collectives(ring)
+        for step in range(3):
+            assert not (ring.name == "w0" and step == 1 and sys.argv[1] == "in training")
+            ring.allreduce({"w": numpy.ones(8, "f")})
+        collectives.save(lambda to: pathlib.Path(to).write_text("done"), "final", is_result=True)
+        assert ring.name != "w0"
+        collectives.finish()
+main()
+"""
+
+
+@pytest.mark.parametrize("when", ["in training", "in its export"])
+def test_a_numpy_script_that_raises_after_the_last_step_is_not_excused(tmp_path, when):
+    (tmp_path / "train.py").write_text(RAISES)
+    with launch(tmp_path, f"exec '{sys.executable}' train.py '{when}'", "-n3") as launcher:
+        assert (launcher.wait(120) == 0) == (when == "in training")
+    assert (tmp_path / "final").exists()

@@ -32,8 +32,9 @@ still replaying at the end in 3 jobs of 12, and was told so.
 (`test_a_restart_that_comes_after_the_end_is_told_that_the_job_has_finished`). But it waits out `join_timeout`
 (`test_a_restart_that_comes_after_the_end_does_not_wait_out_join_timeout`, expected to fail). The next job's worker of that name has the same store, files
 and environment, and must wait for the rest (`test_the_next_job_starts_though_the_worker_that_the_last_one_lost_comes_first`). To fail at once would
-end any second job after one that lost a worker, if that worker came first. Only a launcher knows which it is, and `ringsum run` ends such a restart.
+end any second job after one that lost a worker, if that worker came first. Nor does it help that the restart found the run alive earlier in its `join`, since the next job's worker may come early and find it so too.
+Only a launcher knows which it is, and `ringsum run` ends such a restart.
 The host of a rendezvous now reads the note once a second.
 
 The unadapted reproducer ends within 4 s, but says BAD: it saves under `is_leader` and its rank 0 does not finish, so the
-others exit 70, as they must.
+others exit 70, as they must. With rank 1 as its victim (argument `1`) it says OK, 2 s after the save. It never reaches the wait for `join_timeout`.

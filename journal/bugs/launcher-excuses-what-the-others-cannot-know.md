@@ -12,11 +12,11 @@ Since it [goes by the job's verdict](launcher-fails-a-job-that-survived.md), it 
 ## Fix
 
 A worker tells the launcher if it may have spoilt a file, and in which round its script raised. Neither is forgiven, unless a step followed the exception.
-A script without PyTorch tells of no exception.
+A script without PyTorch at first told of no exception, which the check of the promises found (seed 42276442). It now tells of any that ends it.
 
 ## Test
 
-`test_a_declared_result_excuses_only_the_loss_of_rank_0`.
+`test_a_declared_result_excuses_only_the_loss_of_rank_0` and `test_a_numpy_script_that_raises_after_the_last_step_is_not_excused`.
 
 ## Cost
 

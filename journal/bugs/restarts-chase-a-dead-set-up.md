@@ -20,4 +20,6 @@ does. The ring then ends with its first workers, and their restarts wait to form
 `restart-in-set-up-wedges-the-start.md`, and so does a restart that comes in the moment before it has closed.
 
 **Attack.** 40 jobs of three processes made a barrier, a broadcast and a sum before `join`. Each process was killed at random among those calls, in
-up to two lives, and restarted. All 40 finished, none in more than 32 s, and no worker needed more than 4 lives. Nothing broke.
+up to two lives, and restarted. All 40 finished, none in more than 32 s, and no worker needed more than 4 lives. Their answers agreed. In one, the last
+first worker died after two restarts had read its log and gone on to `join`. Its own restart found no log, so all waited out `join_timeout` and began
+again. Latecomers had no log to give before this fix either.

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from ringsum import _core
 from ringsum.errors import Error, StepAborted, Unfinished
 from ringsum.exchanges import Wait, exchange, some_of
-from ringsum.ring import Ring
+from ringsum.ring import Ring, _open_rings
 
 logger = logging.getLogger("ringsum")
 
@@ -166,10 +166,12 @@ def close(ring: Ring) -> None:
 @atexit.register
 def _finish_all() -> None:
     """It runs before rings are closed, since it was registered later."""
-    for ring in list(_unfinished):
-        if hasattr(sys, "last_value"):
+    if hasattr(sys, "last_value"):
+        # A script without PyTorch has no ring to finish, and may have closed its own on the way.
+        for ring in {*_unfinished, *_open_rings}:
             _note_crash(ring, sys.last_value)
-            continue
+        return
+    for ring in list(_unfinished):
         try:
             close(ring)
         except Unfinished as error:

@@ -17,6 +17,7 @@ use crate::frame::Frame;
 use crate::history::shard::Shard;
 use crate::message::Message;
 use crate::refusal::{Grounds, Refusal};
+use crate::rendezvous::RunNote;
 use crate::reports::Fault;
 use crate::skipping::Role;
 use crate::transfer::{Manifest, Request, Response, Transfer, Unreachable};
@@ -60,6 +61,10 @@ impl<B: Backend> Worker<B> {
 
     pub fn store_swapped(&mut self, result: Result<(), String>, now: Duration) {
         self.consensus.store_swapped(result, now);
+    }
+
+    pub fn read_note(&mut self, note: &RunNote, now: Duration) {
+        self.consensus.read_note(note, now);
     }
 
     pub fn challenged(&mut self, standing: Option<u64>, now: Duration) {
@@ -175,11 +180,11 @@ impl<B: Backend> Worker<B> {
         settle.inspect(|_| self.watchdog.note_begun())
     }
 
-    pub fn settled(&mut self, Settled { erased, norm, has_lost }: Settled) {
+    pub fn settled(&mut self, Settled { erased, norm, loss }: Settled) {
         self.watchdog.note_done();
         self.settling.done();
-        if has_lost {
-            self.consensus.report_damage();
+        if let Some(ring) = loss {
+            self.consensus.report_damage(ring);
         }
         norm.into_iter().for_each(|norm| self.consensus.set_residual_norm(norm));
         match erased {

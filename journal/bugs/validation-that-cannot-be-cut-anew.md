@@ -42,3 +42,9 @@ until the rank is back. Under Fabric and Accelerate, a `len()` of the validation
 
 Under Lightning, streams with loader processes, `limit_val_batches` and TorchMetrics were whole after one loss and after two. The removal of `unranked.ckpt`, also
 under a linked `last.ckpt`, now has the case `unranked_checkpoints`. Under Accelerate and Fabric the fix [made `len()` wrong](a-validations-len-is-wrong.md).
+
+The cut of Accelerate's streams broke two healthy jobs, since it dropped the loader's iterator whenever the list of sharers changed, and that list is empty before
+the first pass and in training mode. With `use_stateful_dataloader`, the first validation failed an assertion of torchdata's (0.11, run by hand before and after).
+After a look at a batch in training mode, persistent processes started again, so a stream that counts its passes gave other samples than under DDP.
+The iterator is now dropped only if the cut itself has changed, and for every kind of loader, since a stateful one makes its first iterator early.
+Test: `test_a_healthy_job_keeps_the_processes_of_its_validation_stream`.

@@ -523,6 +523,31 @@ def accelerate_validates_from_a_stream(processes):
     run(work, 3)
 
 
+def accelerate_looks_at_a_stream_before_it_validates(is_stateful=False):
+    """With no fault. A loader's process counts the passes that it has begun."""
+
+    class Counting(IterableDataset):
+        passes = 0
+
+        def __iter__(self):
+            self.passes += 1
+            return iter([self.passes] * 2)
+
+    def work():
+        accelerator, _, steps = accelerated()
+        accelerator.dataloader_config.dispatch_batches = False
+        accelerator.dataloader_config.use_stateful_dataloader = is_stateful
+        loader = DataLoader(Counting(), num_workers=1, persistent_workers=True)
+        validation = accelerator.prepare(loader)
+        with torch.set_grad_enabled(not is_stateful):
+            first = int(next(iter(validation)))
+        next(steps)
+        with torch.no_grad():
+            assert [*map(int, validation)] == [first + 1]
+
+    run(work, 2)
+
+
 def fabric_validates_from_a_stream(processes):
     import lightning
 

@@ -142,6 +142,10 @@ def test_a_validation_from_a_stream_has_a_lost_workers_samples(run, tmp_path, fr
             pytest.fail(f"it had {later}")
 
 
+def test_a_healthy_job_keeps_the_processes_of_its_validation_stream(run):
+    run("accelerate_looks_at_a_stream_before_it_validates")
+
+
 KEPT = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it was cut anew since")
 
 

@@ -235,8 +235,7 @@ class Accelerator(Gathering):
             shard = getattr(prepared, name, None)
             if isinstance(shard, _SHARDS) and shard.num_processes == self.num_processes:
                 shard.process_index = int(shard.process_index)  # Its tests are not the script's.
-                copier = prepared.base_dataloader if name == "dataset" else None
-                prepared._recut = Recut(self._job, shard, copier)
+                prepared._recut = Recut(self._job, shard, prepared.base_dataloader)
         return prepared
 
     def register_load_state_pre_hook(self, hook: Any) -> Any:

@@ -22,13 +22,13 @@ class Recut:
     """For a loader that the script loops over itself. Each pass that is an evaluation's is cut
     among the workers of the last step. So is its `len()`, from then on.
 
-    If `sampler` is a stream's shard, `copier` is the loader whose processes have copies of it.
+    `copier` is a loader that may keep an iterator, whose processes have copies of the last cut.
     """
 
     def __init__(self, job: Job, sampler: Any, copier: Any = None) -> None:
         self._job, self._sampler, self._copier = job, sampler, copier
-        self._copied: list[int] = []
-        """The ranks of the last pass."""
+        self._copied: dict[str, int] = {}
+        """How the last pass's cut differed from the usual one."""
         self._usual: dict[str, int] = {}
         self._was_evaluation = True
         self._read_at: int | None = None
@@ -42,27 +42,30 @@ class Recut:
     def update(self, *, is_pass: bool) -> None:
         if not is_pass and self._read_at == self._job.round:
             return  # The script may divide by it, though a worker has gone since that pass began.
-        self._cut(is_pass)
+        values = self._cut(is_pass)
         if is_pass:
-            if self._copier is not None and self.ranks != self._copied:
-                self._copier._iterator = None  # Persistent processes would keep the old cut.
-            self._read_at, self._copied = self._job.round, self.ranks
+            if self._copier is not None and values != self._copied:
+                # The second is a StatefulDataLoader's, which makes its first iterator early.
+                vars(self._copier).update(_iterator=None, _initial_iter_for_state_dict=False)
+            self._read_at, self._copied = self._job.round, values
 
-    def _cut(self, is_pass: bool) -> None:
+    def _cut(self, is_pass: bool) -> dict[str, int]:
         is_evaluation = not self._job.is_training() or (self._was_evaluation and not is_pass)
         self._was_evaluation = is_evaluation
         vars(self._sampler).update(self._usual)
         if not is_evaluation:
             self.ranks = []
-            return
+            return {}
         self.ranks = ranks = self._job.sharers()
         sampler, own = self._sampler, int(dist.get_rank())
         # Any other worker only listens, and must make as many calls as these do.
         place = ranks.index(own) if own in ranks else 0
-        if len(ranks) < dist.get_world_size():
-            values = cut(sampler, place, len(ranks))
-            self._usual = {name: getattr(sampler, name) for name in values}
-            vars(sampler).update(values)
+        if len(ranks) == dist.get_world_size():
+            return {}
+        values = cut(sampler, place, len(ranks))
+        self._usual = {name: getattr(sampler, name) for name in values}
+        vars(sampler).update(values)
+        return values
 
 
 def recut_in_each_pass(kind: Any) -> None:

@@ -1,6 +1,6 @@
 # A rank that notices tests breaks YAML, `torch.load` and `torch.compile`
 
-**Fixed** for those three inside a job. **Open** for a file that another program loads, and for any other library that wants exactly an `int`.
+**Fixed** for those three, also where another program loads the file. **Given up** for any other library that wants exactly an `int`.
 
 ## How it showed
 
@@ -16,13 +16,16 @@ The rank is a subclass of `int`, and these go by the exact type. Pickle can writ
 
 YAML's dumpers are told of it, a process that imports an integration lets `torch.load` call `int`, and the compiler gets the plain number.
 
-Another program still needs `torch.serialization.add_safe_globals([int])`, as its error says. Nothing is lost. Left to try: have `torch.save` replace the number.
+When `torch.save` meets such a rank it starts again with Python's own pickler, which can be told to write a plain number. Other files are written as before.
+So is one in the format of before PyTorch 1.6, or with a `pickle_module` of the script's, which another program loads after `add_safe_globals([int])`.
+
+A plain `int` cannot notice a test, so no number does for both. A library that checks the exact type raises, and `int(rank)` cures that. Without the subclass a job would exit 0 with its export missing.
 
 ## Test
 
-`tests/pytorch/test_watched_ranks.py`, where `test_any_program_loads_a_file_that_holds_it` is expected to fail. The compiler is in
+`tests/pytorch/test_watched_ranks.py`, where `test_a_library_that_wants_exactly_an_int_takes_it` is expected to fail. The compiler is in
 `test_a_worker_that_the_script_passes_over_at_its_end_cannot_vouch[accelerate]`.
 
 ## Cost
 
-A test of the rank inside a compiled function is not seen.
+A test of the rank inside a compiled function is not seen. A file that holds the rank is pickled twice, though its tensors are written once.

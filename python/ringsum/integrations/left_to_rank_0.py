@@ -5,14 +5,21 @@ the framework has finished, a worker that such a test sends another way than ran
 vouches for the job. This can only fail a job that has lost rank 0, and never excuses one.
 """
 
+import pickle
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from contextvars import ContextVar
 from functools import wraps
+from types import SimpleNamespace
 from typing import Any
 
 import torch
 import torch.distributed as dist
 import yaml  # Each of the frameworks needs it.
+
+from ringsum.torch import private
+
+_is_in_torch_save = ContextVar("is in torch.save", default=False)
 
 
 class Watch:
@@ -64,10 +71,35 @@ class Rank(int):
     __hash__ = int.__hash__
 
     def __reduce_ex__(self, _: Any) -> Any:
+        if _is_in_torch_save.get():
+            raise _HoldsARank
         return int, (int(self),)
 
 
-torch.serialization.add_safe_globals([int])
+class _HoldsARank(BaseException):
+    """Pickle's usual writer can only put it as a call, which `torch.load` refuses by default."""
+
+
+class _Pickler(pickle._Pickler):
+    """The one that is written in Python, and so can be told what to do with a type."""
+
+    dispatch = pickle._Pickler.dispatch | {Rank: lambda self, rank: self.save(int(rank))}
+
+
+def _with_plain_ranks(write: Callable[[Any], None], module: Any) -> None:
+    """Nothing is written until all is pickled, so it can start again."""
+    before = _is_in_torch_save.set(module is pickle)
+    try:
+        return write(module)
+    except _HoldsARank:
+        pass
+    finally:
+        _is_in_torch_save.reset(before)
+    return write(SimpleNamespace(Pickler=_Pickler))
+
+
+private.around_torchs_pickling(_with_plain_ranks)
+torch.serialization.add_safe_globals([int])  # For the format of before PyTorch 1.6.
 for _dumper in yaml.Dumper, yaml.SafeDumper:
     _dumper.add_representer(Rank, lambda dumper, rank: dumper.represent_int(int(rank)))
 

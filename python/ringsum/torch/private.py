@@ -592,6 +592,16 @@ def around_torch_save(open_archive: Callable[[Any, Any], Any]) -> None:
     torch.serialization._open_zipfile_writer = partial(open_archive, usual)
 
 
+def around_torchs_pickling(around: Callable[[Callable[[Any], None], Any], None]) -> None:
+    """It is given a function that fills an archive by a pickle module, and the caller's module."""
+    usual: Any = torch.serialization._save
+
+    def save(obj: Any, zip_file: Any, pickle_module: Any, *args: Any, **kwargs: Any) -> None:
+        around(lambda module: usual(obj, zip_file, module, *args, **kwargs), pickle_module)
+
+    torch.serialization._save = save
+
+
 def file_being_saved() -> str | None:
     """By the `torch.save` that has called us, unless that writes to memory."""
     for frame, _ in traceback.walk_stack(sys._getframe()):

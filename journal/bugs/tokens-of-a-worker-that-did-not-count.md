@@ -1,6 +1,6 @@
 # Trainer divides by the tokens of a worker whose gradient did not count
 
-**Fixed** for a loss that is a sum over the count. **Open** for one that has another term too, as with label smoothing, or whose division is compiled, fused or offloaded.
+**Fixed** for a loss that is a sum over the count, and for Trainer's label smoothing. **Given up** for one that has another term too, or whose division is compiled, fused or offloaded.
 
 ## How it showed
 
@@ -19,15 +19,27 @@ and its share of the count. If all say yes, the average and the logged loss are 
 
 The count is not passed as a tensor with a gradient, as was first planned: that would raise in a healthy script that takes `count // n` or `count.numpy()`.
 
-**Open** for any other loss that uses the count, whose step is left as it was. No one factor fits a sum over the count plus a mean, such as a router's loss.
-Label smoothing divides its second term by a multiple of the count, which is not recognized.
-Left to try: discard such a step as one that overflowed, and make it again with the members' count.
+Label smoothing divides its second term by the count times the classes. So under Trainer's own `LabelSmoother`, and only there, a multiple of the count will do.
+
+**Given up** for any other loss that uses the count, whose step is left as it was. No one factor fits a sum over the count plus a mean, such as a router's loss.
+
+- **Tried discarding the step and making it again**, on four workers at the default 2 bits. The members are known only once the step has committed, so it cannot be refused, and its
+  average has delivered the old residuals and left new ones. After a flush, all that had been applied was off by 0.54 of a step's gradient, against 6e-7 with no discard.
+  The bug costs a share of one term: under 1% when one of 256 workers is lost, even if that had three times the others' tokens.
+- **The count cannot be made to hold.** It is needed before the backward pass, and a worker may die after any roll call. Waiting for the one that was counted would stop the job at a death.
+- **An error** in that step would end the job at a death, against P83. One at the start would refuse every model with a router, against P82.
 
 ## Test
 
-`test_trainer_divides_by_the_tokens_of_the_workers_whose_gradients_count`, `test_a_loss_is_known_to_be_divided_by_the_count_only_if_all_its_terms_are`, and
+`test_trainer_divides_by_the_tokens_of_the_workers_whose_gradients_count`, `test_a_loss_is_known_to_be_divided_by_the_count_only_if_all_its_terms_are`,
+`test_a_step_with_smoothed_labels_has_the_gradient_and_loss_of_the_workers_left`, and
 `test_a_step_that_loses_a_worker_has_the_gradient_and_loss_of_the_rest`, whose case `both` is expected to fail.
 
 ## Cost
 
 Trainer's steps carry three more floats, so its workers cannot mix with those of an earlier release. Where tokens are counted, each backward pass first reads a number from the device.
+
+## Attack
+
+Healthy jobs of three workers had the weights and logged losses of Trainer on Gloo, with tied weights, unequal tokens, three batches to a step and a short last step. The loss was in turn
+checkpointed, offloaded, divided in place, in bfloat16, and joined by a mean. So it was with batches that had no label, and with a stream. Nothing was found.

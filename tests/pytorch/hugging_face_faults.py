@@ -473,6 +473,34 @@ def a_worker_is_lost_in_a_step_of_two_batches(kind):
     run(work, 3)
 
 
+def a_worker_is_lost_in_a_step_with_smoothed_labels():
+    """All tokens are alike, so every step has the same loss and norm, whoever is in it."""
+
+    class Counting(Model):
+        def forward(self, x, **kwargs):
+            Path(f"counted-{RANK}").touch()
+            if RANK == 1:
+                wait_for("counted-0")
+                fail_once("forward")
+            return {"logits": (self.weight - self.weight.detach()).expand(*x.shape, 4)}
+
+    def collate(samples):
+        return dict.fromkeys(("x", "labels"), torch.ones(1, 100 + 200 * RANK).long())
+
+    def work():
+        from ringsum.integrations.transformers import Trainer
+
+        options = {"label_smoothing_factor": 0.1, "max_steps": 2, "logging_steps": 1}
+        options |= {"max_grad_norm": 100, "save_strategy": "no", "use_cpu": True}
+        arguments = transformers.TrainingArguments("out", label_names=["labels"], **options)
+        (trainer := Trainer(Counting(), arguments, collate, SAMPLES)).train()
+        for key in "loss", "grad_norm":
+            first, second = (log[key] for log in trainer.state.log_history[:2])
+            assert first == pytest.approx(second, rel=1e-4)
+
+    run(work, 2)
+
+
 def accelerate_validates_without_a_worker(when):
     def work():
         accelerator, _, steps = accelerated()

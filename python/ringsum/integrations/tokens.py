@@ -20,6 +20,9 @@ class CountingExchange(Exchange):
     whether its loss may be anything but a sum over that count. The correction follows from the
     step's sums alone, so it is the same on a worker that replays."""
 
+    smooths_labels = False
+    """Trainer's own smoothing divides its second term by the count times the classes."""
+
     def __init__(
         self,
         module: nn.Module,
@@ -39,7 +42,8 @@ class CountingExchange(Exchange):
 
     def note_loss(self, loss: Tensor) -> None:
         if self._tokens:
-            self._divides.append(private.is_divided_by(loss, self._count))
+            divides = private.is_divided_by(loss, self._count, or_a_multiple=self.smooths_labels)
+            self._divides.append(divides)
 
     def finish(self, metadata: Callable[[], Metadata] = dict) -> Outcome:
         is_in_doubt = bool(self._tokens) and not (self._divides and all(self._divides))

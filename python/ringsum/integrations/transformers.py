@@ -34,7 +34,7 @@ from torch.utils.data import BatchSampler, DataLoader, RandomSampler, Sequential
 from transformers import TrainerControl, TrainerState
 from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_NAMES
 from transformers.trainer_callback import ExportableState
-from transformers.trainer_pt_utils import LengthGroupedSampler
+from transformers.trainer_pt_utils import LabelSmoother, LengthGroupedSampler
 
 from ringsum.collectives import Collectives
 from ringsum.exchanges import TooLarge
@@ -380,6 +380,7 @@ class Trainer(transformers.Trainer):
         with overriding(DataParallel, _Exchange=CountingExchange):
             wrapper = self._job.wrap(module, [self.optimizer], scaler=self.accelerator.scaler)
         self.accelerator.exchange = wrapper._exchange
+        self.accelerator.exchange.smooths_labels = type(self.label_smoother) is LabelSmoother
         let_save_pretrained(module, lambda: self._has_trained and self._job.writes_unasked())
         self._loader.follow(wrapper)
         wrapper.track(follower := _Follower(self, self._loader))

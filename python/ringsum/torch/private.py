@@ -85,7 +85,7 @@ _LINEAR = {
 }
 
 
-def is_divided_by(loss: Tensor, count: float) -> bool:
+def is_divided_by(loss: Tensor, count: float, *, or_a_multiple: bool = False) -> bool:
     """Whether its graph shows that each of its terms is. It changes nothing, and runs no hook."""
     nodes: list[Any] = [loss.grad_fn]
     seen = set(nodes)
@@ -99,9 +99,14 @@ def is_divided_by(loss: Tensor, count: float) -> bool:
             if is_hooked or (name, side) == ("DivBackward0", "self"):
                 return False
             constant = torch.as_tensor(getattr(node, f"_saved_{side}"))
-            if constant.numel() == 1 and constant.item() == count:
-                if name == "MulBackward0":
-                    return False
+            times = constant.item() / count if count and constant.numel() == 1 else 0.0
+            if name == "MulBackward0" and times == 1:
+                return False
+            if (
+                name == "DivBackward0"
+                and times
+                and (times % 1 == 0 if or_a_multiple else times == 1)
+            ):
                 continue
         elif name not in _LINEAR:
             return False

@@ -1,6 +1,6 @@
 # After a copy from a later epoch, a save ends the worker and blames the script
 
-**Fixed.** **Open** for a gather or a scheduler at that epoch's end, where the worker truthfully asks for a restart.
+**Fixed.** **Given up** for a gather or a scheduler at that epoch's end, where the worker truthfully asks for a restart.
 
 ## How it showed
 
@@ -16,7 +16,11 @@ The worker ends its old epoch alone, and the loader has its calls refused until 
 Such a worker skips its saves and the frameworks' barriers, and says so. The others made that epoch's save long ago.
 
 A gather there still raises, since it has no right answer: the job no longer holds that one. This is the report that a copy across an epoch's end needs
-a restart under Accelerate. Left to try: keep the worker in the loop over batches until the job's own epoch ends, if the script does not use the epoch.
+a restart under Accelerate.
+
+**Tried** keeping the worker in the loop over batches until the job's own epoch ends. Its script then still has the old `epoch`. With a loss that was weighed by that, every step
+it counted in had a gradient of 1.5 in place of 2, and nothing said so. The epoch is a plain number, so its use cannot be seen. If the worker gave no gradient meanwhile, it would
+idle for up to an epoch, and stop a job that is at `min_workers`. A restart takes minutes, and loses nothing.
 
 ## Test
 

@@ -16,6 +16,9 @@ None is possible that keeps the script's other numbers. Steps, times the batch s
 More steps would overrun `max_steps` and schedules such as `OneCycleLR`, which raises, and larger batches may not fit in memory. No sample
 counts twice before all have counted once, and a resume goes on with those that are left.
 
+**Tried** going on until the data's end, under Trainer, on the case above. That took six steps in place of three. Its default schedule had reached 0 by then, so the three
+more steps changed no weight, and their samples counted as trained, which a resume would no longer make up. With `OneCycleLR` the fourth step raised, before the last save.
+
 ## Test
 
 `test_trainers_last_epoch_has_every_sample_after_a_fault`, which is expected to fail.

@@ -1,6 +1,6 @@
 # Some validations lack a dead worker's samples
 
-**Fixed** inside Lightning's `fit()`, and in a script's own loop for a worker that had gone by the last step. **Open** in that loop for one that goes later, and for a stream that picks its own part.
+**Fixed** inside Lightning's `fit()`, and in a script's own loop for a worker that had gone by the last step. For one that goes later it is fixed in Accelerate's usual loop, and for a stream that picks its own part where Fabric can read it for another. The rest is **given up**.
 
 ## How it showed
 
@@ -20,23 +20,37 @@ as `unranked.ckpt`, and a job that ends so exits 70.
 Under Fabric and Accelerate an evaluation's pass is cut among the workers of the last step, which all know with no call. That includes a stream whose batches
 Accelerate deals out. Persistent loader processes have a copy of the old cut, so they are started again when it changes.
 
-**Open** for a worker that is lost after that step. Its sums are in the script's variables, so the pass cannot start again. More batches at the loop's end,
-as `EvalLoader` gives, would spoil a script that divides by a `len(loader)` taken before, which looks like one that gave it to a progress bar.
-Left to try: raise at the gather. That ends the job at each such death, against P83.
+A worker may also be lost after that step. If an Accelerate script gathers in every turn, all learn of it from that gather, with no call of ringsum's. It is cut off
+before the lost rows, and the samples from there on are dealt out among the rest (`mending.py`). Giving the lost batches at the end would be simpler, but a script that
+matches its predictions with the dataset by position would then get the right number in the wrong order.
 
-A stream that picks its own part, as every one under Fabric does, or that `datasets` shards, is **open** too. Left to try: read it as under Lightning.
-The check that it follows its rank is a call, which a script that validates on one worker cannot make, and a gather in each batch needs as many batches on all.
+Under Fabric, a loader with no `len()` that looks up its rank is read for a gone rank by one of the others, if the loop has made no collective (`Borrowing`).
+
+## What is given up
+
+| | tried, or why it cannot be |
+|---|---|
+| The script sums for itself, and reduces after the loop | The lost sums were in the dead process, and the loss shows only once the loop is left. Tried a roll call at the pass's end. A healthy script that reads the loader under `is_main_process` then died of `CallMismatch`, and no worker can tell that it is the only reader. |
+| The first rank is lost | Its rows must come first, and nobody has them. So that gather can only be empty or out of order. Tried an empty one: a mean of it made the score NaN. |
+| The script has taken `len()` | More turns would make its divisor too small. See [the attempts at that](a-validations-len-is-wrong.md). |
+| A stream has fixed its part | The other parts were chosen by code that has already run, so no object here can give them. One that `datasets` shards could be sharded again, and has the next row's trouble. |
+| A stream's loop has a collective | All must take as many turns. One lost batch for two workers is then left out or read twice, and the script's own sums would count it twice. |
+
+Fabric's `all_gather` in every turn is not mended, since its samples are dealt out one by one, and so no gather with a rank missing has a whole beginning. Nor are other samplers, which may not give one order twice.
+
+`EvalLoader` raises `WorkerMissing` in a window of one small gather. Here the window is the whole validation, in scripts that catch nothing, so every death in it would end the job, against P83.
 
 ## Test
 
-`test_a_validation_that_ringsum_cannot_cut_anew_still_covers_every_sample`, the case `validations_of_streams` beside it,
-`test_a_validation_from_a_stream_has_a_lost_workers_samples`, whose case `fabric` is expected to fail, and
-`test_a_scripts_own_validation_has_the_samples_of_a_worker_that_is_lost`, whose case `in` is expected to fail.
+`test_a_validation_that_ringsum_cannot_cut_anew_still_covers_every_sample`, the case `validations_of_streams` beside it, and
+`test_a_scripts_own_validation_has_the_samples_of_a_worker_that_is_lost`. What is given up is expected to fail in `test_a_validation_goes_on_with_a_lost_workers_samples`,
+`test_a_validation_from_a_stream_has_a_lost_workers_samples` and `test_a_stream_that_looks_up_its_rank_is_read_for_a_lost_worker`.
 
 ## Cost
 
 While a rank is gone, Lightning starts such a loader three more times, and every worker reads the lost batches. With a fixed part, "best" stands still
 until the rank is back. Under Fabric and Accelerate, a `len()` of the validation loader that was kept from an earlier step is too small while a worker is gone.
+In a pass that is mended, a sum that a worker keeps for itself may have one more batch twice, as it has Accelerate's padding.
 
 ## Attack
 
@@ -48,3 +62,5 @@ the first pass and in training mode. With `use_stateful_dataloader`, the first v
 After a look at a batch in training mode, persistent processes started again, so a stream that counts its passes gave other samples than under DDP.
 The iterator is now dropped only if the cut itself has changed, and for every kind of loader, since a stateful one makes its first iterator early.
 Test: `test_a_healthy_job_keeps_the_processes_of_its_validation_stream`.
+
+A worker that had just returned [added a share twice](a-returning-worker-repeats-a-validations-share.md).

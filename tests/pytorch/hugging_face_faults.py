@@ -21,6 +21,7 @@ import torch._dynamo
 import transformers.trainer
 from safetensors.torch import load_file
 from torch.utils.data import DataLoader, IterableDataset
+from tqdm import tqdm
 from transformers import EarlyStoppingCallback, TrainerCallback
 
 SAMPLES = [{"x": torch.ones(4), "labels": index} for index in range(840)]
@@ -519,6 +520,69 @@ def accelerate_validates_without_a_worker(when):
     run(work, 3)
 
 
+def accelerate_loses_workers_in_validations(deaths, habit="", processes=0):
+    """`deaths` has each victim's turn in the first of two validations, of 45 samples."""
+
+    def validate(accelerator, validation, deaths):
+        seen, labels, own, turns = [], [], 0, 0
+        length = len(validation) if habit == "len" else None
+        for batch in tqdm(validation, disable=RANK > 0):
+            if deaths.get(str(RANK)) == turns:
+                wait_for(*(f"turn-{rank}-{turns}" for rank in others(deaths, turns)))
+                fail_once(f"validation {RANK}")
+            Path(f"turn-{RANK}-{turns}").touch()
+            turns, own = turns + 1, own + len(batch)
+            if habit != "sum":
+                seen += accelerator.gather_for_metrics(accelerator.pad_across_processes(batch))
+                labels += accelerator.gather_for_metrics(batch.tolist(), use_gather_object=True)
+        if habit == "sum":
+            return int(accelerator.reduce(torch.tensor(own)))
+        assert seen == labels and turns == (length or len(validation))
+        return labels
+
+    def others(deaths, turn):
+        return [rank for rank in range(4) if deaths.get(str(rank), 99) > turn]
+
+    def work():
+        accelerator, model, steps = accelerated()
+        loading = {"num_workers": processes, "persistent_workers": bool(processes)}
+        validation = accelerator.prepare(DataLoader(range(45), 2, **loading))
+        results = []
+        for each in deaths, {}:
+            next(steps)
+            with torch.no_grad():
+                results.append(validate(accelerator, validation, each))
+        Path(f"results-{RANK}").write_text(json.dumps(results))
+        model.collectives.declare_result()
+
+    run(work, 4)
+
+
+def accelerate_validates_as_a_worker_returns():
+    """Rank 1 has missed the last step, and has replayed it by the time of the sum."""
+
+    def work():
+        accelerator, model, steps = accelerated()
+        validation = accelerator.prepare(DataLoader(range(24), 2))
+        for count in steps:
+            if (RANK, count) == (1, 1):
+                fail_once("frozen", "SIGSTOP")
+            if count == 3:
+                break
+        if RANK == 0:
+            wake_all()
+        Path(f"replayed-{RANK}").touch()
+        wait_for("replayed-1")
+        while "w1" not in model.ring.members:
+            time.sleep(0.02)
+        with torch.no_grad():
+            counts = accelerator.reduce(torch.cat([*validation]).bincount(minlength=24))
+        assert counts.tolist() == [1] * 24
+        next(steps), next(steps)
+
+    run(work, 3)
+
+
 class Stream(IterableDataset):
     def __init__(self, *part):
         self.samples = range(24)[slice(*part)]
@@ -576,7 +640,13 @@ def accelerate_looks_at_a_stream_before_it_validates(is_stateful=False):
     run(work, 2)
 
 
-def fabric_validates_from_a_stream(processes):
+class StreamByRank(IterableDataset):
+    def __iter__(self):
+        return iter(range(int(os.environ["RANK"]), 24, 3))
+
+
+def fabric_validates_from_a_stream(processes, habit="fixed"):
+    """Only with the habit "sum" are there no calls inside the loop."""
     import lightning
 
     def work():
@@ -585,8 +655,15 @@ def fabric_validates_from_a_stream(processes):
         (fabric := lightning.Fabric(accelerator="cpu", strategy=RingsumStrategy())).launch()
         module = torch.nn.Linear(1, 1)
         model, optimizer = fabric.setup(module, torch.optim.SGD(module.parameters(), 1.0))
-        own = DataLoader(Stream(RANK, None, 3), 2, num_workers=processes)
-        validation = fabric.setup_dataloaders(own)
+        stream = Stream(RANK, None, 3) if habit == "fixed" else StreamByRank()
+        loading = {"num_workers": processes, "persistent_workers": bool(processes)}
+        validation = fabric.setup_dataloaders(DataLoader(stream, 2, **loading))
+
+        def batches():
+            if habit != "sum":
+                return map(fabric.all_gather, validation)
+            counts = torch.cat([*validation]).bincount(minlength=24)
+            return [torch.arange(24).repeat_interleave(fabric.all_reduce(counts, reduce_op="sum"))]
 
         def steps():
             for _ in model.steps(3):
@@ -595,7 +672,7 @@ def fabric_validates_from_a_stream(processes):
                 optimizer.zero_grad()
                 yield
 
-        validate_around_a_loss(steps(), lambda: map(fabric.all_gather, validation))
+        validate_around_a_loss(steps(), batches)
 
     run(work, 3)
 

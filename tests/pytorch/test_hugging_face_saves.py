@@ -116,7 +116,7 @@ def test_a_worker_restarts_in_a_job_that_was_resumed(run, framework, workers):
 UNDER_WAY = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it was cut before")
 
 
-@pytest.mark.parametrize("when", ["before", pytest.param("in", marks=UNDER_WAY)])
+@pytest.mark.parametrize("when", ["before", "in"])
 def test_a_scripts_own_validation_has_the_samples_of_a_worker_that_is_lost(run, tmp_path, when):
     run("accelerate_validates_without_a_worker", when)
     for rank in 0, 2:
@@ -124,6 +124,30 @@ def test_a_scripts_own_validation_has_the_samples_of_a_worker_that_is_lost(run, 
         if seen != [*range(23)]:
             pytest.fail(f"it had only {seen}")
         assert batches == 6
+
+
+@pytest.mark.parametrize(
+    ("deaths", "habit", "processes"),
+    [
+        ({1: 2, 3: 4}, "", 1),
+        ({1: 5}, "", 0),
+        ({3: 5}, "", 0),
+        pytest.param({0: 2}, "", 0, marks=UNDER_WAY),
+        pytest.param({1: 2}, "len", 0, marks=UNDER_WAY),
+        pytest.param({1: 2}, "sum", 0, marks=UNDER_WAY),
+    ],
+    ids=["twice", "last", "padding", "first", "len", "sum"],
+)
+def test_a_validation_goes_on_with_a_lost_workers_samples(run, tmp_path, deaths, habit, processes):
+    run("accelerate_loses_workers_in_validations", deaths, habit, processes)
+    first, second = json.loads((tmp_path / "results-2").read_text())
+    assert second == (48 if habit == "sum" else [*range(45)])
+    if first != second:
+        pytest.fail(f"it had {first}")
+
+
+def test_a_worker_that_has_just_returned_adds_no_repeats_to_a_validations_sum(run):
+    run("accelerate_validates_as_a_worker_returns")
 
 
 OWN_PART = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it cuts itself")
@@ -140,6 +164,15 @@ def test_a_validation_from_a_stream_has_a_lost_workers_samples(run, tmp_path, fr
         assert whole == [*range(24)]
         if later != [whole] * 2:
             pytest.fail(f"it had {later}")
+
+
+@pytest.mark.parametrize("habit", ["sum", pytest.param("gather", marks=OWN_PART)])
+def test_a_stream_that_looks_up_its_rank_is_read_for_a_lost_worker(run, tmp_path, habit):
+    run("fabric_validates_from_a_stream", int(habit == "sum"), habit)
+    whole, *later = json.loads((tmp_path / "seen-0").read_text())
+    assert whole == [*range(24)] and all(len({*each}) == len(each) for each in later)
+    if later != [whole] * 2:
+        pytest.fail(f"it had {later}")
 
 
 def test_a_healthy_job_keeps_the_processes_of_its_validation_stream(run):
@@ -172,6 +205,10 @@ def test_a_step_that_loses_a_worker_has_the_gradient_and_loss_of_the_rest(run, t
     for rank in 0, 1:
         if (logs := json.loads((tmp_path / f"logs-{rank}").read_text())) != pytest.approx([2] * 4):
             pytest.fail(f"the steps' losses and norms were {logs}")
+
+
+def test_a_step_with_smoothed_labels_has_the_gradient_and_loss_of_the_workers_left(run):
+    run("a_worker_is_lost_in_a_step_with_smoothed_labels")
 
 
 def test_a_loss_is_known_to_be_divided_by_the_count_only_if_all_its_terms_are():

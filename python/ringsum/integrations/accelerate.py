@@ -31,7 +31,8 @@ from ringsum.integrations import folders
 from ringsum.integrations.job import Job, Registered, overriding, portable
 from ringsum.integrations.left_to_rank_0 import watch, watched
 from ringsum.integrations.lone_saves import LoneSaves
-from ringsum.integrations.shares import Recut, recut_in_each_pass
+from ringsum.integrations.mending import Mending
+from ringsum.integrations.shares import recut_in_each_pass
 from ringsum.torch import DataParallel, Loader, Unsupported
 from ringsum.torch.loader import is_plain
 from ringsum.torch.prefetch import loading_settings
@@ -235,7 +236,7 @@ class Accelerator(Gathering):
             shard = getattr(prepared, name, None)
             if isinstance(shard, _SHARDS) and shard.num_processes == self.num_processes:
                 shard.process_index = int(shard.process_index)  # Its tests are not the script's.
-                prepared._recut = Recut(self._job, shard, prepared.base_dataloader)
+                prepared._recut = Mending(self._job, shard, prepared.base_dataloader)
         return prepared
 
     def register_load_state_pre_hook(self, hook: Any) -> Any:
@@ -323,6 +324,14 @@ class Accelerator(Gathering):
                 "to go on from a later step, call its resume_at(steps)",
                 self._loaded_from,
             )
+
+    def _parts(self, own: Any, what: str) -> dict[int, Any]:
+        if what == "lengths":
+            return super()._parts(own, what)
+        recut = getattr(self.gradient_state.active_dataloader, "__dict__", {}).get("_recut")
+        said = super()._parts((own, bool(recut and recut.can_mend)), what)
+        parts = {rank: part for rank, (part, _) in said.items()}
+        return recut.whole(parts, all(can for _, can in said.values())) if recut else parts
 
     def _following(self, model: DataParallel, loader: Any, moves: bool) -> _Loader:
         """A loader that batches nothing, such as lhotse's, is one that Accelerate cannot shard."""

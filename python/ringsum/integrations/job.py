@@ -227,12 +227,10 @@ class Job:
         """The ranks among which a script's own evaluation is cut. All know them with no call,
         which a script that looks at a loader on one worker could not make."""
         ranks, model = range(dist.get_world_size()), self.model
-        if model is None or (step := model.last_step) is None:
+        if model is None or model.last_step is None:
             return [*ranks]
-        there = {*map(rank_in, (*step.members, *step.skipped))}
         before = self._missing[1] if self._missing[0] == model.step else set()
-        gone = {*ranks}.difference(there)
-        if None not in there and gone - before:  # Other names do not tell the rank.
+        if (gone := self.absentees()) - before:
             before = before | gone
             logger.warning(
                 "ranks %s are gone at step %d. A prepared evaluation loader is cut among the rest, "
@@ -241,6 +239,14 @@ class Job:
             )
         self._missing = (model.step, before)
         return [rank for rank in ranks if rank not in before] or [*ranks]
+
+    def absentees(self) -> set[int]:
+        """The ranks that were not in the last step's ring."""
+        if self.model is None or (step := self.model.last_step) is None:
+            return set()
+        there = {*map(rank_in, (*step.members, *step.skipped))}
+        is_known = None not in there  # Other names do not tell the rank.
+        return {*range(dist.get_world_size())}.difference(there) if is_known else set()
 
     def gather_tensors(self, own: torch.Tensor, what: str = "tensors") -> list[torch.Tensor]:
         return [part.to(own.device) for part in self.gather(portable(own), what).values()]

@@ -3,6 +3,7 @@
 import copy
 import math
 import os
+import sys
 import zlib
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -29,57 +30,127 @@ class Recut:
         self._job, self._sampler, self._copier = job, sampler, copier
         self._copied: dict[str, int] = {}
         """How the last pass's cut differed from the usual one."""
-        self._usual: dict[str, int] = {}
+        self._usual: dict[str, Any] = {}
         self._was_evaluation = True
         self._read_at: int | None = None
         """The round of the last pass."""
+        self._measured_at: int | None = None
+        """The round in which the script last took the loader's `len()`."""
         self.ranks: list[int] = []
         """Those among which it was cut last."""
+        self.length: int | None = None
+        """Of the last pass, if that was cut again on its way."""
 
     def __reduce__(self) -> Any:
         return type(None), ()
 
-    def update(self, *, is_pass: bool) -> None:
-        if not is_pass and self._read_at == self._job.round:
-            return  # The script may divide by it, though a worker has gone since that pass began.
-        values = self._cut(is_pass)
-        if is_pass:
-            if self._copier is not None and values != self._copied:
-                # The second is a StatefulDataLoader's, which makes its first iterator early.
-                vars(self._copier).update(_iterator=None, _initial_iter_for_state_dict=False)
-            self._read_at, self._copied = self._job.round, values
+    def begin_pass(self) -> None:
+        self._read_at = self._job.round
+        self._was_evaluation = not self._job.is_training()
+        self.length = None
+        self.deal_among(self._job.sharers() if self._was_evaluation else [])
 
-    def _cut(self, is_pass: bool) -> dict[str, int]:
-        is_evaluation = not self._job.is_training() or (self._was_evaluation and not is_pass)
-        self._was_evaluation = is_evaluation
+    def read(self, usual: Callable[[Any], Any], loader: Any) -> Iterator[Any]:
+        return usual(loader)  # type: ignore[no-any-return]
+
+    def measure(self, is_for_show: bool) -> None:
+        if not is_for_show:
+            self._measured_at = self._job.round
+        if self._read_at == self._job.round:
+            return  # The script may divide by it, though a worker has gone since that pass began.
+        self._was_evaluation |= not self._job.is_training()
+        self.length = None
+        self._cut(self._job.sharers() if self._was_evaluation else [])
+
+    def deal_among(self, ranks: list[int]) -> None:
+        values = self._cut(ranks)
+        if values and int(dist.get_rank()) in {*range(dist.get_world_size())}.difference(ranks):
+            self._job.collectives.only_listen()  # It is on its way back, and reads another's part.
+        if self._copier is not None and values != self._copied:
+            # The second is a StatefulDataLoader's, which makes its first iterator early.
+            vars(self._copier).update(_iterator=None, _initial_iter_for_state_dict=False)
+        self._copied = values
+
+    def _cut(self, ranks: list[int]) -> dict[str, int]:
+        """With no ranks it is the usual cut, for training."""
         vars(self._sampler).update(self._usual)
-        if not is_evaluation:
-            self.ranks = []
+        self.ranks = ranks
+        if not ranks or len(ranks) == dist.get_world_size():
             return {}
-        self.ranks = ranks = self._job.sharers()
         sampler, own = self._sampler, int(dist.get_rank())
         # Any other worker only listens, and must make as many calls as these do.
-        place = ranks.index(own) if own in ranks else 0
-        if len(ranks) == dist.get_world_size():
-            return {}
-        values = cut(sampler, place, len(ranks))
+        values = cut(sampler, ranks.index(own) if own in ranks else 0, len(ranks))
         self._usual = {name: getattr(sampler, name) for name in values}
         vars(sampler).update(values)
         return values
 
 
+class Borrowing(Recut):
+    """For a loader with no `len()` that picks its own part, by looking up its rank in each pass.
+
+    After their own batches the workers read those of the ranks that missed the last step. Some
+    then take more turns than others, so it is done only for a loop that has made no collective.
+    """
+
+    def __init__(self, job: Job, loader: Any, move: Callable[[Any, Any], Any]) -> None:
+        super().__init__(job, None)
+        self._loader, self._move = loader, move
+
+    def begin_pass(self) -> None:
+        pass
+
+    def measure(self, is_for_show: bool) -> None:
+        pass
+
+    def read(self, usual: Callable[[Any], Any], loader: Any) -> Iterator[Any]:
+        gone = set() if self._job.is_training() else self._job.absentees()
+        return self._with(sorted(gone), usual(loader), loader.device) if gone else usual(loader)
+
+    def _with(self, gone: list[int], batches: Iterator[Any], device: Any) -> Iterator[Any]:
+        collectives, own = self._job.collectives, int(dist.get_rank())
+        place = collectives._locate()
+        yield from batches
+        there = [rank for rank in range(dist.get_world_size()) if rank not in gone]
+        if not there or collectives._locate() != place or _has_length(self._loader):
+            return
+        if own in gone and self._follows(own, there[0]):
+            collectives.only_listen()  # It replays, and another worker has read its part.
+        for rank in gone[there.index(own) :: len(there)] if own in there else ():
+            if self._follows(own, rank):
+                for batch in read_as(rank, self._loader):
+                    yield batch if device is None else self._move(batch, device)
+
+    def _follows(self, own: int, other: int) -> bool:
+        first, again, theirs = (first_batch_as(rank, self._loader) for rank in (own, own, other))
+        return None not in (first, theirs) and first == again != theirs
+
+
+def _has_length(loader: Any) -> bool:
+    try:
+        return len(loader) >= 0
+    except (TypeError, NotImplementedError):
+        return False
+
+
 def recut_in_each_pass(kind: Any) -> None:
     """For a framework's class of loaders. It affects those that are given a `_recut`."""
+    usual_batches, usual_length = kind.__iter__, kind.__len__
 
-    def updating(usual: Callable[[Any], Any], is_pass: bool) -> Callable[[Any], Any]:
-        def method(loader: Any) -> Any:
-            if recut := vars(loader).get("_recut"):
-                recut.update(is_pass=is_pass)
-            return usual(loader)
+    def batches(loader: Any) -> Any:
+        if not (recut := vars(loader).get("_recut")):
+            return usual_batches(loader)
+        recut.begin_pass()
+        return recut.read(usual_batches, loader)
 
-        return method
+    def length(loader: Any) -> Any:
+        if not (recut := vars(loader).get("_recut")):
+            return usual_length(loader)
+        caller = sys._getframe(1)
+        place = caller.f_globals.get("__package__"), caller.f_code.co_name
+        recut.measure(is_for_show=place == ("tqdm", "__init__"))
+        return recut.length or usual_length(loader)
 
-    kind.__iter__, kind.__len__ = updating(kind.__iter__, True), updating(kind.__len__, False)
+    kind.__iter__, kind.__len__ = batches, length
 
 
 def cut(sampler: Any, rank: int, size: int) -> dict[str, int]:

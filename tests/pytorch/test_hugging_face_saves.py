@@ -123,7 +123,7 @@ def test_a_scripts_own_validation_has_the_samples_of_a_worker_that_is_lost(run, 
         seen, batches = json.loads((tmp_path / f"seen-{rank}").read_text())
         if seen != [*range(23)]:
             pytest.fail(f"it had only {seen}")
-        assert batches == 6
+        assert batches == (6 if when == "before" else 7)
 
 
 @pytest.mark.parametrize(

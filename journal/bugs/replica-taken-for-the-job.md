@@ -48,3 +48,7 @@ is first imported after the group is made, its default names that group, which i
 A library that names the group was refused by keyword and by position, for objects too, and again at a second `compute()`. Its barrier, broadcast and
 `get_rank`, a metric's `forward`, clipping, a sharded save and a full state all passed. One that sums over its own `new_group()` covers one replica in
 silence. That is the same call as a library makes on a group that the script gave it for the replica.
+
+A second reading found the giving-up sound for what the numbers mean: one variable is read for two purposes that need opposite answers. It does not cover one harm, which is
+**open**: under `RANK == 0`, a replica that replays can put an older step's file over a newer one, until its replay comes to that save. Left to try: fence every replica's
+`torch.save` by its round, as a leader's is. That refuses no script, but gives every such save a draft and a sync, and must not fail the job when it holds an old one back.

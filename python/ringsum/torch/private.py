@@ -85,7 +85,7 @@ _LINEAR = {
 }
 
 
-def is_divided_by(loss: Tensor, count: float) -> bool:
+def is_divided_by(loss: Tensor, count: float, *, or_a_multiple: bool = False) -> bool:
     """Whether its graph shows that each of its terms is. It changes nothing, and runs no hook."""
     nodes: list[Any] = [loss.grad_fn]
     seen = set(nodes)
@@ -99,9 +99,14 @@ def is_divided_by(loss: Tensor, count: float) -> bool:
             if is_hooked or (name, side) == ("DivBackward0", "self"):
                 return False
             constant = torch.as_tensor(getattr(node, f"_saved_{side}"))
-            if constant.numel() == 1 and constant.item() == count:
-                if name == "MulBackward0":
-                    return False
+            times = constant.item() / count if count and constant.numel() == 1 else 0.0
+            if name == "MulBackward0" and times == 1:
+                return False
+            if (
+                name == "DivBackward0"
+                and times
+                and (times % 1 == 0 if or_a_multiple else times == 1)
+            ):
                 continue
         elif name not in _LINEAR:
             return False
@@ -590,6 +595,16 @@ def around_torch_save(open_archive: Callable[[Any, Any], Any]) -> None:
     """It is given what usually opens the archive, and the path or buffer."""
     usual = torch.serialization._open_zipfile_writer
     torch.serialization._open_zipfile_writer = partial(open_archive, usual)
+
+
+def around_torchs_pickling(around: Callable[[Callable[[Any], None], Any], None]) -> None:
+    """It is given a function that fills an archive by a pickle module, and the caller's module."""
+    usual: Any = torch.serialization._save
+
+    def save(obj: Any, zip_file: Any, pickle_module: Any, *args: Any, **kwargs: Any) -> None:
+        around(lambda module: usual(obj, zip_file, module, *args, **kwargs), pickle_module)
+
+    torch.serialization._save = save
 
 
 def file_being_saved() -> str | None:

@@ -1,19 +1,20 @@
-# A small step that loses a reader commits with less than an eighth of a full one
+# A small step that lost a reader committed with less than an eighth of a full one
 
-**Open.**
+**Fixed.**
 
 **How it showed.** The check of the promises saw a step of 4 samples in place of 48, at the end of a first epoch. Every
 sample still counted once.
 
-**Cause.** A step's size is judged when it is dealt. An epoch's last one may have just over an eighth, on two workers,
+**Cause.** A step's size was judged when it was dealt. An epoch's last one may have just over an eighth, on two workers,
 and the ring commits it without one that has died.
 
-**Fix.** None yet. Two were thought through, and not built. To deal larger last steps only moves the edge, since any
-step may lose all but `min_workers`. To have all ignore the committed sum would lose the earlier residuals that are in it,
-and keep the rounding of a gradient that never counted, which is worse than one noisy step. Left to try: have the ring
-itself abort a step whose members weigh too little, before it commits, and deal its samples again.
+**Fix.** To deal larger last steps only moves the edge, and to ignore a committed sum would spoil the residuals. But every
+member has the divisor's sum before it encodes anything else. So the divisor has a second value, each member's part of the
+least that the step needs. If those add up to under one, the step is *void*: its weight is zero, and no member compresses its
+gradient. It commits as a step without members does, and the dealer deals all its samples again. The protocol is unchanged.
 
-**Test.** `test_a_small_step_that_loses_a_reader_still_has_an_eighth_of_a_full_one`, in
-`tests/pytorch/test_small_steps.py`, is expected to fail.
+**Test.** `tests/pytorch/test_small_steps.py`.
 
-**Cost.** None.
+**Cost.** One float in each step, and a step without an update where there was a noisy one. Its forward passes still reach
+BatchNorm's statistics. A flush that falls in it is written off aloud, as in any step without weight. So that an epoch ends, no
+step is void after five in a row, or while a sample is on trial. A framework's steps are DDP's, and have no least size.

@@ -31,8 +31,8 @@ pub struct Codec {
     level: Level,
     key: Key,
     measures: Measures,
-    /// The block of the tensor by which the caller divides sums, and this attempt's sum of it.
-    divisor: Option<(usize, OnceLock<f32>)>,
+    /// The tensor by which the caller divides sums, and this attempt's sums of its two values.
+    divisor: Option<(usize, OnceLock<[f32; 2]>)>,
 }
 
 impl Codec {
@@ -64,15 +64,26 @@ impl Codec {
     }
 
     /// Makes the sum of this exact scalar, if any, each step's weight. Its block must be decoded,
-    /// by itself, before any other is encoded or decoded.
+    /// by itself, before any other is encoded or decoded. It may have a second value: see
+    /// [`Codec::is_void`].
     pub fn with_divisor(self, tensor: Option<usize>) -> Self {
-        let divisor = tensor.map(|t| (self.layout.tensor_blocks(t).start, OnceLock::new()));
-        Self { divisor, ..self }
+        Self { divisor: tensor.map(|tensor| (tensor, OnceLock::new())), ..self }
     }
 
     /// This attempt's, or 1 if there is none.
     pub fn divisor(&self) -> f32 {
-        self.divisor.as_ref().and_then(|(_, sum)| sum.get().copied()).unwrap_or(1.0)
+        if self.is_void() { 0.0 } else { self.divisor_sums()[0] }
+    }
+
+    /// Whether the members' parts of the least that this step needs add up to some, but not all.
+    /// It then has no weight, and compresses no gradient, so that none is left in a residual.
+    pub fn is_void(&self) -> bool {
+        let parts = self.divisor_sums()[1];
+        0.0 < parts && parts < 1.0
+    }
+
+    fn divisor_sums(&self) -> [f32; 2] {
+        self.divisor.as_ref().and_then(|(_, sums)| sums.get().copied()).unwrap_or([1.0, 0.0])
     }
 
     /// Of the next step. Only its messages' lengths ever change.
@@ -130,8 +141,13 @@ impl Codec {
         sinks: impl FnMut(usize, Range<usize>) -> Sink<'a>,
     ) {
         assert_eq!(message.len(), self.layout.result_len(blocks.clone()));
-        if let Some((_, sum)) = self.divisor.as_ref().filter(|(block, _)| *block == blocks.start) {
-            _ = sum.set(bytemuck::pod_read_unaligned(&message[..size_of::<f32>()]));
+        if let Some((tensor, sums)) = &self.divisor
+            && self.layout.tensor_blocks(*tensor).start == blocks.start
+        {
+            let mut values = [0.0_f32; 2];
+            let len = size_of::<f32>() * self.layout.tensors()[*tensor].value_count().min(2);
+            bytemuck::cast_slice_mut(&mut values)[..len].copy_from_slice(&message[..len]);
+            _ = sums.set(values);
         }
         let (context, job) = (self.context(step), Decode { blocks, message });
         let sheet = &mut self.tallies.sheet();

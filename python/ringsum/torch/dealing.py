@@ -95,7 +95,10 @@ class Rules:
 
     def are_too_few(self, count: int, workers: int) -> bool:
         """For a step of their own."""
-        return count < SMALLEST_STEP * min(workers * self.share, self.samples)
+        return count < self.fewest(workers)
+
+    def fewest(self, workers: int) -> int:
+        return math.ceil(SMALLEST_STEP * min(workers * self.share, self.samples))
 
 
 class Pass:
@@ -219,6 +222,8 @@ class Dealer:
         """For some samples, how often they have been dealt out again and lost."""
         self._unproven: set[str] = set()
         """Workers that have gone with some samples, and have finished none since."""
+        self._voids = 0
+        """The latest steps in a row that came to nothing, for too few of their samples."""
         self._limit = 0
         self._shift = 0
         """From the epoch to what the script gives its sampler's `set_epoch`."""
@@ -254,6 +259,16 @@ class Dealer:
         return self.plan.batch_count(self.position)
 
     @property
+    def least(self) -> int:
+        """With fewer samples the next step is void. One that was dealt fewer needs them all.
+
+        A framework's steps are DDP's, and a sample on trial must not hold up the others.
+        """
+        if self.rules.sharding or self._deal.on_trial or self._voids > ABSENT_STEPS:
+            return 0
+        return min(self.rules.fewest(len(self.workers)), len(self.plan.rows[self.position]))
+
+    @property
     def batches_per_epoch(self) -> int:
         rules = self.rules
         return rules.shard_batches if rules.sharding else self.steps_per_epoch * rules.accumulation
@@ -282,19 +297,23 @@ class Dealer:
             return np.empty(0, np.int64)
         return self.plan.shares(position)[self.workers.index(worker)]
 
-    def advance(self, members: Collection[str] | None, skipped: Collection[str] = ()) -> None:
+    def advance(
+        self, members: Collection[str] | None, skipped: Collection[str] = (), is_void: bool = False
+    ) -> None:
         """Takes the workers whose gradients counted in a step, and the rest of its ring.
 
         A refused step has neither. Its samples are skipped, or one bad one would come for ever.
+        Those of a void step are all dealt again, though its members have shown theirs to be sound.
         """
         self.steps, self._is_order_open = self.steps + 1, False
         present, dropped = {*(members or ()), *skipped}, self.dropped
         if members is not None:
-            self._settle(set(members), present)
+            self._settle(set(members), present, is_void)
+        self._voids = self._voids + 1 if is_void else 0
         self.samples_left -= len(self.plan.rows[self.position])
         self.position += 1
         # What was lost joins the last step's samples, or it might be too little for a step.
-        is_over = self.position >= len(self.plan.rows) - bool(self._lost)
+        is_over = is_void or self.position >= len(self.plan.rows) - bool(self._lost)
         if self._limit and self.steps % self._limit == 0:
             self.cut_epoch_short()
         elif is_over or self.dropped != dropped or not present <= set(self.workers):
@@ -358,6 +377,7 @@ class Dealer:
             "repeated_calls": list(self.repeated_calls),
             "tries": [list(each) for each in self._tries.items()],
             "misses": [list(each) for each in self._misses.items()],
+            "voids": self._voids,
         }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
@@ -381,7 +401,7 @@ class Dealer:
         self.postponed, self.readable = list(state["postponed"]), list(state["readable"])
         self._first_miss, self._tries = dict(state["first_miss"]), dict(state["tries"])
         self._misses, self.surplus = dict(state["misses"]), state["surplus"]
-        self._unproven = set(state.get("unproven", ()))
+        self._unproven, self._voids = set(state.get("unproven", ())), state.get("voids", 0)
         self.repeated_calls = list(state.get("repeated_calls", ()))
 
     def _next_workers(self) -> list[str]:
@@ -395,22 +415,22 @@ class Dealer:
     def _doubt(self, worker: str) -> tuple[int, bool, bool]:
         return -self._last_seen[worker], worker in self._unproven, worker in self._first_miss
 
-    def _settle(self, members: set[str], present: set[str]) -> None:
+    def _settle(self, members: set[str], present: set[str], is_void: bool) -> None:
         shares = self.plan.shares(self.position)
         counted, latest = [], max(self._last_seen.values())
         for place, (name, share) in enumerate(zip(self.workers, shares, strict=True)):
+            if len(share) and (is_void or name not in members):
+                self._lost.setdefault(self.position, []).append(place)
+                self.samples_left += len(share)
             if name in members:
                 self._first_miss.pop(name, None)
                 if len(share):
                     counted.append(share)
                     self._unproven.discard(name)
-            elif len(share):
-                self._lost.setdefault(self.position, []).append(place)
-                self.samples_left += len(share)
-                if self._last_seen.get(name) == latest:
-                    self._first_miss.setdefault(name, share.tolist())
-                    again = share if self._deal.number else np.intersect1d(share, self._deal.extra)
-                    self._miss(name, again.astype(np.int64).tolist())
+            elif len(share) and self._last_seen.get(name) == latest:
+                self._first_miss.setdefault(name, share.tolist())
+                again = share if self._deal.number else np.intersect1d(share, self._deal.extra)
+                self._miss(name, again.astype(np.int64).tolist())
         if counted:
             self.readable = self.plan.batches(counted[0], self.position)[0]
         if counted and (self._tries or self._misses or self._first_miss):

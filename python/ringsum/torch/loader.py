@@ -19,6 +19,7 @@ from ringsum.set_up import _AT_TOP
 from ringsum.step import Step
 from ringsum.torch import shards
 from ringsum.torch.dealing import Dealer, Pass, Rules
+from ringsum.torch.exchange import is_void
 from ringsum.torch.lanes import ANEW, LAST, RESTARTED, SEEKING, Lanes, Task
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.prefetch import Prefetcher
@@ -556,6 +557,8 @@ class Loader:
         plan, position = dealer.plan, dealer.position
         share = dealer.share_of(self._name, position)
         own = plan.batches(share, position) if len(share) else []
+        # Half a sample less, so that no rounding decides whether the parts make a whole.
+        self._model._exchange.part = len(share) / (least - 0.5) if (least := dealer.least) else 0.0
 
         def batches(position: int) -> list[list[int]]:
             share = plan.shares(position)[dealer.workers.index(self._name)]
@@ -675,7 +678,8 @@ class Loader:
         self._loaded_hold = None
         step = outcome if isinstance(outcome, Step) else None
         members, skipped = (step.members, step.skipped) if step else (None, ())
-        has_counted = self._name in (members or ())
+        is_too_small = step is not None and is_void(step)
+        has_counted = self._name in (members or ()) and not is_too_small
         self._epoch_of_step, self.counted = dealer.epoch, self._offered if has_counted else []
         is_stray = self._has_dealt and not (was_dealt or self._model._is_idle)
         self._has_strayed |= has_counted and is_stray
@@ -689,7 +693,7 @@ class Loader:
                 dealer.keep_marks(step.sums["(notes)"])
             dealer.advance(members, skipped, notes)
         else:
-            dealer.advance(members, skipped)
+            dealer.advance(members, skipped, is_void=is_too_small)
         assert self._rate_hold is not None
         period = dealer.steps_per_epoch if dealer.is_open_ended and self.has_length else None
         self._rate_hold.note_step(self._overrun(), period)

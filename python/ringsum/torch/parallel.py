@@ -34,7 +34,7 @@ from ringsum.torch.buffers import Buffers
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.copies import Copies, check_no_teacher
 from ringsum.torch.discovery import unwrap
-from ringsum.torch.exchange import Exchange, Outcome
+from ringsum.torch.exchange import Exchange, Outcome, is_void
 from ringsum.torch.flushes import Flushes
 from ringsum.torch.guard import DRY_RUN, NOT_SUMMED, NOT_SYNCHRONIZED, Guard
 from ringsum.torch.lanes import NOTE_FLOATS
@@ -460,7 +460,8 @@ class DataParallel(nn.Module):
     def _resume_set_up(self) -> None:
         """The loop that was entered has made no step, and was only a look at a batch."""
         self._progress.undo_loop()
-        self._notes, self._is_empty = _NO_NOTES, False
+        self._copies.note_weights(self._replica.joined_late)
+        self._notes, self._is_empty, self._exchange.part = _NO_NOTES, False, 0.0
         self.collectives.resume_set_up()
         self._weight, self._is_idle, self._has_looped = 1.0, False, False
 
@@ -647,9 +648,9 @@ class DataParallel(nn.Module):
         self._look_for_missed()
         if self._takes_part:
             self._flushes.request(self.ring, self._progress.step_after_next_pass)
-            is_void = self._is_stale or self._is_idle or self._progress.is_untried
+            abstains = self._is_stale or self._is_idle or self._progress.is_untried
             weight = 0.0 if self._is_empty else self._weight
-            self._exchange.begin(None if is_void else weight, self._replica.loss_scale())
+            self._exchange.begin(None if abstains else weight, self._replica.loss_scale())
 
     @torch.compiler.disable
     def _finish_dry_run(self) -> None:
@@ -736,7 +737,7 @@ class DataParallel(nn.Module):
         self._progress.count(self.ring.last_outcome)
         self.collectives.pin(is_training=self._progress.first_step is None)
         self._weight, self._is_weighed = 1.0, False
-        self._notes, self._is_empty = _NO_NOTES, False
+        self._notes, self._is_empty, self._exchange.part = _NO_NOTES, False, 0.0
         was_stale = self._is_stale
         self._is_stale = self._is_idle = self._sits_out = False
         try:
@@ -773,7 +774,7 @@ def _own_up(model: "weakref.ref[DataParallel]") -> None:
 
 
 def _without(step: Step, names: set[str]) -> Step:
-    if not names:
+    if not (names := {*step.members} if is_void(step) else names):
         return step
     members = tuple(name for name in step.members if name not in names)
     return replace(step, members=members, skipped=tuple(sorted({*step.skipped, *names})))

@@ -208,7 +208,12 @@ impl Backend for Workspace {
         let messages = chunk.route.children.iter().zip(children);
         let messages = messages
             .map(|(hop, child)| Message { extra_bits: hop.extra_bits, bytes: child.body() });
-        let gradients = gradients.iter().map(|gradient| gradient.as_deref().map(Readable::source));
+        let layout = self.codec.layout();
+        let tensors = &layout.tensors()[layout.tensors_in(chunk.blocks.clone())];
+        let gradients = gradients.iter().zip(tensors).map(|(gradient, tensor)| {
+            let counts = tensor.exact || !self.codec.is_void();
+            gradient.as_deref().filter(|_| counts).map(Readable::source)
+        });
         let mut residual = self.residual.checked_values(&self.codec, chunk.blocks.clone());
         // SAFETY: chunks are disjoint, and a run gives out only one job that encodes this one.
         let mut holdback = unsafe { self.holdbacks.of(chunk) };

@@ -21,9 +21,10 @@ from ringsum.state import Buffer
 from ringsum.step import Array, Step
 from ringsum.torch import fingerprint, private
 from ringsum.torch.buffers import Buffers
-from ringsum.torch.discovery import find_scaler, find_schedulers, is_scheduler
+from ringsum.torch.discovery import find_scaler, saved
 from ringsum.torch.packing import Path, Unpacking, pack
 from ringsum.torch.progress import Progress, forget_step
+from ringsum.torch.stages import Stages
 from ringsum.torch.support import Unsupported
 from ringsum.torch.weak import WeakHook
 
@@ -110,7 +111,7 @@ class Replica:
         self._weights = [p for p in self._names if p.requires_grad]
         self._frozen = [p for p in self._names if not p.requires_grad and private.is_plain(p)]
         self._given = schedulers, scaler
-        self._schedulers = schedulers
+        self._stages = Stages(optimizers)
         self._searched_at: object = None
         self.is_checked = is_checked
         self._incoming: Unpacking | None = None
@@ -151,6 +152,10 @@ class Replica:
             return False
         return not self.progress.in_loop or self.progress.passes_owed > 0
 
+    @property
+    def _schedulers(self) -> Sequence[Stateful]:
+        return self._given[0] or self._stages.present
+
     def track(self, part: Tracked) -> None:
         if self.started:
             raise Unsupported(f"make the {type(part).__name__} before the training loop")
@@ -177,8 +182,10 @@ class Replica:
             self.on_load()
         elif (stage := self._stage()) != self._searched_at:
             # Fail now, and not when a worker joins.
-            pack([*map(_saved, [*self._find_parts(), *self.optimizers])])
+            pack([*map(saved, [*self._find_parts(), *self.optimizers])])
             self._searched_at = stage
+        else:
+            self._stages.follow(has_trained=True)
 
     def may_equal_weights(self) -> Iterator[Any]:
         """By right: frozen layers, a loaded checkpoint, and an optimizer's master copies."""
@@ -302,10 +309,14 @@ class Replica:
 
     def _find_parts(self) -> list[Stateful]:
         """A search takes seconds in a large process, and a joiner must replay what goes by."""
-        schedulers, scaler = self._given[0], self._given[1] or self.scaler
-        if not (self._copy and self._copy.state["parts"].keys() == _keyed(self._parts()).keys()):
-            self._schedulers = schedulers or find_schedulers(self.optimizers)
+        scaler, stages, copy = self._given[1] or self.scaler, self._stages, self._copy
+        stages.follow(self.has_made_a_pass)
+        if not (copy and copy.state["parts"].keys() == _keyed(self._parts()).keys()):
+            if not self._given[0]:
+                stages.search(self.has_made_a_pass, is_restart=copy is not None)
             scaler = scaler or find_scaler()
+        if copy and not self._given[0]:
+            stages.adopt(copy.state["former"])
         self.scaler = scaler if scaler is not None and scaler.is_enabled() else None
         if self.scaler is not None:
             # It makes its scale on first use, and a replay may come before that.
@@ -323,11 +334,12 @@ class Replica:
             "module": self._module.state_dict(),
             "groups": [*map(self._groups, self.optimizers)],
             "optimizers": [optimizer.state_dict() for optimizer in self.optimizers],
-            "parts": {key: _saved(part) for key, part in _keyed(parts).items()},
+            "parts": {key: saved(part) for key, part in _keyed(parts).items()},
+            "former": self._stages.former(),
             "requires_grad": [parameter.requires_grad for parameter in self._names],
         }
-        for saved in state["optimizers"]:
-            forget_step(saved["param_groups"][0])
+        for each in state["optimizers"]:
+            forget_step(each["param_groups"][0])
         return state
 
     def _apply(self, state: dict[str, Any], parts: Sequence[Stateful], is_final: bool) -> None:
@@ -357,6 +369,7 @@ class Replica:
             _load_optimizer(optimizer, state["optimizers"][at])
         for key in ours.keys() & theirs.keys():
             ours[key].load_state_dict(private.in_new_containers(theirs[key]))
+        self._stages.load(state["former"])
         self.progress.load_state_dict(state["progress"], is_final)
         # A copy from another pass of the turn is fetched again, and may have frozen other layers.
         if is_final and not self.progress.passes_owed:
@@ -371,14 +384,6 @@ class Replica:
 
 def _stateful(part: Any) -> Any:
     return Dict(part) if isinstance(part, dict) and not hasattr(part, "state_dict") else part
-
-
-def _saved(part: Stateful) -> Any:
-    """A warm-up may hold the scheduler that follows it, which is found and saved by itself."""
-    state = part.state_dict()
-    if is_scheduler(part) and isinstance(state, dict):
-        return {key: value for key, value in state.items() if not is_scheduler(value)}
-    return state
 
 
 def _load_optimizer(optimizer: Optimizer, saved: dict[str, Any]) -> None:

@@ -1,6 +1,6 @@
 # A worker that read a long stream up to its place held up the job, and then ended it
 
-**Fixed** after a restart, and after a resume for those that are slower than most. **Open** for one that is much faster.
+**Fixed.**
 
 **How it showed.** Three processes trained on an endless shuffled stream, with an `all_reduce` in each step. One was
 killed and restarted. The others stood still while it read, and then all raised `CollectiveTimeout`. By default that
@@ -18,13 +18,13 @@ While fewer than half of the workers give batches, each step waits as long again
 **Cost.** The job waits once, for up to half of `step_timeout`. With `num_workers=0` the stream's code then runs in
 another thread, and draws from the global generators beside the script.
 
-**Open.** After a resume, a worker that is at its place five times `step_timeout` before a quorum is raises
-`StepAborted`, since those that read hand in nothing. Having them give up by the clock would make no long resume exact.
-Left to try: tell a reader that a step is waiting for it, which only its log knows now. Test:
+**A second fix.** After a resume, a worker that was at its place five times `step_timeout` before a quorum raised
+`StepAborted`, since those that read handed in nothing. A reader now asks its ring how long a step has waited for it, and
+goes on in the thread after `step_timeout`. While all read, no step waits, so such a resume is still exact. Test:
 `test_a_worker_that_is_long_before_most_at_its_place_waits_for_them`.
 
 **Attack.** A stream that shares a generator with the script gets another order, in a thread or not. `lost` missed that,
 and [now counts it](a-stream-seeded-in-each-process.md). The fix has caused
-[a stream that is bound to its thread to raise](a-stream-is-bound-to-its-thread.md). The rest was only read: an epoch
+[a stream that is bound to its thread to raise](a-stream-is-bound-to-its-thread.md), which is mended. The rest was only read: an epoch
 that ends meanwhile stops the thread after one batch, and a stream that blocks for good holds up its worker there or at
 its exit, as it would in any other read.

@@ -1,16 +1,17 @@
-# A stream that is bound to its thread raises on a long way to its place
+# A stream that was bound to its thread raised on a long way to its place
 
-**Open.** [Another fix](a-long-stream-holds-up-the-job.md) caused it, and stays, since the old bug ended the whole job.
+**Fixed.** [Another fix](a-long-stream-holds-up-the-job.md) had caused it.
 
 **How it showed.** A stream that read from SQLite with `num_workers=0` raised `ProgrammingError` once a thread took over
-its reading. That ends its worker, and the fourth restart reseeds the stream.
+its reading. That ended its worker, and the fourth restart reseeded the stream.
 
 **Cause.** The stream is opened in the script's thread, and read on in another.
 
-**Fix.** None yet. To fall back on the script's thread would hold up the job again. Left to try: keep such a stream in
-one thread of its own, from its opening to the epoch's end.
+**Fix.** A thread of its own would fail a connection that the script had opened. So a stream that raises in the thread is
+opened again in the script's, and read by turns with its steps: for as long as the last step took, and a second at most.
+Any other error comes again there, and reaches the script.
 
-**Test.** `test_a_stream_that_is_bound_to_its_thread_is_read_up_to_its_place`, in `tests/pytorch/test_long_streams.py`,
-is expected to fail.
+**Test.** `test_a_stream_that_is_bound_to_its_thread_is_read_up_to_its_place` and
+`test_a_stream_that_is_bound_to_the_scripts_thread_is_read_between_steps`, in `tests/pytorch/test_long_streams.py`.
 
-**Cost.** None.
+**Cost.** Such a stream is read twice up to where it raised. The job may go at half its speed while it is read.

@@ -18,3 +18,8 @@ state. A stream that is read up to its place must have that batch there, or the 
 Older states load, and have no checksum. A step is no larger, since the checksums use floats that the notes leave spare.
 So more than 88 workers take turns: each has one in every four steps at 256, in 84 at 1,000, and none above 1,140.
 A lane that has yet to have its turn in an epoch is judged as before. Only one batch is compared, three levels deep.
+
+**Attack.** Two new bugs, fixed. A batch whose keys come from a set has another order in each process, so an exact resume
+counted the rest of its epoch in `lost`. And a mapping that raises when it is read, as a closed `np.load` does, ended a healthy
+run. Test: `test_a_stream_resumes_with_nothing_lost_whatever_its_batches_hold`. A batch that holds its process's id or host
+is still counted in `lost`, which is only a bound.

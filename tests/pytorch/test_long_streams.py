@@ -4,11 +4,11 @@ import itertools
 import random
 import sqlite3
 import threading
+from collections.abc import Mapping
 
 import pytest
 import test_right_data
 import torch
-from ringsum import StepAborted
 from ringsum.torch import Loader
 from ringsum.torch.lanes import ANEW, MARKS, Lanes, Layout
 from ringsum.torch.passing import Passing
@@ -60,7 +60,6 @@ def test_the_others_sums_go_on_while_a_worker_reads_up_to_its_place(job, start, 
     assert was_there == [False]
 
 
-@pytest.mark.xfail(strict=True, raises=StepAborted, reason="those that read hand in nothing")
 def test_a_worker_that_is_long_before_most_at_its_place_waits_for_them(job, start):
     def run(rank):
         loader = Loader(models[rank], DataLoader(streams[rank]))
@@ -153,7 +152,6 @@ def test_every_worker_has_its_turn_to_mark_a_batch_and_spoils_no_note(workers):
     assert [task.mark for task in lanes.plan] == [MARKS - rank for rank in range(workers)]
 
 
-@pytest.mark.xfail(strict=True, raises=sqlite3.ProgrammingError, reason="it changes threads")
 def test_a_stream_that_is_bound_to_its_thread_is_read_up_to_its_place():
     class Rows(IterableDataset):
         def __iter__(self):
@@ -165,3 +163,46 @@ def test_a_stream_that_is_bound_to_its_thread_is_read_up_to_its_place():
     reader.read_towards(lanes, lanes.plan[0], 0, is_late=lambda: True)
     reader.look(lanes, lanes.plan[0], 1)
     assert reader.take(0)[1] == 4
+
+
+def test_a_stream_that_is_bound_to_the_scripts_thread_is_read_between_steps(monkeypatch):
+    class Rows(IterableDataset):
+        def __iter__(self):
+            return (rows.execute("select ?", [at]).fetchone()[0] for at in range(8))
+
+    rows = sqlite3.connect(":memory:", check_same_thread=True)
+    monkeypatch.setattr("ringsum.torch.passing._LONGEST_TURN_SECONDS", -1)
+    (lanes := Lanes(Layout("stream", {"w0": 0}, None, {}, 0), 1, False)).skip(4)
+    reader = Reader(DataLoader(Rows()), 1)
+    reader.read_towards(lanes, lanes.plan[0], 0, is_late=lambda: True)
+    reader._passing._thread.join()
+    turns = [reader.read_towards(lanes, lanes.plan[0], 0, bool) for _ in range(5)]
+    assert turns == [False] * 4 + [True]
+    reader.look(lanes, lanes.plan[0], 1)
+    assert reader.take(0)[1] == 4 and not reader.is_anew
+
+
+class Closed(Mapping):
+    """As `np.load` gives, once its file is closed."""
+
+    __len__ = __iter__ = __getitem__ = lambda *_: None.open()
+
+
+@pytest.mark.parametrize(
+    "more",
+    [
+        lambda life: dict([("audio", 1), ("text", 2)][:: 1 - 2 * life]),
+        lambda life: Closed(),
+    ],
+    ids=["keys from a set", "lazy"],
+)
+def test_a_stream_resumes_with_nothing_lost_whatever_its_batches_hold(start, more):
+    def run(life, state=None):
+        with start(1) as (model,):
+            loader = Loader(model, [(torch.tensor([at]), more(life)) for at in range(4)])
+            if state:
+                loader.load_state_dict(state)
+            return [train(model, batch) or loader.state_dict() for batch, _ in loader], loader.lost
+
+    states, lost = run(1, run(0)[0][1])
+    assert (len(states), lost) == (2, 0)

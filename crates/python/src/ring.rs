@@ -205,6 +205,10 @@ impl Ring {
         py.detach(|| self.ring.patience()).map(|wait| wait.as_secs_f64())
     }
 
+    fn seconds_awaited(&self, py: Python<'_>) -> f64 {
+        py.detach(|| self.ring.awaited_for()).as_secs_f64()
+    }
+
     fn is_sitting_out(&self, py: Python<'_>) -> bool {
         py.detach(|| self.ring.is_sitting_out())
     }

@@ -617,14 +617,18 @@ class Loader:
     def _reaches(self, lanes: Lanes, task: Task) -> bool:
         """A stream's place, in time. The others' collectives wait for us, and would time out.
 
-        After a resume all are reading, so none gives up before the job has gone on without it.
+        After a resume all are reading, so none gives up before the job has gone on without it, or
+        has long been waiting to.
         """
         assert self._reader is not None
-        seconds = min(self._model.ring._step_timeout, self._model.collectives.timeout) / 2
+        ring = self._model.ring
+        seconds = min(ring._step_timeout, self._model.collectives.timeout) / 2
         deadline = time.monotonic() + seconds
 
         def is_late() -> bool:
-            return self._model._is_behind() or (self._joined_late and time.monotonic() > deadline)
+            if self._model._is_behind() or (self._joined_late and time.monotonic() > deadline):
+                return True
+            return ring._core.seconds_awaited() > ring._step_timeout
 
         return self._reader.read_towards(lanes, task, seconds, is_late)
 

@@ -1,20 +1,37 @@
 """Reads and drops the batches before a stream's place, which may take hours."""
 
 import atexit
+import logging
+import math
 import threading
+import time
 from collections.abc import Callable, Iterable
+
+logger = logging.getLogger("ringsum")
+
+_LONGEST_TURN_SECONDS = 1.0
 
 
 class Passing:
-    """If it takes long, a thread goes on with it, so that the worker can keep up with the job."""
+    """If it takes long, a thread goes on with it, so that the worker can keep up with the job.
 
-    def __init__(self, batches: Iterable[object]) -> None:
-        self._batches, self._is_stopped = iter(batches), False
+    A stream that raises there may be bound to its thread, as SQLite is. It is opened `again`, and
+    read by turns with the script's steps, so that any other error is raised once more.
+    """
+
+    def __init__(
+        self, batches: Iterable[object], again: Callable[[], Iterable[object]] | None = None
+    ) -> None:
+        self._batches, self._again, self._is_stopped = iter(batches), again, False
         self._thread: threading.Thread | None = None
         self._error: BaseException | None = None
+        self._turn_ended: float | None = None
+        """None unless it is read by turns."""
 
     def wait(self, seconds: float | None = None, is_late: Callable[[], bool] = bool) -> bool:
         """Whether all have been read. It reads until it `is_late`, or waits for the thread."""
+        if self._turn_ended is not None:
+            return self._take_turn(seconds, self._turn_ended)
         if self._thread is None:
             if self._read(is_late):
                 return True
@@ -25,15 +42,27 @@ class Passing:
         self._thread.join(seconds)
         if self._thread.is_alive():
             return False
-        if self._error is not None:
+        if self._error is None:
+            return True
+        if self._again is None:
             raise self._error
-        return True
+        logger.warning("the stream raised %r in a thread, so it is read between steps", self._error)
+        self._batches = iter(self._again())
+        return self._take_turn(seconds, time.monotonic())
 
     def stop(self) -> None:
         self._is_stopped = True
         if self._thread is not None:
             self._thread.join()
             atexit.unregister(self.stop)
+
+    def _take_turn(self, seconds: float | None, since: float) -> bool:
+        """As long as the script has had, so that the job goes at half its speed at worst."""
+        now = time.monotonic()
+        turn = math.inf if seconds is None else seconds or min(now - since, _LONGEST_TURN_SECONDS)
+        is_there = self._read(lambda: time.monotonic() > now + turn)
+        self._turn_ended = time.monotonic()
+        return is_there
 
     def _read(self, gives_up: Callable[[], bool]) -> bool:
         return not any(gives_up() for _ in self._batches)

@@ -11,7 +11,7 @@ import zlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import chain, islice, takewhile, tee
 from typing import Any
 
@@ -245,9 +245,8 @@ class Reader:
         else:
             self._prepare(lanes, task)
         if self.sampler is None:
-            rest = self._stream(lanes, task)
-            self._passing = Passing(iter(rest.__next__, _END))
-            self._unnamed = chain.from_iterable(zip(*[rest] * self._unit, strict=False))
+            way = partial(self._way, lanes, copy.copy(task), self.reads_through)
+            self._passing, self.reads_through = Passing(way(), again=way), None
             return
         if lanes.layout.is_named:
             lanes.forecast = self.length
@@ -273,12 +272,18 @@ class Reader:
             order = {"sampler": self._feed, "batch_size": None}
         return data.DataLoader(self._loader.dataset, **order, **loading_settings(self._loader))
 
-    def _stream(self, lanes: Lanes, task: Task) -> Iterator[Any]:
+    def _way(self, lanes: Lanes, task: Task, reads_through: bool | None) -> Iterator[Any]:
+        """Opens the stream, and returns what is to be passed over."""
+        rest = self._stream(lanes, task, reads_through)
+        self._unnamed = chain.from_iterable(zip(*[rest] * self._unit, strict=False))
+        return iter(rest.__next__, _END)
+
+    def _stream(self, lanes: Lanes, task: Task, reads_through: bool | None) -> Iterator[Any]:
         """A None for each batch that is passed over, then `_END`, and then the task's batches.
 
         Ranks that shuffle their shards alike must be in the same epoch, or they overlap.
         """
-        epoch, reads_through, self.reads_through = lanes.epoch, self.reads_through, None
+        epoch = lanes.epoch
         if is_unsure := reads_through is None:
             # A batch that it must pass over may be what keeps killing this worker.
             reads_through = task.tries < TRIES and not any(map(_may_begin_again, self._layers))
@@ -315,10 +320,10 @@ class Reader:
 
     def _again(self, epoch: int) -> Iterator[Any]:
         """One that begins otherwise each time may not have the order that it had."""
-        first = shards.checksum([*islice(self._loader, 1)])
+        first = _mark([*islice(self._loader, 1)], 8)
         self._set_counters(epoch)
         second = [*islice(rest := iter(self._loader), 1)]
-        self.is_anew = first != shards.checksum(second)
+        self.is_anew = first != _mark(second, 8)
         return chain(second, rest)
 
     def _reseeded(self, seed: int) -> Iterator[Any]:
@@ -464,10 +469,10 @@ def _spelled(name: Any) -> bytes:
     return pickle.dumps(name)
 
 
-def _mark(batch: Any) -> int:
+def _mark(batch: Any, depth: int = 3) -> int:
     """It looks only a few levels deep, since each sample may refer to a whole dataset."""
-    with suppress(RuntimeError, TypeError):  # Nested tensors, for one, have no plain bytes.
-        return 1 + shards.checksum(batch, 3) % MARKS
+    with suppress(Exception):  # A nested tensor has no plain bytes, and a mapping may be lazy.
+        return 1 + shards.checksum(batch, depth) % MARKS
     return 0
 
 

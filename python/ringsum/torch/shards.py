@@ -125,8 +125,13 @@ def checksum(batch: Any, depth: int = 8) -> int:
         return zlib.crc32(repr(batch).encode())
     parts = batch if isinstance(batch, list | tuple | np.ndarray | Mapping) else None
     parts = getattr(batch, "__dict__", {}) if parts is None else parts
-    values = parts.values() if isinstance(parts, Mapping) else parts
-    return zlib.crc32(repr([checksum(each, depth - 1) for each in values if depth]).encode())
+    if not depth:
+        return 0
+    if isinstance(parts, Mapping):  # Keys that came from a set have another order in each process.
+        return zlib.crc32(repr(sorted(checksum(x, depth - 1) for x in parts.values())).encode())
+    if {*map(type, parts)} <= {int, float, str}:  # Such as tokens, of which there are many.
+        return zlib.crc32(repr([*parts]).encode())
+    return zlib.crc32(repr([checksum(each, depth - 1) for each in parts]).encode())
 
 
 def digest(dataset: Any) -> int:

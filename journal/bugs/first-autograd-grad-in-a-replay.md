@@ -1,6 +1,6 @@
-# A worker's first `torch.autograd.grad` raises in a replay
+# A worker's first `torch.autograd.grad` raised in a replay
 
-**Fixed** for a worker that has had a copy since the job's first such call. **Open** otherwise.
+**Fixed.**
 
 ## How it showed
 
@@ -12,12 +12,14 @@ A replay cuts the graph at the model's outputs, until the worker has seen the sc
 
 ## Fix
 
-The copy of the model now says it. Left to try: keep the graph in a replay, and stop only `backward()` at the outputs, which costs a replay time and memory.
+The copy of the model now says it. For the job's very first such call, a cut keeps the graph behind it until a backward pass comes.
+A `torch.autograd.grad` that misses an input goes on beyond the cut by the chain rule, and no later pass is cut.
 
 ## Test
 
-`test_a_workers_first_autograd_grad_may_come_in_a_replay`, whose case `False` is expected to fail.
+`test_a_workers_first_autograd_grad_may_come_in_a_replay` and `test_autograd_grad_is_right_beyond_a_cut_and_a_backward_pass_lets_the_graph_go`.
 
 ## Cost
 
-A restarted worker in such a job replays with whole backward passes, as the others do.
+A restarted worker in such a job replays with whole backward passes, as the others do. A replay holds as much memory as a step until its backward
+pass. From a process's first replay on, `torch.autograd._engine_run_backward` is wrapped.

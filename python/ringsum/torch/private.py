@@ -15,7 +15,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from types import FrameType
 from typing import Any, TypeGuard, cast
 from urllib.parse import parse_qsl, urlparse
@@ -115,6 +115,8 @@ class GraphCutter:
 
     def __init__(self) -> None:
         self.is_graph_needed = False
+        self._leaves: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+        """Until a backward pass, each holds the output that it stands for, as `uncut`."""
 
     def watch(self, outputs: Any) -> Any:
         """Notes whether `torch.autograd.grad` goes through them, as for an adaptive loss weight."""
@@ -134,13 +136,61 @@ class GraphCutter:
             if not output.requires_grad:
                 return output
             leaf = output.detach().requires_grad_()
+            vars(leaf)["uncut"], self._leaves[id(leaf)] = output, leaf
+            leaf.register_post_accumulate_grad_hook(self._let_go)
             leaf.register_post_accumulate_grad_hook(reached)
             return leaf.clone()  # A leaf may not be changed in place, and an output may.
 
+        _cutters[id(self)] = self
+        _mend_cuts()
         return tree_map_only(Tensor, cut, outputs)
+
+    def cuts(self) -> list[tuple[Any, Any]]:
+        leaves = (each() for each in self._leaves.valuerefs())
+        return [(x, uncut) for x in leaves if (uncut := getattr(x, "uncut", None)) is not None]
+
+    def _let_go(self, _: Tensor) -> None:
+        """Or the script's loss would keep the graph alive through the next forward pass."""
+        for leaf, _uncut in self.cuts():
+            del leaf.uncut
+        self._leaves.clear()
 
     def _note(self, _: Tensor) -> None:
         self.is_graph_needed |= not torch.autograd._is_checkpoint_valid()
+
+
+_cutters: "weakref.WeakValueDictionary[int, GraphCutter]" = weakref.WeakValueDictionary()
+
+
+@cache
+def _mend_cuts() -> None:
+    """From now on, a `torch.autograd.grad` that misses an input goes on beyond the cuts."""
+    usual = vars(torch.autograd)["_engine_run_backward"]
+
+    def run(*args: Any, **options: Any) -> Any:
+        cutters = (cutter for each in _cutters.valuerefs() if (cutter := each()))
+        cuts = [(cutter, *cut) for cutter in cutters for cut in cutter.cuts()]
+        if not cuts or options.get("accumulate_grad", True):
+            return usual(*args, **options)
+        outputs, given, keeps, creates, inputs, allows_unused = args
+
+        def gradients(outputs: Any, given: Any, inputs: Any, keeps: bool) -> list[Any]:
+            return [*usual((*outputs,), (*given,), keeps, creates, (*inputs,), True, **options)]
+
+        found = gradients(outputs, given, inputs, keeps or allows_unused)
+        if any(each is None for each in found):
+            at_cuts = gradients(outputs, given, [leaf for _, leaf, _ in cuts], True)
+            if met := [(*cut, x) for cut, x in zip(cuts, at_cuts, strict=True) if x is not None]:
+                owners, _, uncut, onward = zip(*met, strict=True)
+                for at, more in enumerate(gradients(uncut, onward, inputs, keeps)):
+                    if more is not None:
+                        found[at] = more if found[at] is None else found[at] + more
+                        owners[0].is_graph_needed = True
+        if not allows_unused and any(each is None for each in found):
+            return usual(outputs, given, keeps, creates, inputs, False, **options)  # It raises.
+        return (*found,)
+
+    vars(torch.autograd)["_engine_run_backward"] = run
 
 
 def set_gradients(

@@ -1,6 +1,6 @@
 # A second model that was loaded after wrapping differed after a restart
 
-**Fixed** for a second model and for plain clones. **Open** for copies of another shape.
+**Fixed** for a second model, and for plain and flat clones. **Given up** for other copies.
 
 ## How it showed
 
@@ -17,13 +17,17 @@ At its first backward pass a restarted worker looks for untracked parameters tha
 Plain tensors that the script made between wrapping and its loop raise when they are read. A checkpoint may rightly equal the job's weights, so
 those that `torch.load` read or the model was asked to load are passed over, as is an optimizer's state.
 
-Left: a sharded, flattened or NumPy copy, a clone that is assigned to `.data`, and a loop whose top ringsum does not see. Left to try: watch reads of the parameters in a restart's set-up.
+A clone is known by its number of values, so it may be flat, or be `parameters_to_vector`.
+
+**Given up:** a copy that is sharded, transposed, a part or in NumPy, and a loop whose top ringsum does not see. The search was widened as far as values
+can be matched, and `gc` does not list arrays at all. To watch reads of the parameters in a restart's set-up would refuse every script that logs
+their norms or histograms there, since `p.detach().numpy()` is the same call for both. Without a top, a clone of the set-up is like one of the first turn.
 
 ## Test
 
 `tests/pytorch/test_right_weights.py`: `test_a_restart_that_copies_the_weights_of_now_into_a_second_model_is_refused`. Also
 `test_a_restart_that_clones_the_weights_of_now_is_refused` and `test_a_restart_may_hold_the_weights_of_now_in_a_checkpoint_or_in_its_loop`.
-Expected to fail: `test_a_restart_that_flattens_the_weights_of_now_is_refused`.
+And `test_a_restart_that_flattens_the_weights_of_now_is_refused`, whose case `array` is expected to fail.
 
 ## Cost
 
@@ -46,8 +50,11 @@ look was read in silence. They are now looked for at the real top too, which cos
 `test_a_restart_cannot_read_a_clone_that_it_made_after_a_look_at_a_batch`.
 
 `copy_(other, True)` made one such clone good from another, and now raises: `test_one_clone_of_a_restart_is_not_made_good_by_another`.
-Still **open**: `torch.tensor(clone)`, `new_tensor`, `set_` and an assignment to `.grad` ask no subclass, and so read it in silence. Left to try: fill it with NaN as well.
-Expected to fail: `test_a_restart_cannot_read_a_clone_through_a_tensors_constructor`.
+`torch.tensor(clone)`, `new_tensor`, `set_` and an assignment to `.data` ask no subclass, and read it in silence. Its memory now raises too, on a PyTorch
+that can mark memory so: `test_a_restart_cannot_read_a_clone_through_a_tensors_constructor`.
 
 With real processes, a restart used its unread `best` at the end. Loading it raised there, and the other worker saved the right one. `model.save` of it was
 right if another worker wrote, and raised `SaveFailed` on all if the restart did. `torch.save` raised, and left a stump of a file. None saved wrong weights.
+
+The search after a look was attacked in turn. No ordinary script was found that it refuses. **A hole, fixed:** if the set-up had changed the model, the look
+fetched a later one, and a clone of that matched nothing. The weights are now sampled again: the case `True` of that test.

@@ -5,8 +5,9 @@ The first workers gave theirs the weights of the start, so the two would give ot
 
 import gc
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from contextlib import suppress
+from itertools import accumulate
 from typing import Any
 
 import torch
@@ -24,6 +25,10 @@ _wrapped: _Tensors = weakref.WeakValueDictionary()
 _WHY = (
     "and so has the weights of now where the others have those of the start. Make the copy before "
     "wrapping, or give it to model.track()"
+)
+_SPOILT = (
+    "this worker has restarted, and cannot use a tensor that its set-up cloned from the model "
+    f"after wrapping, {_WHY}"
 )
 _FORM = {
     *(Tensor.size, Tensor.dim, Tensor.numel, Tensor.element_size, Tensor.is_floating_point),
@@ -43,32 +48,52 @@ class _Spoilt(Tensor):
         are_spoilt = [type(each) is cls for each in args[:2]]
         is_overwritten = func is Tensor.copy_ and are_spoilt == [True, False]
         if not (is_overwritten or func in _FORM):
-            raise Unsupported(
-                "this worker has restarted, and cannot use a tensor that its set-up cloned from "
-                f"the model after wrapping, {_WHY}"
-            )
+            raise Unsupported(_SPOILT)
+        private.forbid_reading(args[0], None)
         if is_overwritten:
             args[0].__class__ = Tensor
-        return nn.Parameter.__torch_function__(func, types, args, kwargs or {})
+        answer = nn.Parameter.__torch_function__(func, types, args, kwargs or {})
+        private.forbid_reading(args[0], None if is_overwritten else _SPOILT)
+        return answer
+
+
+def _spoil(clones: Iterable[Tensor]) -> None:
+    """Their memory too, since `torch.tensor`, `set_` and the like ask no subclass."""
+    for each in clones:
+        each.__class__ = _Spoilt
+        private.forbid_reading(each, _SPOILT)
 
 
 class Copies:
     """Made before the worker joins."""
 
-    def __init__(self, parameters: Mapping[str, nn.Parameter], updated: Iterable[Tensor]) -> None:
+    def __init__(self, module: nn.Module, updated: Iterable[Tensor]) -> None:
+        parameters = {name: p for name, p in module.named_parameters() if p.requires_grad}
+        self._vectors = [*module.parameters()], [*parameters.values()]
+        """Those that `parameters_to_vector` is likely to be given."""
         # One that is not updated has the weights of the start. An optimizer may hold only copies.
         moving = set(updated)
         self._parameters = {name: p for name, p in parameters.items() if p in moving} or parameters
         self._own = {name: _sample(parameter) for name, parameter in parameters.items()}
-        self._given: dict[torch.Size, list[tuple[str, Tensor]]] = {}
+        self._given: dict[int, list[tuple[str, slice, Tensor]]] = {}
+        """By a copy's number of values: a parameter's name, its place there, and a sample."""
         self._earlier: _Tensors = weakref.WeakValueDictionary()
         """The plain tensors that the script had when it wrapped the model."""
         _wrapped.update((id(parameter), parameter) for parameter in parameters.values())
 
     def note_start(self, joined_late: bool) -> None:
-        for name, parameter in self._parameters.items() if joined_late else ():
-            self._given.setdefault(parameter.shape, []).append((name, _sample(parameter)))
+        self.note_weights(joined_late)
         self._earlier = weakref.WeakValueDictionary(self._find(Tensor))
+
+    def note_weights(self, joined_late: bool) -> None:
+        """Whenever the set-up goes on with a model that may have been fetched anew."""
+        names = {parameter: name for name, parameter in self._parameters.items() if joined_late}
+        for parts in (*self._vectors, *([parameter] for parameter in names)):
+            ends = [*accumulate(part.numel() for part in parts)]
+            for part, end in zip(parts, ends, strict=True):
+                if part in names:
+                    place = slice(end - part.numel(), end)
+                    self._given.setdefault(ends[-1], []).append((names[part], place, _sample(part)))
 
     def note_loop(self, tracked: Iterable[Any], innocent: Iterable[Any]) -> None:
         """Spoils the set-up's clones. One that is made in the loop is meant to be of now.
@@ -83,9 +108,7 @@ class Copies:
         ]
         if clones := _except(made, tracked, innocent):
             memories = {each.untyped_storage().data_ptr() for each in clones}
-            for each in _all(Tensor):
-                if each.untyped_storage().data_ptr() in memories:
-                    each.__class__ = _Spoilt
+            _spoil([x for x in _all(Tensor) if x.untyped_storage().data_ptr() in memories])
 
     def check(self, worker: str, tracked: Iterable[Any], innocent: Iterable[Any]) -> None:
         """Once the set-up is over. A checkpoint or a master copy may be equal, and `innocent`."""
@@ -102,17 +125,19 @@ class Copies:
         """The copies of that type. It takes a search of the process, which only a restart pays."""
         if not self._given:
             return {}
-        plain = (each for each in _all(kind) if each.shape in self._given)
-        ours = {*map(_place, _wrapped.values())}
-        return {id(x): x for x in plain if _place(x) not in ours and self._copied_into(x)}
+        plain = (each for each in _all(kind) if each.numel() in self._given)
+        ours = {key(each) for each in _wrapped.values() for key in (_place, _memory)}
+        others = (each for each in plain if ours.isdisjoint([_place(each), _memory(each)]))
+        return {id(each): each for each in others if self._copied_into(each)}
 
     def _copied_into(self, other: Tensor) -> str | None:
         """The name of the parameter whose values of now it has."""
         # FSDP keeps its unsharded parameters, and frees their memory.
         if not (other.is_floating_point() and other.untyped_storage().nbytes()):
             return None
-        found = _sample(other)
-        for name, now in self._given.get(other.shape, ()):
+        values = other.detach().reshape(-1)
+        for name, place, now in self._given.get(len(values), ()):
+            found = _sample(values[place])
             is_own = torch.equal(found, self._own[name].to(found.dtype))
             if found.any() and not is_own and torch.equal(found, now.to(found.dtype)):
                 return name
@@ -156,6 +181,10 @@ def _is_readable(tensor: Tensor) -> bool:
 
 def _place(tensor: Tensor) -> int:
     return int(private.local(tensor).data_ptr())
+
+
+def _memory(tensor: Tensor) -> int:
+    return int(private.local(tensor).untyped_storage().data_ptr())
 
 
 def _sample(weight: Tensor) -> Tensor:

@@ -174,7 +174,7 @@ class DataParallel(nn.Module):
         settings |= {"state": self._replica, "same_start": True}
         settings["bits"] = choose_bits(parameters, optimizers, settings)
         settings["tuning"] = choose_tuning(optimizers, settings)
-        self._copies = Copies(parameters, self._progress.parameters())
+        self._copies = Copies(module, self._progress.parameters())
         self._exchange = self._Exchange(module, parameters, metadata, quorum_timeout, settings)
         self.ring = self._exchange.ring
         try:

@@ -281,6 +281,15 @@ def identity(storage: torch.UntypedStorage) -> int:
     return int(storage._cdata)
 
 
+def forbid_reading(tensor: Tensor, why: str | None) -> None:
+    """Whatever reads its memory raises, until it is given None. Older releases cannot do that."""
+    with torch._C.DisableTorchFunctionSubclass():
+        storage = tensor.untyped_storage()._cdata
+    if allow := getattr(torch._C, "_clear_storage_data_ptr_access_error_msg", None):
+        forbid = vars(torch._C)["_set_storage_data_ptr_access_error_msg"]
+        allow(storage) if why is None else forbid(storage, why)
+
+
 def co_owner(storage: torch.UntypedStorage) -> Tensor:
     """Keeps the storage's present memory alive, even if the storage moves out of it."""
     try:

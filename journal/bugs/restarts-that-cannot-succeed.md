@@ -1,6 +1,6 @@
 # Two kinds of script could never restart a worker
 
-**Fixed** for a numbered series of checkpoints, and for a Gloo group. **Open** for other paths.
+**Fixed** for a series of checkpoints, and for a Gloo group. **Given up** for other paths.
 
 ## How it showed
 
@@ -22,12 +22,15 @@ latest of now (`rotation.py`), and the job's copy overrides it as it does any ot
 The first workers publish that their default group is foreign. A restart's `init_process_group` then makes a stand-in (`foreign.py`), which
 passes the set-up's barriers and raises in any other call, with the line to change. NCCL has not been run.
 
-Left: a path inside a dict or a list, and names whose numbers do not rise. Left to try: keep a hard link to the file while the job runs.
+The path may be inside a dict, a list or a `Namespace`. A fraction in a name is a score, and the file that was written last is then the latest.
+
+**Given up:** names that differ in more than numbers. Nothing says which other file may stand for one, and a wrong one would be loaded in silence.
+A hard link would keep 14 GB that the script has deleted, for good if the job is killed, and in a folder that the script lists to find its checkpoints.
 
 ## Test
 
 `test_a_worker_restarts_though_the_checkpoint_that_was_broadcast_is_gone` and `test_a_worker_restarts_in_a_script_whose_default_group_is_gloo`.
-Expected to fail: `test_a_checkpoint_that_is_named_by_its_loss_has_a_successor`.
+Also `test_a_worker_restarts_though_the_best_checkpoint_in_its_settings_is_gone`. Expected to fail: `test_a_checkpoint_that_is_named_by_a_hash_has_a_successor`.
 
 ## Cost
 
@@ -47,6 +50,7 @@ later checkpoint searches its process once more.
 
 **The first of those fixes had a bug, fixed.** It took the model's own frozen layers for a second model, so no such script could restart after a
 rotation. The job's copy overrides them, and they are now passed over: `test_a_frozen_layer_is_no_second_model`.
+That was attacked by reading, and nothing was found: a frozen teacher inside the model is overridden by the copy, and is in the fingerprint.
 
 `restart_can_never_return` fails on overloaded cores, and that was traced. The restart takes 2 s from wrapping to its first steps, where it takes 0.4 s
 on idle ones. It then replays no faster than the job steps, since the script sleeps in every turn, and the job ends after 200 steps. It is told so.

@@ -105,10 +105,30 @@ def test_only_the_latest_of_a_series_of_checkpoints_has_a_successor(tmp_path):
     assert rotation.successor(tmp_path / "epoch-3.pt").name == "epoch-3.pt"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a series is known by rising numbers")
 def test_a_checkpoint_that_is_named_by_its_loss_has_a_successor(tmp_path):
     (tmp_path / "loss-0.4.pt").touch()
     assert rotation.successor(tmp_path / "loss-0.5.pt").exists()
+
+
+def test_a_worker_restarts_though_the_best_checkpoint_in_its_settings_is_gone(tmp_path):
+    program = """
+import argparse
+dist.init_process_group("ringsum")
+if rank == 0 and not is_restart:
+    torch.save(0, "loss-1.25.pt")
+dist.broadcast_object_list(box := [{"args": argparse.Namespace(resume="loss-1.25.pt")}])
+assert torch.load(box[0]["args"].resume) == is_restart
+def after_step(step):
+    if step == 1:
+        model.save(1, "loss-0.5.pt", remove=["loss-1.25.pt"])
+"""
+    assert run(program, tmp_path) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a series is known by its numbers")
+def test_a_checkpoint_that_is_named_by_a_hash_has_a_successor(tmp_path):
+    (tmp_path / "model-fe.pt").touch()
+    assert rotation.successor(tmp_path / "model-ab.pt").exists()
 
 
 def test_a_worker_restarts_in_a_script_whose_default_group_is_gloo(tmp_path):

@@ -100,8 +100,8 @@ class Group(dist.ProcessGroup):
         elif tensors[0].dtype != torch.uint8:
             *parts, latest = _unpack(send(lambda: self._pack_objects(call), what="objects"))
             if self.collectives._is_recalling():
-                for at in json.loads(latest):
-                    parts[at] = self._in_rotation(call, parts[at])
+                for at, paths in json.loads(latest):
+                    parts[at] = self._in_rotation(call, parts[at], paths)
             if self.rank() == opts.rootRank:
                 call.load(parts)
                 self._note_checkpoint(call.objects)
@@ -173,17 +173,26 @@ class Group(dist.ProcessGroup):
             _fill(output, _like(output, found[rank]))
 
     def _pack_objects(self, call: private.ObjectBroadcast) -> bytes:
-        """After them come the places of those that are the path of a latest checkpoint."""
-        paths = () if self.collectives._set_up.is_closed else call.objects[:16]
-        latest = [at for at, each in enumerate(paths) if rotation.is_latest_checkpoint(each)]
-        return _pack([*call.dump(), json.dumps(latest).encode()])
+        """After them come the paths of latest checkpoints in them, each with its object's place."""
+        latest: dict[int, list[str]] = {}
+        for at, each in enumerate(() if self.collectives._set_up.is_closed else call.objects[:16]):
+            rotation.map_paths((paths := list[Any]()).append, each)
+            if found := [*map(os.fspath, filter(rotation.is_latest_checkpoint, paths))]:
+                latest[at] = found
+        return _pack([*call.dump(), json.dumps([*latest.items()]).encode()])
 
-    def _in_rotation(self, call: private.ObjectBroadcast, part: bytes) -> bytes:
-        if (now := rotation.successor(was := call.load_one(part))) == was:
+    def _in_rotation(self, call: private.ObjectBroadcast, part: bytes, latest: list[str]) -> bytes:
+        def renew(was: Any) -> Any:
+            if os.fspath(was) not in latest or (now := rotation.successor(was)) == was:
+                return was
+            name = self.collectives.name
+            logger.warning("%s: %s is gone, so its set-up is given %s", name, was, now)
+            self.collectives._set_up.successor = os.fspath(now)
+            return now
+
+        if all(map(os.path.lexists, latest)):
             return part
-        logger.warning("%s: %s is gone, so its set-up is given %s", self.collectives.name, was, now)
-        self.collectives._set_up.successor = os.fspath(now)
-        return replace(call, objects=[now]).dump()[0]
+        return replace(call, objects=[rotation.map_paths(renew, call.load_one(part))]).dump()[0]
 
     def _note_checkpoint(self, objects: Sequence[object]) -> None:
         """A path that set-up broadcasts may be rotated away, unlike a run's folder."""

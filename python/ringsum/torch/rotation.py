@@ -6,10 +6,16 @@ for itself. The job's copy of the model overrides whichever it loads.
 
 import os
 import re
+from argparse import Namespace
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 _CHECKPOINT = re.compile(r"checkpoint|ckpt|\.(pt|pth|safetensors)$")
+_NUMBER = r"\d+(?:\.\d+)?"
+_MOST_ENTRIES = 256
+"""A larger container holds data, and no settings."""
 
 
 def is_latest_checkpoint(value: object) -> bool:
@@ -26,16 +32,33 @@ def successor(path: Any) -> Any:
     return type(path)(os.path.join(os.path.dirname(path), name))
 
 
+def map_paths(change: Callable[[Any], Any], value: Any, depth: int = 2) -> Any:
+    """A copy in which each path is changed, also those among a script's settings."""
+    if isinstance(value, str | Path):
+        return change(value)
+    if type(value) is Namespace:
+        return Namespace(**map_paths(change, vars(value), depth))
+    if depth and type(value) is dict and len(value) <= _MOST_ENTRIES:
+        return {key: map_paths(change, each, depth - 1) for key, each in value.items()}
+    if depth and type(value) in (list, tuple) and len(value) <= _MOST_ENTRIES:
+        return type(value)(map_paths(change, each, depth - 1) for each in value)
+    return value
+
+
 def _latest(path: Path) -> str | None:
-    """Of the names that differ from this one only in numbers, and do not come before it."""
+    """Of the names that differ from this one only in numbers, and do not come before it.
 
-    def numbers(name: str) -> list[int]:
-        return [*map(int, re.findall(r"\d+", name))]
+    A fraction is a score, which says nothing of the order. The time of writing does.
+    """
 
-    series = re.compile(r"\d+".join(map(re.escape, re.split(r"\d+", path.name))))
-    try:
-        names = [*filter(series.fullmatch, os.listdir(path.parent))]
-    except OSError:
-        return None
-    later = (name for name in names if numbers(name) >= numbers(path.name))
-    return max(later, key=numbers, default=None)
+    def counts(name: str) -> list[int]:
+        return [int(each) for each in re.findall(_NUMBER, name) if each.isdigit()]
+
+    series = re.compile(_NUMBER.join(map(re.escape, re.split(_NUMBER, path.name))))
+    later = []
+    with suppress(OSError):
+        for name in filter(series.fullmatch, os.listdir(path.parent)):
+            with suppress(OSError):  # The job may be rotating them.
+                if counts(name) >= counts(path.name):
+                    later.append((counts(name), (path.parent / name).lstat().st_mtime_ns, name))
+    return max(later)[-1] if later else None

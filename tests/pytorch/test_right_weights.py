@@ -9,7 +9,8 @@ import pytest
 import ringsum
 import torch
 from ringsum.torch import DataParallel, Diverged, Loader, Unsupported
-from ringsum.torch.copies import _Spoilt
+from ringsum.torch.copies import _spoil
+from ringsum.torch.private import GraphCutter
 from support import until
 from torch import nn
 from torch.nn.utils import prune
@@ -230,12 +231,18 @@ def test_a_restart_that_clones_the_weights_of_now_is_refused(job, wrap):
             assert torch.equal(anchor[0], START.weight)
 
 
-def test_a_restart_cannot_read_a_clone_that_it_made_after_a_look_at_a_batch(job, wrap):
+@pytest.mark.parametrize("fetches_again", [False, True])
+def test_a_restart_cannot_read_a_clone_that_it_made_after_a_look_at_a_batch(
+    job, wrap, fetches_again
+):
     stop, started = threading.Event(), threading.Event()
 
     def worker(rank):
         model, optimizer = wrap(rank, 2)
         loader = Loader(model, DataLoader(range(10**6)))
+        if fetches_again and rank == 2:
+            until(lambda: model.ring.behind > 1)
+            nn.init.zeros_(model.module.weight)
         next(iter(loader))
         anchor = model.module.weight.detach().clone()
         with contextlib.closing(model):
@@ -278,7 +285,7 @@ def test_a_restart_may_clone_the_weights_if_it_never_reads_the_clone(job, wrap, 
 
 
 def spoilt():
-    (clone := torch.ones(2)).__class__ = _Spoilt
+    _spoil([clone := torch.ones(2)])
     return clone
 
 
@@ -287,21 +294,31 @@ def test_one_clone_of_a_restart_is_not_made_good_by_another():
         spoilt().copy_(spoilt(), True)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it asks no subclass")
 @pytest.mark.filterwarnings("ignore:To copy construct")
 def test_a_restart_cannot_read_a_clone_through_a_tensors_constructor():
-    with pytest.raises(Unsupported):
+    with pytest.raises(RuntimeError, match="before wrapping"):
         torch.tensor(spoilt()).sum()
+    with pytest.raises(RuntimeError, match="before wrapping"):
+        torch.zeros(2).set_(spoilt()).sum()
+    with pytest.raises(RuntimeError, match="before wrapping"):
+        (holder := nn.Parameter(torch.zeros(2))).data = spoilt()
+        holder.sum()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a like shape is looked for")
-def test_a_restart_that_flattens_the_weights_of_now_is_refused(job, wrap):
+IN_NUMPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no search finds an array")
+
+
+@pytest.mark.parametrize("how", ["tensor", "vector", pytest.param("array", marks=IN_NUMPY)])
+def test_a_restart_that_flattens_the_weights_of_now_is_refused(job, wrap, how):
     with running(job, wrap):
         model, optimizer = wrap(2, 2)
-        anchor = model.module.weight.detach().flatten().clone()
+        flat = model.module.weight.detach().flatten()
+        anchor = flat.numpy().copy() if how == "array" else flat.clone()
+        if how == "vector":
+            anchor = nn.utils.parameters_to_vector(model.parameters()).detach()
         with contextlib.closing(model), contextlib.suppress(Unsupported):
             next(train(model, optimizer) for _ in model.steps(10**9))
-            assert torch.equal(anchor, START.weight.flatten())
+            assert torch.equal(torch.as_tensor(anchor[: WIDTH**2]), START.weight.flatten())
 
 
 def test_a_restart_may_hold_the_weights_of_now_in_a_checkpoint_or_in_its_loop(job, wrap, tmp_path):
@@ -574,10 +591,7 @@ def test_a_warm_start_under_the_same_stop_or_command_makes_all_its_steps(wrap, n
         assert next(wrap(saved=saved, job=name)[0].steps(stop)) == 0
 
 
-UNFORESEEN = pytest.mark.xfail(strict=True, raises=RuntimeError, reason="its graph has been cut")
-
-
-@pytest.mark.parametrize("is_known", [True, pytest.param(False, marks=UNFORESEEN)])
+@pytest.mark.parametrize("is_known", [True, False])
 def test_a_workers_first_autograd_grad_may_come_in_a_replay(job, wrap, is_known):
     def adapt(model):
         torch.autograd.grad(model(torch.randn(8, WIDTH)).sum(), model.module.weight)
@@ -598,6 +612,23 @@ def test_a_workers_first_autograd_grad_may_come_in_a_replay(job, wrap, is_known)
     adapt(late)
 
 
+def test_autograd_grad_is_right_beyond_a_cut_and_a_backward_pass_lets_the_graph_go():
+    def penalty(outputs):
+        loss = outputs[0].square().sum() + outputs[1].sum()
+        with pytest.raises(RuntimeError, match="not have been used"):
+            torch.autograd.grad(loss, torch.ones(1, requires_grad=True), retain_graph=True)
+        return loss, torch.autograd.grad(loss, [*layer.parameters(), outputs[0]], create_graph=True)
+
+    layer, cutter, reached, x = nn.Linear(3, 2), GraphCutter(), [], torch.randn(4, 3)
+    outputs = cutter.cut([hidden := layer(x), hidden.tanh()], (), reached.append)
+    assert torch.func.grad(torch.sin)(torch.zeros(())) == 1 and not cutter.is_graph_needed
+    (loss, found), (_, wanted) = penalty(outputs), penalty([hidden.clone(), hidden.tanh()])
+    torch.testing.assert_close(found, wanted)
+    assert cutter.is_graph_needed and not reached
+    loss.backward()
+    assert len(reached) == 2 and layer.weight.grad is None and not cutter.cuts()
+
+
 def test_a_copy_of_a_model_that_was_pruned_after_wrapping_says_what_to_change(wrap):
     (pruned, _), (restarted, _) = wrap(job="one"), wrap(job="other")
     prune.identity(pruned.module, "weight")
@@ -605,7 +636,6 @@ def test_a_copy_of_a_model_that_was_pruned_after_wrapping_says_what_to_change(wr
         restarted._replica._apply(pruned._replica._state(), [], is_final=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="schedulers are looked for once")
 def test_a_copy_has_the_scheduler_of_the_present_stage(wrap):
     model, optimizer = wrap()
     for stop in (2, 5):

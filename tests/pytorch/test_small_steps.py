@@ -1,15 +1,17 @@
 """No step but a run's last is so small that its gradient is mostly noise."""
 
+import numpy as np
 import pytest
 import test_right_data
-from ringsum.torch import Loader
-from test_right_data import train, vanish
+import torch
+from ringsum.torch import DataParallel, Loader
+from ringsum.torch.dealing import ABSENT_STEPS, Dealer, Rules
+from test_right_data import Marks, names, train, vanish
 from torch.utils.data import DataLoader
 
 start = test_right_data.start
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step is judged only when dealt")
 def test_a_small_step_that_loses_a_reader_still_has_an_eighth_of_a_full_one(job, start):
     def run(rank):
         loader, sizes = Loader(model := models[rank], DataLoader(range(57), 8)), []
@@ -17,11 +19,56 @@ def test_a_small_step_that_loses_a_reader_still_has_an_eighth_of_a_full_one(job,
             for batch in loader:
                 if rank == 0 and model.step == 1:
                     return vanish(model)
+                before = model.module.weight.detach().clone()
                 train(model, batch)
-                sizes.append(len(loader.counted))
+                if model.last_step.members:
+                    sizes.append(len(loader.counted))
+                else:
+                    assert not loader.counted and torch.equal(model.module.weight, before)
             model.collectives.barrier()
         return sizes
 
     with start(6, min_workers=4, straggler_wait=float("inf")) as models:
         sizes = [*map(sum, zip(*job.each(range(6), run)[1:], strict=True))]
     assert min(sizes[:-1]) >= 48 / 8, sizes
+    assert sizes[1:] == [9]
+
+
+@pytest.mark.parametrize("is_flush", [False, True])
+def test_a_void_step_leaves_nothing_in_the_residuals_and_drops_none_in_silence(job, is_flush):
+    def run(name):
+        (module := Marks()).weight.data = torch.zeros(4096)
+        place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+        optimizer = torch.optim.SGD(module.parameters(), 1.0, momentum=0.9)
+        model = DataParallel(module, optimizer, name=name, workers=2, min_workers=2, **place)
+        model.flush_at(4 if is_flush else 100)
+        for _ in range(3):
+            train(model, torch.randint(4096, [9000]))
+        before = model.ring.residuals()["0:weight"], module.weight.detach().clone()
+        model._exchange.part = 0.4
+        train(model, torch.randint(4096, [9000]))
+        assert before[0].any() and not model.last_step.members
+        assert torch.equal(module.weight, before[1])
+        assert np.array_equal(model.ring.residuals()["0:weight"], before[0] * (not is_flush))
+        assert bool(model.ring.write_offs) == is_flush
+        model.close()
+
+    job.each(names(2), run)
+
+
+@pytest.mark.parametrize("others", ["dead", "late"])
+def test_an_epoch_ends_though_too_few_workers_ever_count(others):
+    dealer, counted, voids = Dealer(Rules(640, 2), workers := names(16)), [], 0
+    dealer.last_epoch = 0
+    while not dealer.epoch:
+        share = dealer.share_of("w9", dealer.position).tolist()
+        is_void = 0 < len(share) < dealer.least
+        counted, voids = counted + share * (not is_void), voids + is_void
+        is_back = others == "late" and dealer.steps > 20
+        for name in workers if is_back else ():
+            counted += dealer.share_of(name, dealer.position).tolist() * (is_void or name != "w9")
+        skipped = workers if others == "late" else ()
+        dealer.advance(workers if is_back else ["w9"], skipped, is_void and not is_back)
+        assert dealer._voids <= ABSENT_STEPS + 1
+    assert sorted(counted + dealer.dropped) == [*range(640)]
+    assert voids <= ABSENT_STEPS or others == "late"

@@ -30,7 +30,8 @@ leaves `epochs()` and only then saves runs that end again, as it would from any 
 
 - `for e in range(loader.epoch, n)`, and a script that logs `loader.epoch` and then counts from `step // 1000`, with no
   `set_epoch`. The second loses an epoch. Refusing both would refuse the documented loop. An `int` that notes its use
-  does not help, since `range` calls no method of one. The old bug was worse, since it met the documented loop. Test:
+  does not help, since `range` calls no method of one, and neither do `%d` and `json`. An object with `__index__` shows
+  `range`, but was tried and breaks `json`, `Generator.manual_seed` and `torch.load` of a checkpoint that holds it. The old bug was worse, since it met the documented loop. Test:
   `test_a_script_that_logs_the_loaders_epoch_and_counts_by_a_constant_loses_no_epoch`.
 
 - After a `break` in the last step, a script may save before its epoch's end or after it. Refusing both would refuse

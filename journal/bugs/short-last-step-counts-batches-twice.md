@@ -18,7 +18,8 @@ were repeats. Lightning gets the same.
 one taken back than the repeat.
 
 **Given up.** A part of one pass cannot be taken back. The loop cannot end early for that worker, since others may have
-batches left. An error would come only at an epoch's end, or after a fault, and end a job for one batch. Trainer before
+batches left. To cut the real batches into as many pieces as the step has was tried on a tensor: 4 samples
+in 3 pieces make BatchNorm raise, and a stream's batch may be any object. An error would come only at an epoch's end, or after a fault, and end a job for one batch. Trainer before
 5.27 counts its own batches, and keeps the repeats with a warning. Test:
 `test_a_short_last_step_counts_each_batch_once_if_the_script_makes_one_pass_of_them_all`.
 

@@ -8,7 +8,7 @@ step.
 **Cause.** The script's loop must run in every step, since its own lines apply that step. So a worker with nothing to
 give gets a copy of an old batch, as a `DistributedSampler` pads with some.
 
-**Fix.** None. A batch that the script can run on is one that it can add up, and there are three ways round that.
+**Fix.** None. A batch that the script can run on is one that it can add up, and there are four ways round that.
 
 - *An empty batch.* Tried on the usual operations: a mean and `cross_entropy` give NaN, which spoils a summed loss for
   good, and `view(len(x), -1)`, `pack_padded_sequence`, `max` and `ctc_loss` raise.
@@ -19,6 +19,10 @@ give gets a copy of an old batch, as a `DistributedSampler` pads with some.
 - *An error.* A sum of an epoch's metric looks like a sum of parameters' norms or of a stop flag. An early error would
   refuse every script that has an `all_reduce` and does not read `loader.counted`. One after a spare batch would end
   those at their first late worker, or in any uneven last step. A metric that stays on one worker is never seen at all.
+
+- *An error only for a sum that has a spare batch in it.* Tried with a subclass of `Tensor` for spare batches. It follows
+  a loss, but is lost in `loss.item()`, `len(x)` and `torch.tensor([...])`, which is how the reproducer and most scripts
+  add up. An early error would refuse the speech recipe and the Fabric example.
 
 **Test.** `test_a_scripts_own_sum_over_its_batches_has_each_sample_once`, in `tests/pytorch/test_right_data.py`, is
 expected to fail. Add a batch to a metric only `if loader.counted:`.

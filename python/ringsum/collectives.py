@@ -158,8 +158,6 @@ class Collectives:
         """The round of its last call of `save`."""
         self._has_advised = False
         self._has_always_led = True
-        self._rounds_began = time.time_ns(), time.time_ns()
-        """When it came to the last round, and to this. No later one can predate the first."""
         self._first_asked: int | None = None
         """The round in which the script first asked who leads, once it was training."""
         self._doubt = -1, ""
@@ -625,8 +623,8 @@ class Collectives:
         else:
             self._place = _Place(round, leader)
             self._set_up.end()
-        self._has_always_led &= self._place.leader == self._worker
-        self._rounds_began = self._rounds_began[1], time.time_ns()
+        # Who led a round that it did not look at is unknown.
+        self._has_always_led &= self._place.leader == self._worker and round == place.round + 1
         return self._place
 
     def _may_write_as_leader(self) -> bool:

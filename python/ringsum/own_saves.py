@@ -9,7 +9,6 @@ import logging
 import os
 import re
 import threading
-import time
 import weakref
 import zipfile
 import zlib
@@ -28,8 +27,8 @@ logger = logging.getLogger("ringsum")
 Opener = Callable[[Any], AbstractContextManager[Any]]
 """PyTorch's, which makes an archive at a path or in a buffer."""
 
-_TOKEN = re.compile(r"(\w+)_(\d+)_(\d+)")
-"""The writer, its round, and the time of day in nanoseconds."""
+_TOKEN = re.compile(r"\w+_(\d+)_(\d+)")
+"""The writer and its attempt, the run, and the round."""
 _STAMP = ".ringsum/"
 _PROCESS = drafts.new_token()
 _thread = threading.local()
@@ -54,7 +53,7 @@ class _Write:
     def __init__(self, calls: "Collectives", name: str, path: Path) -> None:
         self._calls, self._name, self._round = calls, name, calls._place.round
         self._writer = f"{_PROCESS}{zlib.crc32(calls.name.encode()):x}"
-        self._token = f"{self._writer}_{self._round}_{time.time_ns()}"
+        self._token = f"{self._writer}{drafts.new_token()}_{_run_of(calls)}_{self._round}"
         self._draft = drafts.FileDraft(str(path), self._token, Path(name).name)
 
     @contextmanager
@@ -89,27 +88,35 @@ class _Write:
         draft = self._draft
         draft.seal()
         others = {
-            token: self._round_of(token)
+            token: _round_of(token, self._calls)
             for token in draft.others()
             if _TOKEN.fullmatch(token) and not token.startswith(self._writer)
         }
         later = [token for token, round in others.items() if round > self._round]
-        if any(map(draft.has_sealed, later)) or self._round_of(_stamp(draft.path)) > self._round:
+        if any(map(draft.has_sealed, later)) or _is_later(draft.path, self._calls):
             return False
         fenced = draft.fence(token for token, round in others.items() if round < self._round)
         draft.put_in_place()
         drafts.delete(fenced)
         return True
 
-    def _round_of(self, token: str) -> int:
-        """-1 unless another leader made it during our round. An earlier run had rounds too."""
-        match = _TOKEN.fullmatch(token)
-        if match and match[1] != self._writer and int(match[3]) > self._calls._rounds_began[0]:
-            return int(match[2])
-        return -1
+
+def _run_of(calls: "Collectives") -> int:
+    ring = calls._set_up.ring
+    return 0 if ring is None else ring._run
 
 
-def _stamp(path: Path) -> str:
+def _round_of(token: str, calls: "Collectives") -> int:
+    """-1 unless it is of this run. An earlier one had rounds too."""
+    match = _TOKEN.fullmatch(token)
+    return int(match[2]) if match and int(match[1]) == _run_of(calls) else -1
+
+
+def _is_later(path: Path | str, calls: "Collectives") -> bool:
+    return _round_of(_stamp(path), calls) > calls._place.round
+
+
+def _stamp(path: Path | str) -> str:
     with suppress(Exception), zipfile.ZipFile(path) as archive:  # The file may hold anything.
         for name in archive.namelist():
             if f"/{_STAMP}" in name:

@@ -71,6 +71,7 @@ class Ring:
         """The job was under way when this worker came, and has yet to count a gradient of it."""
         self._core = core
         self._step_timeout = settings.step_timeout
+        self._run = core.run()
         self._must_resume = core.must_resume() and not self.joined_late
         self._draft_is_checkpoint: bool | None = None
         """None unless a save is writing its draft."""

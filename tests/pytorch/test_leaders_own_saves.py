@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 import ringsum.torch
 import torch
-from ringsum import drafts
+from ringsum import drafts, own_saves
 from threaded_job import crash
 
 WEIGHTS = {"weight": torch.arange(4.0)}
@@ -118,10 +118,43 @@ def test_an_evicted_leader_still_saves_what_no_other_has(rivals, out):
 
 def test_a_later_round_of_an_earlier_run_bars_nothing_and_its_draft_goes(job, rivals, out):
     save(rivals[1], 2, out / "last")
-    (dead := drafts.FileDraft(str(out / "last"), f"w_9_{time.time_ns()}", "last")).begin()
+    (dead := drafts.FileDraft(str(out / "last"), f"w_{rivals[1]._set_up.ring._run}_9", "last")).begin()
     dead.seal()
     save(lead(job, job.found(1, job="next")), 1, out / "last")
     assert torch.load(out / "last") == 1 and os.listdir(out) == ["last"]
+
+
+@contextmanager
+def clock_off_by(seconds):
+    now, now_ns = time.time, time.time_ns
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(time, "time", lambda: now() + seconds)
+        patch.setattr(time, "time_ns", lambda: now_ns() + seconds * 10**9)
+        yield
+
+
+def test_a_new_run_saves_though_the_last_ones_clock_was_ahead(job, rivals, out):
+    with clock_off_by(3600):
+        save(rivals[1], 2, out / "last")
+    save(lead(job, job.found(1, job="next")), 1, out / "last")
+    assert torch.load(out / "last") == 1
+
+
+def test_a_successors_file_stands_though_its_clock_lags(rivals, out):
+    with clock_off_by(-3600):
+        save(rivals[1], 2, out / "last")
+    save(rivals[0], 1, out / "last")
+    assert torch.load(out / "last") == 2
+
+
+def test_a_leader_that_seldom_asks_does_not_take_itself_for_the_only_one(job, out):
+    calls = lead(job, rings := job.found(1))
+    save(calls, 1, out / "last")
+    assert not own_saves._stamp(out / "last")
+    job.step(rings)
+    job.step(rings)
+    save(calls, 3, out / "last")
+    assert own_saves._stamp(out / "last")
 
 
 def test_a_draft_that_the_script_has_renamed_is_not_written_into(job, rivals, out):

@@ -181,6 +181,10 @@ impl Ring {
         py.detach(|| self.ring.withdraw_checkpoint())
     }
 
+    fn run(&self, py: Python<'_>) -> u64 {
+        py.detach(|| self.ring.run())
+    }
+
     fn must_resume(&self, py: Python<'_>) -> bool {
         py.detach(|| self.ring.must_resume())
     }

@@ -27,6 +27,11 @@ impl Ring {
         self.node.withdraw_checkpoint()
     }
 
+    /// What tells this run from any other of its job. Rounds only grow within one.
+    pub fn run(&self) -> u64 {
+        self.node.state.lock().worker.consensus().view().run
+    }
+
     /// Whether this run has taken the place of an unfinished one that had a checkpoint.
     pub fn must_resume(&self) -> bool {
         self.node.state.lock().worker.consensus().view().must_resume

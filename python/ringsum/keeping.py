@@ -149,11 +149,11 @@ class _Keeper:
             self._note_made(given[0])
 
     def _note_made(self, name: Any, folder: int = -1) -> None:
-        if (path := _path(name, folder)) and not os.path.lexists(path):
+        if (path := path_given(name, folder)) and not os.path.lexists(path):
             self._made.add(_entry(path))
 
     def _check(self, verb: str, name: Any, folder: int = -1) -> None:
-        path = _path(name, folder)
+        path = path_given(name, folder)
         # `tempfile` tells of a new file as if it wrote over the folder.
         # A switch's link to a file that only the new save has leads nowhere yet.
         is_entry = os.path.isdir(path) or (os.path.islink(path) and not os.path.exists(path))
@@ -238,7 +238,8 @@ class _Keeper:
         self._names |= {*notes.saves}
 
 
-def _path(name: Any, folder: int) -> str:
+def path_given(name: Any, folder: int) -> str:
+    """To a call that an audit hook is told of. Empty for a descriptor."""
     if not isinstance(name, str | bytes | os.PathLike):
         return ""
     return os.path.join(f"/proc/self/fd/{folder}" if folder >= 0 else "", os.fsdecode(name))

@@ -3,11 +3,15 @@
 It fills a draft that is named by its round, seals it, and looks for a later round's sealed draft,
 and then for a later round's stamp in the file. If there is neither, it takes earlier drafts away
 and renames its own. So of two leaders one sees the other, however they are paused.
+
+An audit hook stops the leader's other calls, such as a rename, at a file with a later stamp.
 """
 
+import functools
 import logging
 import os
 import re
+import sys
 import threading
 import weakref
 import zipfile
@@ -18,6 +22,8 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from ringsum import drafts
+from ringsum.errors import Error
+from ringsum.keeping import path_given
 
 if TYPE_CHECKING:
     from ringsum.collectives import Collectives
@@ -30,6 +36,9 @@ Opener = Callable[[Any], AbstractContextManager[Any]]
 _TOKEN = re.compile(r"\w+_(\d+)_(\d+)")
 """The writer and its attempt, the run, and the round."""
 _STAMP = ".ringsum/"
+_LEAST_BYTES = 256
+"""No archive is smaller. A lock file is, and to open and close that would release its lock."""
+_EVENTS = frozenset({"open", "os.truncate", "os.remove", "os.rename"})
 _PROCESS = drafts.new_token()
 _thread = threading.local()
 
@@ -37,24 +46,71 @@ _thread = threading.local()
 def note_leader(calls: "Collectives") -> None:
     """Only the thread that was told so is known to write this round's state."""
     _thread.leader = weakref.ref(calls)
+    _add_hook()
 
 
 def open_archive(usual: Opener, file: Any) -> AbstractContextManager[Any]:
-    calls = _thread.leader() if hasattr(_thread, "leader") else None
-    if calls is None or not isinstance(file, str) or not calls._may_write_as_leader():
+    calls, name = _leader(), getattr(file, "name", file)
+    if calls is None or not isinstance(name, str | int) or not calls._may_write_as_leader():
         return usual(file)
+    if not isinstance(file, str):
+        return _stamped(usual(file), calls)
     path = Path(os.path.realpath(file))
-    if any(part.startswith(".ringsum-") for part in path.parts) or not drafts.is_plain_file(file):
+    if _is_hidden(str(path)):
         return usual(file)
-    return _Write(calls, file, path).open(usual)
+    if drafts.is_plain_file(file):
+        return _Write(calls, file, path).open(usual)
+    _spare_later(calls, [file])
+    return _stamped(usual(file), calls)
+
+
+def _leader() -> "Collectives | None":
+    return _thread.leader() if hasattr(_thread, "leader") else None
+
+
+@contextmanager
+def _stamped(opener: AbstractContextManager[Any], calls: "Collectives") -> Iterator[Any]:
+    with opener as archive:
+        yield archive
+        if not calls._has_always_led:  # Else no earlier leader could look for it.
+            archive.write_record(_STAMP + _token(calls), "", 0)
+
+
+@functools.cache
+def _add_hook() -> None:
+    sys.addaudithook(_audit)
+
+
+def _audit(event: str, given: tuple[Any, ...]) -> None:
+    if event not in _EVENTS or (calls := _leader()) is None or not calls._place.is_leader:
+        return
+    if event == "os.rename":
+        _spare_later(calls, [path_given(given[0], given[2]), path_given(given[1], given[3])])
+    elif event == "os.remove":
+        _spare_later(calls, [path_given(*given)])
+    elif event == "os.truncate" or given[2] & os.O_TRUNC:
+        _spare_later(calls, [path_given(given[0], -1)])
+
+
+def _spare_later(calls: "Collectives", paths: list[str]) -> None:
+    for path in () if any(map(_is_hidden, paths)) else paths:
+        if _is_later(path, calls) and calls._may_write_as_leader():
+            calls.note_overtaken()
+            raise Error(
+                f"{calls.name} has stalled while it led, and may not touch {path}, which a later "
+                "step's leader has saved since. Save on every worker with model.save(state, path)"
+            )
+
+
+def _is_hidden(path: str) -> bool:
+    """Part of a draft, which has a fence of its own."""
+    return "/.ringsum-" in f"/{path}"
 
 
 class _Write:
     def __init__(self, calls: "Collectives", name: str, path: Path) -> None:
         self._calls, self._name, self._round = calls, name, calls._place.round
-        self._writer = f"{_PROCESS}{zlib.crc32(calls.name.encode()):x}"
-        self._token = f"{self._writer}{drafts.new_token()}_{_run_of(calls)}_{self._round}"
-        self._draft = drafts.FileDraft(str(path), self._token, Path(name).name)
+        self._draft = drafts.FileDraft(str(path), _token(calls), Path(name).name)
 
     @contextmanager
     def open(self, usual: Opener) -> Iterator[Any]:
@@ -64,14 +120,13 @@ class _Write:
                 draft.begin()
                 opener = usual(str(draft.new))
             if opener is None and not draft.is_taken:  # As in a folder that allows no new names.
-                with usual(self._name) as archive:
+                _spare_later(self._calls, [self._name])
+                with _stamped(usual(self._name), self._calls) as archive:
                     yield archive
                 return
             try:
-                with opener or usual(os.devnull) as archive:
+                with _stamped(opener or usual(os.devnull), self._calls) as archive:
                     yield archive
-                    if not self._calls._has_always_led:  # Else no earlier leader could look for it.
-                        archive.write_record(_STAMP + self._token, "", 0)
                 is_published = self._publish()
             except (OSError, RuntimeError):
                 if not draft.is_taken:
@@ -90,7 +145,7 @@ class _Write:
         others = {
             token: _round_of(token, self._calls)
             for token in draft.others()
-            if _TOKEN.fullmatch(token) and not token.startswith(self._writer)
+            if _TOKEN.fullmatch(token) and not token.startswith(_writer(self._calls))
         }
         later = [token for token, round in others.items() if round > self._round]
         if any(map(draft.has_sealed, later)) or _is_later(draft.path, self._calls):
@@ -99,6 +154,14 @@ class _Write:
         draft.put_in_place()
         drafts.delete(fenced)
         return True
+
+
+def _writer(calls: "Collectives") -> str:
+    return f"{_PROCESS}{zlib.crc32(calls.name.encode()):x}"
+
+
+def _token(calls: "Collectives") -> str:
+    return f"{_writer(calls)}{drafts.new_token()}_{_run_of(calls)}_{calls._place.round}"
 
 
 def _run_of(calls: "Collectives") -> int:
@@ -117,8 +180,10 @@ def _is_later(path: Path | str, calls: "Collectives") -> bool:
 
 
 def _stamp(path: Path | str) -> str:
-    with suppress(Exception), zipfile.ZipFile(path) as archive:  # The file may hold anything.
-        for name in archive.namelist():
-            if f"/{_STAMP}" in name:
-                return name.rpartition("/")[2]
+    with suppress(Exception):  # The file may hold anything.
+        if os.path.isfile(path) and os.path.getsize(path) >= _LEAST_BYTES:
+            with zipfile.ZipFile(path) as archive:
+                for name in archive.namelist():
+                    if f"/{_STAMP}" in name:
+                        return name.rpartition("/")[2]
     return ""

@@ -3,10 +3,11 @@
 import errno
 import io
 import os
+import shutil
 import tempfile
 import threading
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -118,7 +119,9 @@ def test_an_evicted_leader_still_saves_what_no_other_has(rivals, out):
 
 def test_a_later_round_of_an_earlier_run_bars_nothing_and_its_draft_goes(job, rivals, out):
     save(rivals[1], 2, out / "last")
-    (dead := drafts.FileDraft(str(out / "last"), f"w_{rivals[1]._set_up.ring._run}_9", "last")).begin()
+    (
+        dead := drafts.FileDraft(str(out / "last"), f"w_{rivals[1]._set_up.ring._run}_9", "last")
+    ).begin()
     dead.seal()
     save(lead(job, job.found(1, job="next")), 1, out / "last")
     assert torch.load(out / "last") == 1 and os.listdir(out) == ["last"]
@@ -166,12 +169,104 @@ def test_a_draft_that_the_script_has_renamed_is_not_written_into(job, rivals, ou
     assert os.listdir(out) == ["last"] and [*torch.load(out / "last")] == ["weight"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a script's rename is not fenced")
+def through_a_draft(step, last):
+    torch.save(step, last.with_name("draft"))
+    last.with_name("draft").replace(last)
+
+
+def through_an_open_draft_of_its_own(step, last):
+    with tempfile.NamedTemporaryFile(dir=last.parent, delete=False) as file:
+        torch.save(step, file)
+    shutil.move(file.name, last)
+
+
+def through_an_open_file(step, last):
+    with open(last, "wb") as file:
+        torch.save(step, file)
+
+
+def as_a_copy(step, last):
+    torch.save(step, last.with_name(str(step)))
+    shutil.copyfile(last.with_name(str(step)), last)
+
+
+def behind_a_link(step, last):
+    torch.save(step, last.with_name(str(step)))
+    last.unlink(missing_ok=True)
+    last.symlink_to(str(step))
+
+
+def after_a_rotation(step, last):
+    if last.exists():
+        last.rename(last.with_name("before"))
+    torch.save(step, last)
+
+
+def in_a_new_folder(step, last):
+    shutil.rmtree(last.parent, ignore_errors=True)
+    last.parent.mkdir()
+    torch.save(step, last)
+
+
+def with_a_second_name(step, last):
+    torch.save(step, last)
+    os.link(last, last.with_name(str(step)))
+
+
+HABITS = [
+    *(through_a_draft, through_an_open_draft_of_its_own, through_an_open_file, as_a_copy),
+    *(behind_a_link, after_a_rotation, in_a_new_folder, with_a_second_name),
+]
+
+
 def test_a_leader_that_wakes_before_its_draft_renames_none_over_a_later_file(rivals, out):
-    for step, calls in ((2, rivals[1]), (1, rivals[0])):
-        save(calls, step, out / "draft")
+    stale, successor = rivals
+    for write in HABITS:
+        (folder := out / write.__name__).mkdir()
+        for calls, step in ((stale, 0), (successor, 2), (successor, 3)):
+            assert calls.is_leader
+            write(step, folder / "last")
+        assert stale.is_leader
+        with suppress(ringsum.Error):
+            write(1, folder / "last")
+        assert torch.load(folder / "last") == 3, write
+    assert stale._damage and not successor._damage
+
+
+def test_a_leader_that_wakes_in_the_rename_of_a_shared_draft_spoils_nothing(job, rivals, out):
+    def succeed():
+        assert rivals[1].is_leader
+        through_a_draft(2, out / "last")
+
+    save(rivals[0], 1, out / "draft")
+    with pausing_in_rename(out / "draft", lambda: job.start(succeed).result()), suppress(OSError):
         (out / "draft").replace(out / "last")
     assert torch.load(out / "last") == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the call has passed the hook")
+def test_a_leader_that_wakes_in_the_rename_of_its_own_draft_spoils_nothing(job, rivals, out):
+    save(rivals[0], 1, out / "own")
+    with pausing_in_rename(
+        out / "own", lambda: job.start(save, rivals[1], 2, out / "last").result()
+    ):
+        (out / "own").replace(out / "last")
+    assert torch.load(out / "last") == 2
+
+
+@contextmanager
+def pausing_in_rename(source, meanwhile):
+    """Between the audit hook and the call itself."""
+    usual, waiting = own_saves._spare_later, [meanwhile]
+
+    def pause(calls, paths):
+        usual(calls, paths)
+        if waiting and paths[0] == str(source):
+            waiting.pop()()
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(own_saves, "_spare_later", pause)
+        yield
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing can stop such a write")

@@ -145,6 +145,8 @@ class Collectives:
         """The workers that contributed to the last collective."""
         self.on_top: Callable[[], None] = lambda: None
         """For wrappers: from there on a restarted worker's values may count, and it may save."""
+        self.may_hold_set_up: Callable[[], Callable[[], bool] | None] = lambda: None
+        """For wrappers: a weak method, which says that a restart's state is not fit to be saved."""
         self._place = _Place()
         self._is_pinned = self._is_over_present = self._is_writing = False
         self._first_round: int | None = None
@@ -545,6 +547,10 @@ class Collectives:
         if self._place.round == 0 or self._is_pinned:
             self._set_up.record(replace(answer, is_in_loop=self._place.since_top is not None))
         return answer
+
+    def _is_unfit_to_save(self) -> bool:
+        ask = self.may_hold_set_up()
+        return ask is not None and not self._is_recalling() and ask()
 
     def _is_recalling(self) -> bool:
         return (ring := self._set_up.ring) is None or self._is_setting_up_again(ring)

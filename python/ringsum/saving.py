@@ -33,6 +33,11 @@ PathLike = str | os.PathLike[str]
 
 _POLL_SECONDS = 10.0
 """While a slow writer is waited for. No other worker can delay a save's stage by more."""
+_INTERRUPTED = "every worker that could have written it was interrupted"
+_UNFIT = (
+    "only restarted workers are left to write it, whose set-up may have changed the job's state. "
+    "Loop over model.steps(), or call model.collectives.begin_step() at the top of the loop"
+)
 
 
 @dataclass(frozen=True)
@@ -54,7 +59,7 @@ class _Offer(NamedTuple):
     token: str
     """It tells a process from an earlier one of the same name, whose answers it may hear."""
     rank: tuple[bool, ...]
-    """The lowest writes. The first says that it will not."""
+    """The lowest writes. The first two say that it will not."""
     host: str
     timeout: float
     remove: tuple[str, ...]
@@ -83,6 +88,8 @@ class _Change:
         """An earlier attempt was told to go ahead, and may have."""
         self.is_withdrawn = False
         """The script has given it up. This worker only sees it through for any that have not."""
+        self.is_unfit = False
+        """This worker has restarted, and its set-up may have changed what it would write."""
 
     def prepare(self, token: str, remove: Sequence[str]) -> Any:
         raise NotImplementedError
@@ -154,6 +161,7 @@ class _Write(_Change):
     ) -> None:
         super().__init__(calls, f"save of {path}")
         self._write, self._path, self._merge = write, path, merge
+        self.is_unfit = calls._is_unfit_to_save()
 
     def prepare(self, token: str, remove: Sequence[str]) -> Any:
         inside = self._merge and self.on_first(Path(self._path).is_dir)
@@ -265,15 +273,16 @@ def _agree(change: _Change, path: str, remove: tuple[str, ...], is_doubtful: boo
     while True:
         ours = calls._on_first(drafts.new_token)
         is_new = calls._set_up.ring is not None and calls._set_up.ring.joined_late
-        rank = change.is_withdrawn, is_doubtful, is_new, calls._leader() != calls._worker
+        follows = calls._leader() != calls._worker
+        rank = change.is_withdrawn, change.is_unfit, is_doubtful, is_new, follows
         offer = _Offer(ours, rank, socket.gethostname(), calls.timeout, remove)
         parts = calls._begin_change(pickle.dumps(tuple(offer)), change.what)
         if parts is None:
             return Saved(path)
         offers = {name: _Offer(*pickle.loads(part)) for name, part in parts.items()}
         writer = min(offers, key=lambda name: offers[name].rank)
-        if offers[writer].rank[0]:
-            why = "every worker that could have written it was interrupted"
+        if any(offers[writer].rank[:2]):
+            why = _INTERRUPTED if offers[writer].rank[0] else _UNFIT
             raise SaveFailed(f"{calls.name}: the {change.what} failed: {why}", (writer,), None)
         votes = Counter(name for each in offers.values() for name in each.remove)
         remove = tuple(sorted(name for name in votes if 2 * votes[name] > len(offers)))

@@ -3,12 +3,13 @@
 from pathlib import Path
 
 import forked_jobs
+import pytest
 import ringsum.torch
 import torch
 from forked_jobs import die, note, notes, once
 
 
-def save_before_the_first_backward_pass(loop, tries_the_model=False):
+def save_before_the_first_backward_pass(loop, tries_the_model=False, saves_first=False):
     """w0 gives the copy and admits w1 before a save, and dies. w1 has loaded an old optimizer."""
 
     def work(rank):
@@ -34,12 +35,19 @@ def save_before_the_first_backward_pass(loop, tries_the_model=False):
                 model.save(optimizer.state_dict(), "optimizer.pt")
             if model.step == 4 and rank == 1 and not is_restart:
                 die()
-            loss = model(torch.ones(4)).square().sum()
+            if not saves_first:
+                loss = model(torch.ones(4)).square().sum()
             while model.step == 4 and rank == 0:
                 assert not [*model.ring.catch_up()]
                 if notes("admitted"):
                     note("state", state())
                     return die()
+            if model.step == 4 and saves_first:
+                with pytest.raises(ringsum.SaveFailed, match="begin_step"):
+                    model.save(state(), "state.pt")
+                assert not Path("state.pt").exists()
+            if saves_first:
+                loss = model(torch.ones(4)).square().sum()
             if model.step == 4:
                 model.save(state(), "state.pt", is_result=True)
                 assert [torch.load("state.pt")] == notes("state"), torch.load("state.pt")[1:]

@@ -12,7 +12,11 @@ def test_a_restart_that_is_left_alone_saves_nothing_that_its_set_up_has_loaded(t
     assert subprocess.run(case).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that pass is taken for the top")
 def test_a_lone_restart_saves_nothing_that_it_has_loaded_after_a_forward_pass(tmp_path):
     case = "save_before_the_first_backward_pass", "range", "tries the model"
+    assert subprocess.run(command("lone_restarts.py", tmp_path, *case)).returncode == 0
+
+
+def test_a_lone_restart_refuses_a_save_that_comes_before_its_loops_forward_pass(tmp_path):
+    case = "save_before_the_first_backward_pass", "range", "tries the model", "saves first"
     assert subprocess.run(command("lone_restarts.py", tmp_path, *case)).returncode == 0

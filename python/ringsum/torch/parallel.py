@@ -185,6 +185,7 @@ class DataParallel(nn.Module):
             )
             self.collectives = self._collectives_for(self.ring, quorum_timeout)
             self.collectives.on_top = WeakHook(self._on_top)
+            self.collectives.may_hold_set_up = weakref.WeakMethod(self._may_hold_set_up)
             self._check_start()
             if self._progress.uses_leader:
                 self.collectives.note_absence("was restarted, in a script that asks who leads")
@@ -485,6 +486,21 @@ class DataParallel(nn.Module):
         if not self._progress.in_loop:  # Or entering it has done this.
             self._replica.undo_set_up(self.ring._reload)
 
+    @property
+    def _guesses_top(self) -> bool:
+        """A restart takes a forward pass for the top of a plain loop, but it may be set-up."""
+        is_marked = self._progress.in_loop or self.collectives._set_up.has_top
+        return self._replica.joined_late and not is_marked
+
+    def _note_forward(self) -> None:
+        self.collectives.note_forward()
+        # A replica's processes would have to undo it together, and need not make as many passes.
+        if self._guesses_top and self._replica.on_all is bool and self._replica.has_set_up_more():
+            self._on_top()
+
+    def _may_hold_set_up(self) -> bool:
+        return self._guesses_top and self._replica.differs_from_copy()
+
     def _is_mid_step(self) -> bool:
         return self._missed is not None or self._progress.is_update_due
 
@@ -566,7 +582,7 @@ class DataParallel(nn.Module):
             self._repeats.note_forward()
             self._forward_syncs, self._is_called = self.require_backward_grad_sync, True
             if not self._replica.is_dry_run:
-                self.collectives.note_forward()
+                self._note_forward()
             private.run_last(self._summed, self._on_gradient)
             # Until a backward pass, other weights may be there only to be evaluated.
             if self._replica.has_made_a_pass and not self.ringsum_state.has_other_weights():

@@ -116,12 +116,18 @@ class Replica:
         self._incoming: Unpacking | None = None
         self._copy: _Copy | None = None
         """Kept until the first backward pass."""
+        self._undone: bytes | None = None
+        """The `_outline` that `undo_set_up` left, until an optimizer is loaded."""
         self.ignored: weakref.WeakValueDictionary[int, torch.Tensor] = weakref.WeakValueDictionary()
         """The weights of a checkpoint that a restarted script has loaded, to no effect."""
         before_saving = WeakHook(self._before_saving)
         self.hooks = [
             module.register_state_dict_pre_hook(before_saving),
             *(each.register_state_dict_pre_hook(before_saving) for each in optimizers),
+            *(
+                each.register_load_state_dict_post_hook(WeakHook(self._after_loading_optimizer))
+                for each in optimizers
+            ),
             private.before_loading(module, WeakHook(self._before_loading)),
         ]
 
@@ -167,6 +173,21 @@ class Replica:
     def undo_set_up(self, reload: Callable[[], None]) -> None:
         if self._copy is not None:
             self._apply(self._intact_state(reload), self._find_parts(), is_final=False)
+            self._undone = self._outline()
+
+    def has_set_up_more(self) -> bool:
+        """Whether the script has changed more than weights since `undo_set_up`, or has yet to make
+        some of the job's parts."""
+        if self._copy is None:
+            return False
+        has_all = self._copy.state["parts"].keys() == _keyed(self._parts()).keys()
+        return not (has_all and self._undone == self._outline())
+
+    def differs_from_copy(self) -> bool:
+        """All of a worker's processes ask together."""
+        if self._copy is None:
+            return False
+        return not self.on_all(self._copy.is_intact() and not self.has_set_up_more())
 
     def before_pass(self, reload: Callable[[], None]) -> None:
         if self.is_half_loaded:
@@ -284,6 +305,14 @@ class Replica:
             ours = self._module.state_dict(prefix=prefix)
             self.ignored.update((id(x), x) for x in loading.values() if torch.is_tensor(x))
             loading.update((key, ours[key]) for key in ours.keys() & loading.keys())
+
+    def _after_loading_optimizer(self, _: Optimizer) -> None:
+        self._undone = None
+
+    def _outline(self) -> bytes:
+        groups = [group for each in self.optimizers for group in each.param_groups]
+        settings = tuple({**group, "params": len(group["params"])} for group in groups)
+        return fingerprint.take([settings, tuple(map(_summary, self._parts()))], 0).tobytes()
 
     def _intact_state(self, reload: Callable[[], None]) -> dict[str, Any]:
         assert self._copy is not None

@@ -145,6 +145,8 @@ class Collectives:
         """The workers that contributed to the last collective."""
         self.on_top: Callable[[], None] = lambda: None
         """For wrappers: from there on a restarted worker's values may count, and it may save."""
+        self.may_hold_set_up: Callable[[], Callable[[], bool] | None] = lambda: None
+        """For wrappers: a weak method, which says that a restart's state is not fit to be saved."""
         self._place = _Place()
         self._is_pinned = self._is_over_present = self._is_writing = False
         self._first_round: int | None = None
@@ -158,8 +160,6 @@ class Collectives:
         """The round of its last call of `save`."""
         self._has_advised = False
         self._has_always_led = True
-        self._rounds_began = time.time_ns(), time.time_ns()
-        """When it came to the last round, and to this. No later one can predate the first."""
         self._first_asked: int | None = None
         """The round in which the script first asked who leads, once it was training."""
         self._doubt = -1, ""
@@ -548,6 +548,10 @@ class Collectives:
             self._set_up.record(replace(answer, is_in_loop=self._place.since_top is not None))
         return answer
 
+    def _is_unfit_to_save(self) -> bool:
+        ask = self.may_hold_set_up()
+        return ask is not None and not self._is_recalling() and ask()
+
     def _is_recalling(self) -> bool:
         return (ring := self._set_up.ring) is None or self._is_setting_up_again(ring)
 
@@ -625,8 +629,8 @@ class Collectives:
         else:
             self._place = _Place(round, leader)
             self._set_up.end()
-        self._has_always_led &= self._place.leader == self._worker
-        self._rounds_began = self._rounds_began[1], time.time_ns()
+        # Who led a round that it did not look at is unknown.
+        self._has_always_led &= self._place.leader == self._worker and round == place.round + 1
         return self._place
 
     def _may_write_as_leader(self) -> bool:

@@ -596,6 +596,9 @@ class Collectives:
                 if self._interrupted is not None:
                     self._place, self._set_up.cursor = before
 
+    def _check_own_values(self, kind: str) -> None:
+        """Before they count, on a worker that holds only a copy of the model."""
+
     def _on_first(self, work: Callable[[], T]) -> T:
         """Where a worker is several processes, the first does it, and all get the result."""
         return work()
@@ -703,6 +706,8 @@ class Collectives:
                 return answer, index
             # Only listeners are left, so they make the call themselves. One that is at the top of
             # the loop may have left out calls that another has yet to make.
+            if place.listens and kind.startswith(_COMBINING):
+                self._check_own_values(kind)
             again = call._replace(kind=f"{call.kind} at the top") if call.is_first else call
             again = call if place.listens else again
             answer, index = exchanges.gather(ring, round, index, again, data, wait)

@@ -62,7 +62,6 @@ def test_what_is_read_from_the_launcher_means_the_job(run, tmp_path, case):
     run(tmp_path, case)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that pass is taken for the top")
 def test_a_restart_may_try_its_model_on_one_process(run, tmp_path):
     run(tmp_path, "a_restart_tries_its_model_on_one_process")
 

@@ -64,6 +64,13 @@ class ReplicaCollectives(Collectives):
     def _is_current(self, ring: Any, round: int) -> bool:
         return bool(ring.is_current(round))
 
+    def _check_own_values(self, kind: str) -> None:
+        if self._is_unfit_to_save():
+            raise Error(
+                f"{self.name} has restarted and is left alone in a {kind}, with a model that its "
+                "set-up has changed. Call collectives.begin_step() at the top of the loop"
+            )
+
     def _on_first(self, work: Callable[[], T]) -> T:
         return self._processes.call("a save", lambda _: work())  # type: ignore[no-any-return]
 

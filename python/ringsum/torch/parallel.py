@@ -484,7 +484,9 @@ class DataParallel(nn.Module):
             self.collectives.listen_back(self._progress.passes_owed, is_top=True)
 
     def _on_top(self) -> None:
-        if not self._progress.in_loop:  # Or entering it has done this.
+        if self._guesses_top and self._replica.on_all is not bool:
+            self._replica.undo_set_up_alone()  # The other processes may make no such pass.
+        elif not self._progress.in_loop:  # Or entering it has done this.
             self._replica.undo_set_up(self.ring._reload)
 
     @property

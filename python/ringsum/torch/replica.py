@@ -180,6 +180,12 @@ class Replica:
             self._apply(self._intact_state(reload), self._find_parts(), is_final=False)
             self._undone = self._outline()
 
+    def undo_set_up_alone(self) -> None:
+        """In one process of several. A copy that was changed takes them all to fetch again."""
+        if self._copy is not None and not self.is_half_loaded and self._copy.is_intact():
+            self._apply(self._copy.state, self._find_parts(), is_final=False)
+            self._undone = self._outline()
+
     def has_set_up_more(self) -> bool:
         """Whether the script has changed more than weights since `undo_set_up`, or has yet to make
         some of the job's parts."""

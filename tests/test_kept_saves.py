@@ -1,6 +1,7 @@
 """What a restarted worker's set-up may do to files, while the job that it has yet to join saves."""
 
 import os
+import signal
 import subprocess
 import sys
 import zipfile
@@ -119,8 +120,92 @@ with ringsum.join({"w": (1,)}, **place) as ring:
     assert "Error" not in errors_of(job.coordinator.url, out, lines) and contents(out) == {}
 
 
+HARMS = [
+    "os.system('rm -rf out')",
+    "os.system('mkdir -p out && cd out; /bin/rm -f -- *.pt 2>/dev/null')",
+    "subprocess.run('[ -d $OUT ] && mv $OUT old', shell=True)",
+    "subprocess.call(['rm', '-R', Path('.')], cwd='out')",
+    "subprocess.Popen(['bash', '-lc', 'true\\nrm \"out/best.pt\"']).wait()",
+    "os.popen('mv best.pt out').read()",
+]
+
+
+def test_a_restart_runs_no_command_that_names_a_save_for_removal(job, group, out):
+    group.save(file_of("1"), out / "best.pt")
+    for each in ("best.pt", "out/log"):
+        (out.parent / each).write_text("0")
+    lines = f"""
+import subprocess
+for harm in {HARMS}:
+    try:
+        exec(harm)
+    except (ringsum.Error, FileNotFoundError) as error:
+        print("refused", file=sys.stderr)
+assert os.system("touch new; mv new out > /dev/null; rm out/log out/new; rm -f out '' || :") == 0
+assert os.system("echo rm out/best.pt") == 0 != os.system("echo '")
+"""
+    errors = errors_of(job.coordinator.url, out.parent, lines, OUT="out")
+    assert contents(out) == {"best.pt": "1"} and errors.count("refused") == len(HARMS)
+    assert "Traceback" not in errors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no audit hook hears of it")
+def test_a_restart_deletes_no_save_through_a_script_of_another_program(job, group, out):
+    group.save(file_of("1"), out / "best.pt")
+    (out.parent / "clear.sh").write_text("rm best.pt")
+    errors_of(job.coordinator.url, out, "os.system('sh ../clear.sh')")
+    assert contents(out) == {"best.pt": "1"}
+
+
+def test_a_restart_waits_for_the_job_to_refill_a_store_that_is_empty(job, group, out):
+    """The restart is led to the job's store only once it has asked an empty one twice."""
+    group.save(file_of("1"), out / "best.pt")
+    (out.parent / "log").touch()
+    lines = """
+ringsum.keeping._REFILL_SECONDS = 1e9
+real, empty = ringsum._core.Observer, [ringsum.Coordinator()] * 2
+kept = empty[0]
+ringsum._core.Observer = lambda url, *rest: real(empty.pop().url if empty else url, *rest)
+os.remove("../log")
+os.remove("best.pt")
+"""
+    assert "joined_late()" in errors_of(job.coordinator.url, out, lines)
+    assert contents(out) == {"best.pt": "1"} and not (out.parent / "log").exists()
+
+
+def test_a_first_start_clears_its_folder_once_the_store_has_stayed_empty(job, out):
+    (out / "best.pt").touch()
+    lines = "ringsum.keeping._REFILL_SECONDS = 0.5; os.remove('best.pt')"
+    assert errors_of(job.coordinator.url, out, lines, RINGSUM_JOIN_TIMEOUT="0.01") == ""
+    assert contents(out) == {}
+
+
+def test_a_restart_deletes_no_save_while_the_jobs_members_are_silent(job, out):
+    lines = """
+ring = ringsum.join({"w": (1,)}, name="w1", workers=1, state_dir="../state")
+ringsum.Collectives(ring).save(lambda to: Path(to).write_text("1"), "best.pt")
+input("saved\\n")
+"""
+    url, clear = job.coordinator.url, "os.remove('best.pt')"
+    with restart(url, out, lines, RANK="1") as member:
+        try:
+            assert member.stdout.readline() == "saved\n"
+            member.send_signal(signal.SIGSTOP)
+            os.waitpid(member.pid, os.WUNTRACED)
+            errors = errors_of(url, out, clear, RINGSUM_JOIN_TIMEOUT="0.01")
+            assert "RINGSUM_REPLACE_AFTER=0" in errors and contents(out) == {"best.pt": "1"}
+            for says_it_is_gone in ({"RINGSUM_REPLACE_AFTER": "0"}, {"SLURM_RESTART_COUNT": "1"}):
+                (out / "best.pt").touch()
+                assert errors_of(url, out, clear, **says_it_is_gone) == "" and not contents(out)
+        finally:
+            member.kill()
+    (out / "best.pt").touch()
+    assert errors_of(url, out, clear) == "" and not contents(out)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a job's first start")
 def test_a_restart_deletes_no_save_while_the_store_has_forgotten_the_job(group, out):
+    """No member reaches this store."""
     group.save(file_of("1"), out / "best.pt")
     with ringsum.Coordinator() as empty:
         errors_of(empty.url, out, "os.remove('best.pt')")

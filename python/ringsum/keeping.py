@@ -14,10 +14,11 @@ import sys
 import time
 from contextlib import suppress
 from dataclasses import asdict, dataclass, field
+from enum import Enum
 from pathlib import Path
 from typing import Any
 
-from ringsum import _core
+from ringsum import _core, commands
 from ringsum.errors import Error, JoinError
 from ringsum.settings import launcher_job, launcher_rank
 
@@ -27,14 +28,21 @@ _TRAINER = "_RINGSUM_TRAINER"
 """A process that is past its set-up, and its store. What it starts, as an upload, is no restart."""
 _FRESH_SECONDS, _POLL_SECONDS, _JOIN_SECONDS = 1.0, 0.25, 300.0
 _REST_SECONDS = 30.0
-"""Between calls to a store that is down, each of which may take seconds."""
+"""Between calls that go unanswered, each of which may take seconds."""
+_REFILL_SECONDS = 6.0
+"""Three times as long as members take to find that the store has come back empty, and refill it."""
+_REPLACE_SECONDS = 600.0
+"""As for `join`: a run that has been silent for this long has ended."""
 _SKEW_SECONDS = 1.0
 """By which a file server's clock may lag ours."""
 _TICK_SECONDS = 0.01
 """By which a file's time may lag the clock."""
 _EVENTS = frozenset({"open", "os.truncate", "os.remove", "os.rename", "os.mkdir", "os.rmdir"})
+_EVENTS |= {"os.system", "subprocess.Popen"}
 _SUFFIXES = frozenset({".pt", ".pth", ".ckpt", ".safetensors", ".distcp"})
 _DRAFT = re.compile(r"\.ringsum-[\w-]+\.(draft|switch|kept)")
+_IF_NO_STORE = "Start the coordinator before this line"
+_IF_SILENT = "If they are gone for good, RINGSUM_REPLACE_AFTER=0 says so"
 _ADVICE = (
     "A restarted worker runs the script's set-up again. Put this line under "
     "`if not ringsum.torch.joined_late():`"
@@ -61,6 +69,15 @@ class Notes:
         return cls(**json.loads(head)), log
 
 
+class _Absence(Enum):
+    """Why the job has given no notes."""
+
+    UNKNOWN = None
+    """The store holds no run. It may have lost one."""
+    SILENT = True
+    ENDED = False
+
+
 def is_worker() -> bool:
     """Whether this process is a rank of a job that its environment names."""
     has_rank = launcher_rank()[0] is not None or "RINGSUM_NAME" in os.environ
@@ -72,26 +89,33 @@ def is_worker() -> bool:
 def ask_job() -> Notes | None:
     """For a process that has yet to join. None unless its job is running, and answers."""
     with suppress(ConnectionError):
-        return _ask_job()
+        if isinstance(notes := _ask_job(is_thorough=False), Notes):
+            return notes
     return None
 
 
-def _ask_job() -> Notes | None:
+def _ask_job(is_thorough: bool) -> Notes | _Absence:
     job, secret = (os.environ.get(f"RINGSUM_{key}") or None for key in ("JOB", "SECRET"))
     try:
         observer = _core.Observer(os.environ["RINGSUM_COORDINATOR"], job or launcher_job(), secret)
-        return Notes.unpack(found[0])[0] if (found := observer.set_up_log()) else None
+        if found := observer.set_up_log():
+            return Notes.unpack(found[0])[0]
+        return _Absence(is_thorough and observer.may_be_running())
     except ConnectionError:
         raise
     except (KeyError, OSError, ValueError):
-        return None
+        return _Absence.ENDED
+
+
+def _seconds(name: str, default: float) -> float:
+    return float(os.environ.get(f"RINGSUM_{name}") or default)
 
 
 class _Keeper:
     def __init__(self) -> None:
         self._pid: int | None = None
         """This process's, while it is watched."""
-        self._is_hooked = self._is_late = self._is_store_down = False
+        self._is_hooked = self._is_late = self._is_unanswered = False
         self._names: set[str] = set()
         self._saves: set[Path] = set()
         self._began: float | None = None
@@ -100,6 +124,8 @@ class _Keeper:
         self._made: set[Path] = set()
         """By this process, where nothing was."""
         self._asked_at = self._answered_at = 0.0
+        self._absence: tuple[_Absence, float] | None = None
+        """The last answer, if it had no notes, and since when it has been that."""
 
     def watch(self, notes: Notes | None = None) -> None:
         """With no notes, the job is asked only if a file is about to be lost."""
@@ -134,7 +160,11 @@ class _Keeper:
     def _audit(self, event: str, given: tuple[Any, ...]) -> None:
         if self._pid is None or event not in _EVENTS or self._pid != os.getpid():
             return
-        if event in ("os.remove", "os.rmdir"):
+        if event == "os.system":
+            self._check_program(["sh", "-c", given[0]], None)
+        elif event == "subprocess.Popen":
+            self._check_program(given[1], given[2])
+        elif event in ("os.remove", "os.rmdir"):
             self._check("delete", *given)
         elif event == "os.mkdir":
             self._note_made(given[0], given[2])
@@ -148,6 +178,16 @@ class _Keeper:
         if event == "open" and given[2] & os.O_CREAT:
             self._note_made(given[0])
 
+    def _check_program(self, words: Any, folder: Any) -> None:
+        for verb, path in commands.harms(words, folder):
+            self._check(verb, path)
+            is_deep = verb == "delete" and not os.path.islink(path)
+            for place, folders, files in os.walk(path) if is_deep else ():
+                for name in (*folders, *files):
+                    if self._pid is None:
+                        return
+                    self._check(verb, os.path.join(place, name))
+
     def _note_made(self, name: Any, folder: int = -1) -> None:
         if (path := path_given(name, folder)) and not os.path.lexists(path):
             self._made.add(_entry(path))
@@ -158,7 +198,7 @@ class _Keeper:
         # A switch's link to a file that only the new save has leads nowhere yet.
         is_entry = os.path.isdir(path) or (os.path.islink(path) and not os.path.exists(path))
         is_there = os.path.isfile(path) or (verb != "overwrite" and is_entry)
-        if not is_there or "__pycache__" in path:
+        if not is_there or "__pycache__" in path or self._pid is None:
             return
         entry = Path(os.path.realpath(path)) if verb == "overwrite" else _entry(path)
         if not self._is_kept(verb, entry):
@@ -191,37 +231,50 @@ class _Keeper:
             is_own = entry in self._made
             if is_own and not (verb == "move" if entry.is_dir() else _is_checkpoint(entry)):
                 return False  # A scratch file, as many imports make.
-            if self._is_store_down and not self._is_late:
+            if self._is_unanswered and not self._is_late:
                 return True
             is_changed = entry.lstat().st_ctime > self._asked_at - _SKEW_SECONDS
             return is_changed or time.time() > self._answered_at + _FRESH_SECONDS
         return False
 
     def _ask(self, verb: str, entry: Path) -> None:
-        """A worker can no more join without the store than be told what to spare, so it waits."""
+        """A worker can no more join without an answer than be told what to spare, so it waits."""
         must_know = not (self._is_late or entry in self._made) and _looks_saved(entry, verb)
-        deadline = time.monotonic() + float(os.environ.get("RINGSUM_JOIN_TIMEOUT") or _JOIN_SECONDS)
-        has_warned = False
-        while must_know or not self._is_store_down or time.time() > self._asked_at + _REST_SECONDS:
-            try:
-                self._asked_at = time.time()
-                notes = _ask_job()
-            except ConnectionError as error:
-                self._is_store_down = True
-                why = f"only the store can tell whether this worker may {verb} {entry}, and {error}"
-                if must_know and time.monotonic() > deadline:
-                    raise JoinError(f"{why}. Start the coordinator before this line") from None
-                if must_know and not has_warned:
-                    has_warned = True
-                    logger.warning("%s. Waiting for it", why)
-                time.sleep(must_know * _POLL_SECONDS)
-                continue
-            self._answered_at, self._is_store_down = time.time(), False
-            if notes is not None:
-                self._take(notes)
-            elif not self._is_late:
-                self.stop(is_training=False)
-            return
+        deadline, has_warned = time.monotonic() + _seconds("JOIN_TIMEOUT", _JOIN_SECONDS), False
+        while must_know or not self._is_unanswered or time.time() > self._asked_at + _REST_SECONDS:
+            if (doubt := self._ask_once()) is None or not must_know:
+                return
+            why = f"only the job can tell whether this worker may {verb} {entry}, and {doubt}"
+            if self._is_unanswered and time.monotonic() > deadline:
+                is_silent = self._absence is not None
+                raise JoinError(f"{why}. {_IF_SILENT if is_silent else _IF_NO_STORE}")
+            if self._is_unanswered and not has_warned:
+                has_warned = True
+                logger.warning("%s. Waiting", why)
+            time.sleep(_POLL_SECONDS)
+
+    def _ask_once(self) -> str | None:
+        """Returns why it is not yet known whether the job is running."""
+        self._asked_at, self._is_unanswered = time.time(), True
+        try:
+            answer = _ask_job(is_thorough=not self._is_late)
+        except ConnectionError as error:
+            self._absence = None
+            return str(error)
+        if isinstance(answer, Notes):
+            self._take(answer)
+        elif not self._is_late:
+            if self._absence is None or self._absence[0] is not answer:
+                self._absence = answer, time.monotonic()
+            lasted = time.monotonic() - self._absence[1]
+            if answer is _Absence.SILENT and lasted < _seconds("REPLACE_AFTER", _REPLACE_SECONDS):
+                return "its members are silent"
+            if answer is _Absence.UNKNOWN and lasted < _REFILL_SECONDS:
+                self._is_unanswered = False
+                return "the store may have forgotten it"
+            self.stop(is_training=False)
+        self._answered_at, self._is_unanswered = time.time(), False
+        return None
 
     def _is_scripts_checkpoint(self, path: Path) -> bool:
         """One that it wrote itself, once the job was training. Only its writer knew its name."""

@@ -37,6 +37,10 @@ impl Observer {
         Ok(log.map_err(to_python)?.map(|log| (log.bytes, log.is_complete)))
     }
 
+    fn may_be_running(&self, py: Python<'_>) -> PyResult<Option<bool>> {
+        py.detach(|| self.runtime.block_on(self.observer.may_be_running())).map_err(to_python)
+    }
+
     /// The status, as JSON.
     fn look(&self, py: Python<'_>) -> PyResult<String> {
         let status = py.detach(|| self.runtime.block_on(self.observer.look()));

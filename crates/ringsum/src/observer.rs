@@ -11,7 +11,7 @@ use ringsum_store::StoreError;
 use tokio::time::timeout;
 
 use crate::net::{DialError, Identity, Patience};
-use crate::node::{SetUpLog, fetch_set_up_log, is_closed_for_good};
+use crate::node::{CollectiveRequest, SetUpLog, fetch_set_up_log, is_closed_for_good};
 use crate::orders;
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, first_response, shuffled};
@@ -55,6 +55,23 @@ impl Observer {
         let view = self.registry.peek_view().await?.filter(|view| !is_closed_for_good(view.run));
         let Some(view) = view else { return Ok(None) };
         Ok(fetch_set_up_log(&self.rpc, &view, orders::launch()).await)
+    }
+
+    /// For one that was given no log: whether a member that may have one is still to be heard.
+    /// `None` if the store holds no run.
+    pub async fn may_be_running(&self) -> Result<Option<bool>, StoreError> {
+        let Some(view) = self.registry.peek_view().await? else { return Ok(None) };
+        let launch = orders::launch();
+        if is_closed_for_good(view.run) || launch.follows(view.launch) {
+            return Ok(Some(false));
+        }
+        let note = self.registry.note().await?;
+        let request = &Request::Collective(CollectiveRequest::SetUpLog(launch));
+        let found = first_response(note.open(&view).collect(), |member| async move {
+            let answer = self.rpc.call(member, request).await;
+            matches!(answer, Ok(Response::SetUpLog(_)) | Err(DialError::Silent)).then_some(())
+        });
+        Ok(Some(found.await.is_some()))
     }
 
     pub async fn look(&self) -> Result<Status, StoreError> {

@@ -17,7 +17,16 @@ from ringsum.replicas.state import Shares
 from ringsum.ring import Ring
 from ringsum.step import Array, Step
 
-_FIXED = ("name", "bits", "tensor_bits", "shapes", "_rank", "_run", "_min_workers", "_first_workers")
+_FIXED = (
+    "name",
+    "bits",
+    "tensor_bits",
+    "shapes",
+    "_rank",
+    "_run",
+    "_min_workers",
+    "_first_workers",
+)
 _CHANGING = (
     *("members", "behind", "is_sitting_out", "next_step", "joined_late"),
     *("bytes_sent", "write_offs", "schedule"),

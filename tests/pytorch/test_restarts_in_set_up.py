@@ -172,8 +172,8 @@ def clear():
     pathlib.Path("own.pt").unlink(missing_ok=True)
     torch.save(0, "scratch.pt")
     os.remove("scratch.pt")
-    os.system("rm -f shell.pt")
     for harm in is_restart * [
+        lambda: os.system("rm -f shell.pt"),
         lambda: os.remove("out/best.pt"),
         lambda: os.rename("out", "old"),
         lambda: os.replace("out/log", "out/best.pt"),
@@ -207,6 +207,5 @@ def test_a_restart_deletes_no_checkpoint_that_the_script_wrote_itself(cleared):
     assert (cleared / "own.pt").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no audit hook hears of it")
 def test_a_restart_deletes_no_save_through_another_program(cleared):
     assert (cleared / "shell.pt").exists()

@@ -155,6 +155,7 @@ class Collectives:
         """The last save of the result failed, so whatever an earlier one left is stale."""
         self._absence: str | None = None
         self._damage: str | None = None
+        self._unseen: tuple[int, str] | None = None
         """As in `ending.Word`."""
         self._saved_in: int | None = None
         """The round of its last call of `save`."""
@@ -655,7 +656,12 @@ class Collectives:
 
     def _word(self) -> ending.Word:
         absence = "saw a save of the result fail" if self._has_lost_result else self._absence
-        return ending.Word(self._has_result, self._is_rank_0(), absence, self._damage)
+        ring = self._set_up.ring
+        copied_at = None if ring is None else ring._core.collective_place()[1]
+        is_rank_0 = self._is_rank_0()
+        return ending.Word(
+            self._has_result, is_rank_0, absence, self._damage, copied_at, self._unseen
+        )
 
     def _is_first(self) -> bool:
         """Whether this worker leads a job that has no faults."""

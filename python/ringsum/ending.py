@@ -48,6 +48,10 @@ class Word(NamedTuple):
     """Why the result may be missing, unless it was declared: mostly, how rank 0 has been away."""
     damage: str | None
     """Why a file may be wrong, whatever else was saved."""
+    copied_at: int | None = None
+    """The round of its last copy of the model. It may have missed any line up to there."""
+    unseen: tuple[int, str] | None = None
+    """The round and path of the first file that it left to rank 0, which then missed a step."""
 
 
 def _objection(words: Mapping[str, Word]) -> tuple[str, str] | None:
@@ -55,6 +59,10 @@ def _objection(words: Mapping[str, Word]) -> tuple[str, str] | None:
     for name, word in words.items():
         if word.damage:
             return name, f"{name} {word.damage}"
+    for name, first in words.items():
+        for word in words.values() if first.is_rank_0 else ():
+            if word.unseen and word.unseen[0] <= (first.copied_at or -1):
+                return name, f"rank 0 has missed steps, and may not have saved {word.unseen[1]}"
     if any(word.has_result for word in words.values()):
         return None
     unsaved = "so the job's result may not have been saved. Resume from the last checkpoint"

@@ -7,7 +7,8 @@ from pathlib import Path
 import forked_jobs
 import torch
 import torch.distributed as dist
-from forked_jobs import die, note, notes, run
+from forked_jobs import die, note, notes, once, run, wait_until
+from framework_resumes import DATA, Model, ends_once_back
 from framework_resumes import job as job_in
 from lightning.pytorch.callbacks import ModelCheckpoint
 from lightning.pytorch.utilities import rank_zero_only
@@ -15,6 +16,7 @@ from lightning_faults import Module, rows, trainer_of
 from lost_writers import keep_best, speechbrain_job, speechbrains_epochs
 from ringsum import Unfinished
 from ringsum.integrations.job import overriding
+from torch.utils.data import DataLoader
 
 
 def export(way):
@@ -37,6 +39,42 @@ def export(way):
 
     note("codes", run(work, 3, min_workers=2))
     assert [*Path("saved").glob("*.ckpt")] and not Path("export.pt").exists()
+
+
+def restart_misses_a_save(path):
+    """Rank 0 is killed just before its second `accelerator.save()`, and is back for the last."""
+    from ringsum.integrations.accelerate import Accelerator
+
+    def work(rank):
+        accelerator, module = Accelerator(cpu=True), Model()
+        optimizer = torch.optim.SGD(module.parameters(), 1.0)
+        model, optimizer, loader = accelerator.prepare(module, optimizer, DataLoader(DATA))
+        for batch in (each for _ in loader.epochs(10**6) for each in loader):
+            accelerator.backward(model(batch)["loss"])
+            optimizer.step()
+            optimizer.zero_grad()
+            if (rank, model.step) == (0, 3) and once("died"):
+                wait_until(lambda: any(step == 3 for step, _ in notes("steps")))
+                die()
+            ends = ends_once_back(model, module, "w0", since=4)
+            if model.step in (1, 3) or ends:
+                accelerator.save(model.step, path.format(model.step))
+            if ends:
+                break
+        accelerator.save_model(model, "final")
+        try:
+            accelerator._job._finish()
+        except Unfinished as error:
+            note("errors", str(error))
+            os._exit(70)
+        os._exit(0)
+
+    os.environ.update(MASTER_ADDR="127.0.0.1", MASTER_PORT="1")
+    codes = run(work, 2, restarts=True, min_workers=1)
+    if path == "last.pt":
+        assert codes == [0, 0] and torch.load(path) > 4
+    else:
+        assert codes == [70, 70] and all("3.pt" in each for each in notes("errors")), codes
 
 
 def left_to_rank_0(framework):

@@ -27,5 +27,11 @@ def test_a_worker_that_the_script_passes_over_at_its_end_cannot_vouch(tmp_path, 
     check("own_exports.py", tmp_path, "left_to_rank_0", framework)
 
 
+@pytest.mark.parametrize("path", ["{}.pt", "last.pt"])
+def test_a_job_fails_if_a_restarted_rank_0_has_missed_a_save_of_accelerates(tmp_path, path):
+    """Unless it has since saved under that name."""
+    check("own_exports.py", tmp_path, "restart_misses_a_save", path)
+
+
 def test_speechbrain_lists_no_half_of_a_checkpoint_that_was_saved_on_main(tmp_path):
     check("own_exports.py", tmp_path, "speechbrain_saves_on_main")

@@ -208,6 +208,8 @@ class Accelerator(Gathering):
         prepared = dict(zip(map(id, rest), results if len(rest) > 1 else [results], strict=True))
 
         self._lone_saves.begin(optimizers)
+        for each in optimizers:
+            each.register_step_pre_hook(lambda *_, job=self._job: job.note_update())
         model = self._job.wrap(module, optimizers, scaler=self.scaler)
         let_save_pretrained(module, lambda: bool(model.collectives._place.is_leader))
         moves = self.device_placement if placement[id(loader)] is None else placement[id(loader)]
@@ -304,6 +306,8 @@ class Accelerator(Gathering):
         is_main = self.is_main_process
         self._job.can_vouch &= is_main or watch.is_excused  # As in a hook of save_state().
         is_path = isinstance(f, str | os.PathLike) and (os.path.isfile(f) or not os.path.exists(f))
+        if is_path and not (is_main or watch.is_excused):
+            self._job.leave_to_rank_0(os.path.abspath(f))
         if not (is_main and is_path):
             write(f, *args, **kwargs)
         elif not self._job.skips_an_old_save(f):

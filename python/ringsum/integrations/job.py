@@ -60,6 +60,10 @@ class Job:
         self._result_round: int | None = None
         self.can_vouch = True
         """Not once the script has left a file to another worker, which must then finish."""
+        self._left: dict[str, int] = {}
+        """By path, the round of a save that was left to rank 0, unless that then made a step."""
+        self._latest_left: set[str] = set()
+        """Those that no step has followed yet."""
         self.partial_scores: set[str] = set()
         """The names of those that the last validation took over only some of its samples."""
         self._wrote_at: int | None = None
@@ -186,8 +190,24 @@ class Job:
     def withdraw_result(self) -> None:
         self._result_round = None
 
+    def leave_to_rank_0(self, path: str) -> None:
+        """The job fails if that rank never comes to this line, and so cannot know of the file."""
+        if self.model is not None and not (self.awaits_copy or self.collectives._astray):
+            self._left[path] = self.round
+            self._latest_left.add(path)
+
+    def note_update(self) -> None:
+        """A member of the step that follows a save has come through that."""
+        if self._latest_left and self.model and (step := self.model.last_step):
+            for path in [each for each in self._latest_left if self._left[each] < self.round]:
+                self._latest_left.remove(path)
+                if "w0" in step.members:
+                    del self._left[path]
+
     def _finish(self) -> None:
         assert self.model is not None
+        if self._left and not self.model.collectives._has_result:
+            self.model.collectives._unseen = min((at, path) for path, at in self._left.items())
         with watch.excusing():
             self.before_finishing()
         if self._result_round == self.round and self.can_vouch and not watch.is_passed_over:

@@ -25,4 +25,4 @@ In such a loop a restart checksums its copy once more.
 ## Attack
 
 Restarts of whole, sharded and ZeRO replicas came back in plain loops, also after a forward pass in the set-up. With `begin_step()` such a pass did no harm.
-Without it, [that pass is taken for the top](a-set-ups-forward-pass-is-taken-for-the-top.md), which brings this bug back, and has caused another in replicas.
+Without it, [that pass is taken for the top](a-set-ups-forward-pass-is-taken-for-the-top.md), which brought this bug back, and has caused another in replicas.

@@ -1,6 +1,6 @@
 # A restart's deletions got past the audit hook
 
-**Fixed**, but for a job that the store has forgotten or that does not answer, which is **Open**.
+**Fixed**, and **Given up** for a job that the store has forgotten and that cannot reach it.
 
 **How it showed.** In an attack on [the hook](a-restart-deletes-a-save.md). A restart's `rmtree(ignore_errors=True)` took files out of a draft that was
 being written, and that save was then confirmed without them. It deleted every save while the store was down, and one that was less than a
@@ -14,13 +14,18 @@ asked. A merge's writer reports its entries before it renames them, and those ar
 looks like a checkpoint waits for it, as the join would. That is a file of `torch.save` or safetensors, or one with a checkpoint's suffix, or
 the deletion of a file beside such a one. After `RINGSUM_JOIN_TIMEOUT` it raises `JoinError`.
 
-**Open.** A store that has just come back empty, or a job whose members do not answer, looks like a first start, which may clear its folder.
-Left to try: have the writer leave its job's address beside the save, and wait while members are silent and do not refuse. A save of another
-format is not kept while the store is down, and nothing is kept if the coordinator is given only by keyword.
+A store that had just come back empty, or a job whose members did not answer, still looked like a first start, and one such answer ended the watch for good. Such a line now also waits while a member of the
+stored run is silent and does not refuse, unless the launcher or `RINGSUM_REPLACE_AFTER` says that the run is gone. If the store holds no run it waits 6 s, in which members look at the store three times.
 
-**Test.** `tests/test_kept_saves.py`, in which `test_a_restart_deletes_no_save_while_the_store_has_forgotten_the_job` is expected to fail.
+**Given up** if the store is empty and no member reaches it. The process then sees just what a first start sees: the same environment, an empty store, and old checkpoints, which that may clear. It cannot wait for
+`join` to tell, since a first start's `join` comes after this line, and the others wait for it. A mark beside the save would tell only that some run wrote it whose members are now silent, as after every requeue. A save of another
+format is not kept during these waits, or every first start would wait to replace its log. Nothing is kept if the coordinator is given only by keyword, which comes after the line.
 
-**Cost.** A script that deletes old checkpoints and only then starts its own coordinator must swap the two. A restart that writes a file which
+**Test.** `tests/test_kept_saves.py`, with `test_a_restart_waits_for_the_job_to_refill_a_store_that_is_empty` and `test_a_restart_deletes_no_save_while_the_jobs_members_are_silent`.
+`test_a_restart_deletes_no_save_while_the_store_has_forgotten_the_job` is expected to fail.
+
+**Cost.** A first start that destroys a checkpoint before it joins waits 6 s, once. After a run whose machines have gone silent it raises, unless it is told that they are gone.
+A script that deletes old checkpoints and only then starts its own coordinator must swap the two. A restart that writes a file which
 a merge also writes now raises, until the line is guarded. A set-up that replaces other files while the store is silent loses 4 s in every 30.
 A save's report has one more field, and the published names are a list.
 
@@ -28,3 +33,5 @@ A save's report has one more field, and the published names are a list.
 until `current` turns. A restart's `rmtree` took those, and the save was confirmed without them. They are now kept as any entry is, at no cost
 (`test_a_restart_takes_no_new_name_from_a_switch`). Only read, and not reproduced: a restart that has heard from the job once does not wait for a store that then goes
 down, so of a later save it spares only PyTorch's files, and only from deletion. And the one member that it asks may have missed a save.
+
+That fix was attacked in turn. Before each of the 16 renames of a switch, with and without a merge, a restart ran `rmtree`, or tried to delete, move, `rm` and truncate every entry, hidden ones too. The save was whole each time.

@@ -1,6 +1,6 @@
 # In a plain loop, a forward pass of a restart's set-up is taken for the loop's top
 
-**Open.**
+**Fixed** for the save. **Open** for the replica's barrier.
 
 ## How it showed
 
@@ -16,13 +16,18 @@ do that together. So that fix has caused the second case, and stays, since a wro
 
 ## Fix
 
-None yet. To undo it at every forward pass would write into weights that `functional_call` has swapped in, and have a replica's processes count their passes alike.
-Left to try: in such a loop, let a worker write no save before its first backward pass, and undo nothing at a forward pass.
+Until its first backward pass, a restart in such a loop looks again at each forward pass. If an optimizer has been loaded since, a setting or a tracked part has changed, or one of the job's
+parts is still to be found, it undoes the set-up again. Other weights alone are left, since `functional_call` may have swapped them in. A replica does not, since its processes need not make as many passes.
+
+A save may come before any such pass. So each save asks whether the state is still the copy's. A worker for which it is not writes nothing. If only such workers are left the save fails on all, and names `begin_step()`.
+
+Left to try, for the barrier: have a replica undo nothing at a forward pass, now that its saves are guarded. Its values in other collectives would then be its set-up's.
 
 ## Test
 
-`test_a_lone_restart_saves_nothing_that_it_has_loaded_after_a_forward_pass` and `test_a_restart_may_try_its_model_on_one_process` are expected to fail.
+`test_a_lone_restart_saves_nothing_that_it_has_loaded_after_a_forward_pass` and `test_a_lone_restart_refuses_a_save_that_comes_before_its_loops_forward_pass`.
+`test_a_restart_may_try_its_model_on_one_process` is expected to fail.
 
 ## Cost
 
-None.
+Such a restart checksums its copy at each save before its first backward pass, and at each forward pass that follows a change. A save's offer has one more field.

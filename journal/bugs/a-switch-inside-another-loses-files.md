@@ -20,3 +20,5 @@ and went with the files' last links. An outer switch also took an inner one for 
 held that subfolder then raised `FileNotFoundError`. Drafts are now passed over (`test_a_death_while_a_subfolders_switch_is_built_bars_no_save_of_the_folder`).
 After that, 400 random series of up to five saves at three depths, which died at a link, a new folder or a rename, never read as anything but one save. In 41 of them a save of a whole
 folder raised `FileExistsError`, and changed nothing. In the three that were looked at, it held the dead draft of a subfolder, which the error names.
+
+That fix was attacked in turn, by 2,872 pairs of deaths in a folder's save and its subfolder's, in both orders. The first came at every rename, link and new folder, and the second at every third. Each left the subfolder as one save, and barred no later merge.

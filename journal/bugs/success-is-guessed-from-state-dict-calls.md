@@ -15,8 +15,9 @@ round, a script that saves only its best model exited 70 after one pause of rank
 A job succeeds if the script has declared its result, with `save(..., is_result=True)` or `declare_result()`, or if rank 0 finished and was never told that
 it does not lead. The counts are gone. A `state_dict()` call can now only [fail a job](a-restarted-rank-0-has-missed-its-own-files.md), and never excuses one.
 
-The script that saves only its best model was rerun with `model.save(..., is_result=True)`. In its old form it still exits 70, and says what to change:
+The script that saves only its best model (`best_only_script_exits_70`) was rerun with `model.save(..., is_result=True)`. In its old form it still exits 70, and says what to change:
 it cannot be told from the one whose new leader overwrites the best.
+`replica_close_fails_saved_job` exits 70 as written for the same reason, and does so with one process to a replica too. It asks who leads as it trains, and its rank 0 is restarted, so the new process may have missed a file, or lack a best loss.
 
 ## Test
 

@@ -158,18 +158,14 @@ def test_a_restart_deletes_no_save_through_a_script_of_another_program(job, grou
 
 
 def test_a_restart_waits_for_the_job_to_refill_a_store_that_is_empty(job, group, out):
-    """The restart is led to the job's store only once it has asked an empty one twice."""
     group.save(file_of("1"), out / "best.pt")
     (out.parent / "log").touch()
-    lines = """
-ringsum.keeping._REFILL_SECONDS = 1e9
-real, empty = ringsum._core.Observer, [ringsum.Coordinator()] * 2
-kept = empty[0]
-ringsum._core.Observer = lambda url, *rest: real(empty.pop().url if empty else url, *rest)
-os.remove("../log")
-os.remove("best.pt")
-"""
-    assert "joined_late()" in errors_of(job.coordinator.url, out, lines)
+    lines = "ringsum.keeping._REFILL_SECONDS = 1e9; input('ready\\n'); os.remove('../log')"
+    with restart(url := job.coordinator.url, out, f"{lines}; os.remove('best.pt')") as process:
+        process.stdout.readline()
+        job.coordinator.close()
+        job.coordinator = ringsum.Coordinator(url.removeprefix("ringsum://"))
+        assert "joined_late()" in process.communicate("\n")[1]
     assert contents(out) == {"best.pt": "1"} and not (out.parent / "log").exists()
 
 

@@ -15,7 +15,8 @@ looks like a checkpoint waits for it, as the join would. That is a file of `torc
 the deletion of a file beside such a one. After `RINGSUM_JOIN_TIMEOUT` it raises `JoinError`.
 
 A store that had just come back empty, or a job whose members did not answer, still looked like a first start, and one such answer ended the watch for good. Such a line now also waits while a member of the
-stored run is silent and does not refuse, unless the launcher or `RINGSUM_REPLACE_AFTER` says that the run is gone. If the store holds no run it waits 6 s, in which members look at the store three times.
+stored run is silent and does not refuse, unless the launcher or `RINGSUM_REPLACE_AFTER` says that the run is gone. If the store holds no run it waits 6 s, in which members look at the store three times. They put back
+only the address of a host, and no view, so that host is asked.
 
 **Given up** if the store is empty and no member reaches it. The process then sees just what a first start sees: the same environment, an empty store, and old checkpoints, which that may clear. It cannot wait for
 `join` to tell, since a first start's `join` comes after this line, and the others wait for it. A mark beside the save would tell only that some run wrote it whose members are now silent, as after every requeue. A save of another

@@ -30,7 +30,7 @@ _FRESH_SECONDS, _POLL_SECONDS, _JOIN_SECONDS = 1.0, 0.25, 300.0
 _REST_SECONDS = 30.0
 """Between calls that go unanswered, each of which may take seconds."""
 _REFILL_SECONDS = 6.0
-"""Three times as long as members take to find that the store has come back empty, and refill it."""
+"""Three times as long as members take to find that the store is empty, and say where they are."""
 _REPLACE_SECONDS = 600.0
 """As for `join`: a run that has been silent for this long has ended."""
 _SKEW_SECONDS = 1.0
@@ -100,7 +100,10 @@ def _ask_job(is_thorough: bool) -> Notes | _Absence:
         observer = _core.Observer(os.environ["RINGSUM_COORDINATOR"], job or launcher_job(), secret)
         if found := observer.set_up_log():
             return Notes.unpack(found[0])[0]
-        return _Absence(is_thorough and observer.may_be_running())
+        absence = _Absence(is_thorough and observer.may_be_running())
+        if absence is _Absence.UNKNOWN and (log := observer.set_up_log_of_host()):
+            return Notes.unpack(log)[0]
+        return absence
     except ConnectionError:
         raise
     except (KeyError, OSError, ValueError):
@@ -257,7 +260,7 @@ class _Keeper:
         """Returns why it is not yet known whether the job is running."""
         self._asked_at, self._is_unanswered = time.time(), True
         try:
-            answer = _ask_job(is_thorough=not self._is_late)
+            answer = _ask_job(is_thorough=True)
         except ConnectionError as error:
             self._absence = None
             return str(error)

@@ -37,6 +37,11 @@ impl Observer {
         Ok(log.map_err(to_python)?.map(|log| (log.bytes, log.is_complete)))
     }
 
+    fn set_up_log_of_host(&self, py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
+        let log = py.detach(|| self.runtime.block_on(self.observer.set_up_log_of_host()));
+        Ok(log.map_err(to_python)?.map(|log| log.bytes))
+    }
+
     fn may_be_running(&self, py: Python<'_>) -> PyResult<Option<bool>> {
         py.detach(|| self.runtime.block_on(self.observer.may_be_running())).map_err(to_python)
     }

@@ -57,6 +57,16 @@ impl Observer {
         Ok(fetch_set_up_log(&self.rpc, &view, orders::launch()).await)
     }
 
+    /// The same from the host, which is all that a live ring puts back in a store that is empty.
+    pub async fn set_up_log_of_host(&self) -> Result<Option<SetUpLog>, StoreError> {
+        let (_, Some(host)) = self.registry.host().await? else { return Ok(None) };
+        let request = Request::Collective(CollectiveRequest::SetUpLog(orders::launch()));
+        Ok(match self.rpc.call(&host, &request).await {
+            Ok(Response::SetUpLog(log)) => Some(log),
+            _ => None,
+        })
+    }
+
     /// For one that was given no log: whether a member that may have one is still to be heard.
     /// `None` if the store holds no run.
     pub async fn may_be_running(&self) -> Result<Option<bool>, StoreError> {

@@ -1,6 +1,6 @@
 # In a plain loop, a forward pass of a restart's set-up is taken for the loop's top
 
-**Fixed** for the save. **Open** for the replica's barrier.
+**Fixed.**
 
 ## How it showed
 
@@ -21,12 +21,13 @@ parts is still to be found, it undoes the set-up again. Other weights alone are 
 
 A save may come before any such pass. So each save asks whether the state is still the copy's. A worker for which it is not writes nothing. If only such workers are left the save fails on all, and names `begin_step()`.
 
-Left to try, for the barrier: have a replica undo nothing at a forward pass, now that its saves are guarded. Its values in other collectives would then be its set-up's.
+For the barrier, each process of a replica undoes its own set-up at its first such pass, and waits for no other. If its copy was changed, all fetch it again at the backward pass.
+Until then the replica only listens in collectives. If it is left alone in one with a changed model, it raises, and names `begin_step()`.
 
 ## Test
 
 `test_a_lone_restart_saves_nothing_that_it_has_loaded_after_a_forward_pass` and `test_a_lone_restart_refuses_a_save_that_comes_before_its_loops_forward_pass`.
-`test_a_restart_may_try_its_model_on_one_process` is expected to fail.
+`test_a_restart_may_try_its_model_on_one_process`, and the case `a_lone_restart_sums_nothing_of_weights_that_its_set_up_has_changed`.
 
 ## Cost
 

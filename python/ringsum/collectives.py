@@ -712,7 +712,7 @@ class Collectives:
                 return answer, index
             # Only listeners are left, so they make the call themselves. One that is at the top of
             # the loop may have left out calls that another has yet to make.
-            if place.listens and kind.startswith(_COMBINING):
+            if place.is_copy and kind.startswith(_COMBINING):
                 self._check_own_values(kind)
             again = call._replace(kind=f"{call.kind} at the top") if call.is_first else call
             again = call if place.listens else again

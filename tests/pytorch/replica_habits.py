@@ -279,6 +279,40 @@ def a_restart_tries_its_model_on_one_process():
     assert Path("set up").exists()
 
 
+def a_lone_restart_sums_nothing_of_weights_that_its_set_up_has_changed(changes):
+    def catch_up(ring):
+        """It gives a copy, or is admitted."""
+        assert not ring.call("a replay", lambda _: [*ring._real.catch_up()])
+
+    def script(rank):
+        model, optimizer = wrap("whole")
+        if is_restart := model.ring.joined_late:
+            if changes == "yes" and rank % 2:
+                nn.init.zeros_(model.module[0].weight)
+            catch_up(model.ring)
+            once(f"admitted {rank}")
+        while model.step < 4:
+            if model.step == 3 and rank >= 2 and not is_restart:
+                signal.raise_signal(signal.SIGKILL)
+            loss = model(torch.ones(WIDTH)).sum()
+            if model.step == 3 and rank < 2:
+                while not all(model.ring.processes.gather("a look", Path("admitted 3").exists())):
+                    catch_up(model.ring)
+                os._exit(0)
+            if model.step == 3:
+                try:
+                    model.collectives.sum(loss.item())
+                    once(f"summed {rank}")
+                except ringsum.Error as error:
+                    once(f"refused {rank}" * ("begin_step" in str(error)))
+                dist.barrier()
+                os._exit(0)
+            train(model, optimizer)
+
+    run(script, restarts=1, min_workers=1, **PATIENT)
+    assert all(Path(f"{'refused' if changes == 'yes' else 'summed'} {x}").exists() for x in (2, 3))
+
+
 def a_process_that_exits_while_it_gives_a_copy_ends_its_replica():
     class Tracked:
         def fingerprint(self):

@@ -31,6 +31,8 @@ def run():
         "an_overflow_reaches_a_zero_shard_that_is_all_frozen",
         "a_restart_loads_the_checkpoint_of_plain_fsdp_that_the_job_began_with",
         "a_restart_that_changes_one_shard_fetches_again_on_all",
+        "a_lone_restart_sums_nothing_of_weights_that_its_set_up_has_changed yes",
+        "a_lone_restart_sums_nothing_of_weights_that_its_set_up_has_changed no",
         "a_process_that_exits_while_it_gives_a_copy_ends_its_replica",
         "a_process_that_raises_ends_its_replica_before_it_has_ended_itself",
         "a_replica_passes_on_its_last_commit_before_it_exits",

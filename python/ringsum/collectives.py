@@ -145,6 +145,8 @@ class Collectives:
         """The workers that contributed to the last collective."""
         self.on_top: Callable[[], None] = lambda: None
         """For wrappers: from there on a restarted worker's values may count, and it may save."""
+        self.may_hold_set_up: Callable[[], Callable[[], bool] | None] = lambda: None
+        """For wrappers: a weak method, which says that a restart's state is not fit to be saved."""
         self._place = _Place()
         self._is_pinned = self._is_over_present = self._is_writing = False
         self._first_round: int | None = None
@@ -153,13 +155,12 @@ class Collectives:
         """The last save of the result failed, so whatever an earlier one left is stale."""
         self._absence: str | None = None
         self._damage: str | None = None
+        self._unseen: tuple[int, str] | None = None
         """As in `ending.Word`."""
         self._saved_in: int | None = None
         """The round of its last call of `save`."""
         self._has_advised = False
         self._has_always_led = True
-        self._rounds_began = time.time_ns(), time.time_ns()
-        """When it came to the last round, and to this. No later one can predate the first."""
         self._first_asked: int | None = None
         """The round in which the script first asked who leads, once it was training."""
         self._doubt = -1, ""
@@ -548,6 +549,10 @@ class Collectives:
             self._set_up.record(replace(answer, is_in_loop=self._place.since_top is not None))
         return answer
 
+    def _is_unfit_to_save(self) -> bool:
+        ask = self.may_hold_set_up()
+        return ask is not None and not self._is_recalling() and ask()
+
     def _is_recalling(self) -> bool:
         return (ring := self._set_up.ring) is None or self._is_setting_up_again(ring)
 
@@ -592,6 +597,9 @@ class Collectives:
                 if self._interrupted is not None:
                     self._place, self._set_up.cursor = before
 
+    def _check_own_values(self, kind: str) -> None:
+        """Before they count, on a worker that holds only a copy of the model."""
+
     def _on_first(self, work: Callable[[], T]) -> T:
         """Where a worker is several processes, the first does it, and all get the result."""
         return work()
@@ -625,8 +633,8 @@ class Collectives:
         else:
             self._place = _Place(round, leader)
             self._set_up.end()
-        self._has_always_led &= self._place.leader == self._worker
-        self._rounds_began = self._rounds_began[1], time.time_ns()
+        # Who led a round that it did not look at is unknown.
+        self._has_always_led &= self._place.leader == self._worker and round == place.round + 1
         return self._place
 
     def _may_write_as_leader(self) -> bool:
@@ -651,7 +659,12 @@ class Collectives:
 
     def _word(self) -> ending.Word:
         absence = "saw a save of the result fail" if self._has_lost_result else self._absence
-        return ending.Word(self._has_result, self._is_rank_0(), absence, self._damage)
+        ring = self._set_up.ring
+        copied_at = None if ring is None else ring._core.collective_place()[1]
+        is_rank_0 = self._is_rank_0()
+        return ending.Word(
+            self._has_result, is_rank_0, absence, self._damage, copied_at, self._unseen
+        )
 
     def _is_first(self) -> bool:
         """Whether this worker leads a job that has no faults."""
@@ -699,6 +712,8 @@ class Collectives:
                 return answer, index
             # Only listeners are left, so they make the call themselves. One that is at the top of
             # the loop may have left out calls that another has yet to make.
+            if place.is_copy and kind.startswith(_COMBINING):
+                self._check_own_values(kind)
             again = call._replace(kind=f"{call.kind} at the top") if call.is_first else call
             again = call if place.listens else again
             answer, index = exchanges.gather(ring, round, index, again, data, wait)

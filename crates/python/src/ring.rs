@@ -181,6 +181,10 @@ impl Ring {
         py.detach(|| self.ring.withdraw_checkpoint())
     }
 
+    fn run(&self, py: Python<'_>) -> u64 {
+        py.detach(|| self.ring.run())
+    }
+
     fn must_resume(&self, py: Python<'_>) -> bool {
         py.detach(|| self.ring.must_resume())
     }
@@ -203,6 +207,10 @@ impl Ring {
 
     fn patience(&self, py: Python<'_>) -> Option<f64> {
         py.detach(|| self.ring.patience()).map(|wait| wait.as_secs_f64())
+    }
+
+    fn seconds_awaited(&self, py: Python<'_>) -> f64 {
+        py.detach(|| self.ring.awaited_for()).as_secs_f64()
     }
 
     fn is_sitting_out(&self, py: Python<'_>) -> bool {

@@ -34,7 +34,7 @@ from ringsum.torch.buffers import Buffers
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.copies import Copies, check_no_teacher
 from ringsum.torch.discovery import unwrap
-from ringsum.torch.exchange import Exchange, Outcome
+from ringsum.torch.exchange import Exchange, Outcome, is_void
 from ringsum.torch.flushes import Flushes
 from ringsum.torch.guard import DRY_RUN, NOT_SUMMED, NOT_SYNCHRONIZED, Guard
 from ringsum.torch.lanes import NOTE_FLOATS
@@ -174,7 +174,7 @@ class DataParallel(nn.Module):
         settings |= {"state": self._replica, "same_start": True}
         settings["bits"] = choose_bits(parameters, optimizers, settings)
         settings["tuning"] = choose_tuning(optimizers, settings)
-        self._copies = Copies(parameters, self._progress.parameters())
+        self._copies = Copies(module, self._progress.parameters())
         self._exchange = self._Exchange(module, parameters, metadata, quorum_timeout, settings)
         self.ring = self._exchange.ring
         try:
@@ -185,6 +185,7 @@ class DataParallel(nn.Module):
             )
             self.collectives = self._collectives_for(self.ring, quorum_timeout)
             self.collectives.on_top = WeakHook(self._on_top)
+            self.collectives.may_hold_set_up = weakref.WeakMethod(self._may_hold_set_up)
             self._check_start()
             if self._progress.uses_leader:
                 self.collectives.note_absence("was restarted, in a script that asks who leads")
@@ -460,7 +461,8 @@ class DataParallel(nn.Module):
     def _resume_set_up(self) -> None:
         """The loop that was entered has made no step, and was only a look at a batch."""
         self._progress.undo_loop()
-        self._notes, self._is_empty = _NO_NOTES, False
+        self._copies.note_weights(self._replica.joined_late)
+        self._notes, self._is_empty, self._exchange.part = _NO_NOTES, False, 0.0
         self.collectives.resume_set_up()
         self._weight, self._is_idle, self._has_looped = 1.0, False, False
 
@@ -482,8 +484,25 @@ class DataParallel(nn.Module):
             self.collectives.listen_back(self._progress.passes_owed, is_top=True)
 
     def _on_top(self) -> None:
-        if not self._progress.in_loop:  # Or entering it has done this.
+        if self._guesses_top and self._replica.on_all is not bool:
+            self._replica.undo_set_up_alone()  # The other processes may make no such pass.
+        elif not self._progress.in_loop:  # Or entering it has done this.
             self._replica.undo_set_up(self.ring._reload)
+
+    @property
+    def _guesses_top(self) -> bool:
+        """A restart takes a forward pass for the top of a plain loop, but it may be set-up."""
+        is_marked = self._progress.in_loop or self.collectives._set_up.has_top
+        return self._replica.joined_late and not is_marked
+
+    def _note_forward(self) -> None:
+        self.collectives.note_forward()
+        # A replica's processes would have to undo it together, and need not make as many passes.
+        if self._guesses_top and self._replica.on_all is bool and self._replica.has_set_up_more():
+            self._on_top()
+
+    def _may_hold_set_up(self) -> bool:
+        return self._guesses_top and self._replica.differs_from_copy()
 
     def _is_mid_step(self) -> bool:
         return self._missed is not None or self._progress.is_update_due
@@ -566,7 +585,7 @@ class DataParallel(nn.Module):
             self._repeats.note_forward()
             self._forward_syncs, self._is_called = self.require_backward_grad_sync, True
             if not self._replica.is_dry_run:
-                self.collectives.note_forward()
+                self._note_forward()
             private.run_last(self._summed, self._on_gradient)
             # Until a backward pass, other weights may be there only to be evaluated.
             if self._replica.has_made_a_pass and not self.ringsum_state.has_other_weights():
@@ -647,9 +666,9 @@ class DataParallel(nn.Module):
         self._look_for_missed()
         if self._takes_part:
             self._flushes.request(self.ring, self._progress.step_after_next_pass)
-            is_void = self._is_stale or self._is_idle or self._progress.is_untried
+            abstains = self._is_stale or self._is_idle or self._progress.is_untried
             weight = 0.0 if self._is_empty else self._weight
-            self._exchange.begin(None if is_void else weight, self._replica.loss_scale())
+            self._exchange.begin(None if abstains else weight, self._replica.loss_scale())
 
     @torch.compiler.disable
     def _finish_dry_run(self) -> None:
@@ -736,7 +755,7 @@ class DataParallel(nn.Module):
         self._progress.count(self.ring.last_outcome)
         self.collectives.pin(is_training=self._progress.first_step is None)
         self._weight, self._is_weighed = 1.0, False
-        self._notes, self._is_empty = _NO_NOTES, False
+        self._notes, self._is_empty, self._exchange.part = _NO_NOTES, False, 0.0
         was_stale = self._is_stale
         self._is_stale = self._is_idle = self._sits_out = False
         try:
@@ -773,7 +792,7 @@ def _own_up(model: "weakref.ref[DataParallel]") -> None:
 
 
 def _without(step: Step, names: set[str]) -> Step:
-    if not names:
+    if not (names := {*step.members} if is_void(step) else names):
         return step
     members = tuple(name for name in step.members if name not in names)
     return replace(step, members=members, skipped=tuple(sorted({*step.skipped, *names})))

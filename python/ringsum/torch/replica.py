@@ -21,9 +21,10 @@ from ringsum.state import Buffer
 from ringsum.step import Array, Step
 from ringsum.torch import fingerprint, private
 from ringsum.torch.buffers import Buffers
-from ringsum.torch.discovery import find_scaler, find_schedulers, is_scheduler
+from ringsum.torch.discovery import find_scaler, saved
 from ringsum.torch.packing import Path, Unpacking, pack
 from ringsum.torch.progress import Progress, forget_step
+from ringsum.torch.stages import Stages
 from ringsum.torch.support import Unsupported
 from ringsum.torch.weak import WeakHook
 
@@ -110,18 +111,24 @@ class Replica:
         self._weights = [p for p in self._names if p.requires_grad]
         self._frozen = [p for p in self._names if not p.requires_grad and private.is_plain(p)]
         self._given = schedulers, scaler
-        self._schedulers = schedulers
+        self._stages = Stages(optimizers)
         self._searched_at: object = None
         self.is_checked = is_checked
         self._incoming: Unpacking | None = None
         self._copy: _Copy | None = None
         """Kept until the first backward pass."""
+        self._undone: bytes | None = None
+        """The `_outline` that `undo_set_up` left, until an optimizer is loaded."""
         self.ignored: weakref.WeakValueDictionary[int, torch.Tensor] = weakref.WeakValueDictionary()
         """The weights of a checkpoint that a restarted script has loaded, to no effect."""
         before_saving = WeakHook(self._before_saving)
         self.hooks = [
             module.register_state_dict_pre_hook(before_saving),
             *(each.register_state_dict_pre_hook(before_saving) for each in optimizers),
+            *(
+                each.register_load_state_dict_post_hook(WeakHook(self._after_loading_optimizer))
+                for each in optimizers
+            ),
             private.before_loading(module, WeakHook(self._before_loading)),
         ]
 
@@ -151,6 +158,10 @@ class Replica:
             return False
         return not self.progress.in_loop or self.progress.passes_owed > 0
 
+    @property
+    def _schedulers(self) -> Sequence[Stateful]:
+        return self._given[0] or self._stages.present
+
     def track(self, part: Tracked) -> None:
         if self.started:
             raise Unsupported(f"make the {type(part).__name__} before the training loop")
@@ -167,6 +178,27 @@ class Replica:
     def undo_set_up(self, reload: Callable[[], None]) -> None:
         if self._copy is not None:
             self._apply(self._intact_state(reload), self._find_parts(), is_final=False)
+            self._undone = self._outline()
+
+    def undo_set_up_alone(self) -> None:
+        """In one process of several. A copy that was changed takes them all to fetch again."""
+        if self._copy is not None and not self.is_half_loaded and self._copy.is_intact():
+            self._apply(self._copy.state, self._find_parts(), is_final=False)
+            self._undone = self._outline()
+
+    def has_set_up_more(self) -> bool:
+        """Whether the script has changed more than weights since `undo_set_up`, or has yet to make
+        some of the job's parts."""
+        if self._copy is None:
+            return False
+        has_all = self._copy.state["parts"].keys() == _keyed(self._parts()).keys()
+        return not (has_all and self._undone == self._outline())
+
+    def differs_from_copy(self) -> bool:
+        """All of a worker's processes ask together."""
+        if self._copy is None:
+            return False
+        return not self.on_all(self._copy.is_intact() and not self.has_set_up_more())
 
     def before_pass(self, reload: Callable[[], None]) -> None:
         if self.is_half_loaded:
@@ -177,8 +209,10 @@ class Replica:
             self.on_load()
         elif (stage := self._stage()) != self._searched_at:
             # Fail now, and not when a worker joins.
-            pack([*map(_saved, [*self._find_parts(), *self.optimizers])])
+            pack([*map(saved, [*self._find_parts(), *self.optimizers])])
             self._searched_at = stage
+        else:
+            self._stages.follow(has_trained=True)
 
     def may_equal_weights(self) -> Iterator[Any]:
         """By right: frozen layers, a loaded checkpoint, and an optimizer's master copies."""
@@ -285,6 +319,14 @@ class Replica:
             self.ignored.update((id(x), x) for x in loading.values() if torch.is_tensor(x))
             loading.update((key, ours[key]) for key in ours.keys() & loading.keys())
 
+    def _after_loading_optimizer(self, _: Optimizer) -> None:
+        self._undone = None
+
+    def _outline(self) -> bytes:
+        groups = [group for each in self.optimizers for group in each.param_groups]
+        settings = tuple({**group, "params": len(group["params"])} for group in groups)
+        return fingerprint.take([settings, tuple(map(_summary, self._parts()))], 0).tobytes()
+
     def _intact_state(self, reload: Callable[[], None]) -> dict[str, Any]:
         assert self._copy is not None
         if self.is_half_loaded or not self.on_all(self._copy.is_intact()):
@@ -302,10 +344,14 @@ class Replica:
 
     def _find_parts(self) -> list[Stateful]:
         """A search takes seconds in a large process, and a joiner must replay what goes by."""
-        schedulers, scaler = self._given[0], self._given[1] or self.scaler
-        if not (self._copy and self._copy.state["parts"].keys() == _keyed(self._parts()).keys()):
-            self._schedulers = schedulers or find_schedulers(self.optimizers)
+        scaler, stages, copy = self._given[1] or self.scaler, self._stages, self._copy
+        stages.follow(self.has_made_a_pass)
+        if not (copy and copy.state["parts"].keys() == _keyed(self._parts()).keys()):
+            if not self._given[0]:
+                stages.search(self.has_made_a_pass, is_restart=copy is not None)
             scaler = scaler or find_scaler()
+        if copy and not self._given[0]:
+            stages.adopt(copy.state["former"])
         self.scaler = scaler if scaler is not None and scaler.is_enabled() else None
         if self.scaler is not None:
             # It makes its scale on first use, and a replay may come before that.
@@ -323,11 +369,12 @@ class Replica:
             "module": self._module.state_dict(),
             "groups": [*map(self._groups, self.optimizers)],
             "optimizers": [optimizer.state_dict() for optimizer in self.optimizers],
-            "parts": {key: _saved(part) for key, part in _keyed(parts).items()},
+            "parts": {key: saved(part) for key, part in _keyed(parts).items()},
+            "former": self._stages.former(),
             "requires_grad": [parameter.requires_grad for parameter in self._names],
         }
-        for saved in state["optimizers"]:
-            forget_step(saved["param_groups"][0])
+        for each in state["optimizers"]:
+            forget_step(each["param_groups"][0])
         return state
 
     def _apply(self, state: dict[str, Any], parts: Sequence[Stateful], is_final: bool) -> None:
@@ -357,6 +404,7 @@ class Replica:
             _load_optimizer(optimizer, state["optimizers"][at])
         for key in ours.keys() & theirs.keys():
             ours[key].load_state_dict(private.in_new_containers(theirs[key]))
+        self._stages.load(state["former"])
         self.progress.load_state_dict(state["progress"], is_final)
         # A copy from another pass of the turn is fetched again, and may have frozen other layers.
         if is_final and not self.progress.passes_owed:
@@ -371,14 +419,6 @@ class Replica:
 
 def _stateful(part: Any) -> Any:
     return Dict(part) if isinstance(part, dict) and not hasattr(part, "state_dict") else part
-
-
-def _saved(part: Stateful) -> Any:
-    """A warm-up may hold the scheduler that follows it, which is found and saved by itself."""
-    state = part.state_dict()
-    if is_scheduler(part) and isinstance(state, dict):
-        return {key: value for key, value in state.items() if not is_scheduler(value)}
-    return state
 
 
 def _load_optimizer(optimizer: Optimizer, saved: dict[str, Any]) -> None:

@@ -21,7 +21,8 @@ So looking more often cannot help: some code always runs between taking the step
 | **Keep the outcome in the native object until Python claims it** | |
 
 The claim is an assignment, and only a `return` or `raise` follows it. Neither runs handlers. Refusals and
-`StaleGradient` are kept in the same way: a lost refusal would put one worker a batch behind the rest.
+`StaleGradient` are kept in the same way: a lost refusal would put one worker a batch behind the rest. If the interrupt
+comes after a copy and before its `StaleGradient`, the worker itself remembers that it owes one.
 
 What remains is a signal in the caller's own frame, between our return and its assignment. Python 3.11 runs no
 handler there after a plain call. It does after `f(*args)` or `next(...)`, and 3.10 does after any call.

@@ -305,3 +305,36 @@ def test_a_gradient_is_stale_if_the_interrupted_call_replaced_the_model(
     job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
     retry = job.start(late.allreduce, filled(1))
     assert isinstance(retry.exception(timeout=60), ringsum.StaleGradient)
+
+
+def test_a_gradient_does_not_count_while_an_interrupted_call_has_left_a_copy_to_fetch(
+    job: Job, alarm: list[bool]
+) -> None:
+    loaded: list[bytes] = []
+    interrupted = threading.Event()
+
+    def save() -> bytes:
+        if alarm:
+            os.kill(os.getpid(), signal.SIGUSR1)
+            interrupted.wait(60)
+        return b"model"
+
+    def donate() -> None:
+        while not interrupted.wait(0.02):
+            list(others[0].catch_up())
+
+    *others, spoilt = job.found(3, SHAPES, save_state=save, load_state=loaded.append)
+    job.each([*others, spoilt], lambda ring: ring.allreduce(filled(0)))
+    loaded.clear()
+    donor = job.start(donate)
+    alarm.append(True)
+    with pytest.raises(Interrupt):
+        spoilt._reload()
+    interrupted.set()
+    donor.result()
+
+    stale = job.start(spoilt.allreduce, filled(100))
+    steps = [job.start(ring.allreduce, filled(1)) for ring in others]
+    assert isinstance(stale.exception(timeout=60), ringsum.StaleGradient)
+    assert loaded == [b"model"]
+    assert seen(spoilt.allreduce(filled(1))) == seen(steps[0].result()) == (1, [[3.0] * 4] * 2)

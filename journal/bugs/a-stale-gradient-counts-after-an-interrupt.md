@@ -1,15 +1,18 @@
 # A gradient from before a copy counted, after its call was interrupted
 
-**Open.**
+**Fixed.**
 
 **How it showed.** Once in a million simulated schedules, at seed 4415211880. An evicted worker was in a call with its gradient for round 2, and
 loaded a copy of round 3 there. Its caller was interrupted before the call had returned, and called again with that gradient. It counted in round 3.
-It has not been tried with real processes.
 
-**Cause.** Not traced. It seems that only the interrupted call knew that it owed its caller a `StaleGradient`.
+**Cause.** Only the interrupted call knew that it owed its caller a `StaleGradient`. The Python bindings guessed it from a change of round, so this very
+case did not reach a script. But they missed a copy of the same round, which is what a worker fetches when it has just missed a rollback.
 
-**Fix.** None has been tried. The worker, and not the call, could remember that its caller has yet to be told of the copy.
+**Fix.** The worker remembers, and the guess is gone. Until a call has raised `StaleGradient`, or the caller has turned to `catch_up()` or `leave()`,
+it takes no gradient and neither gives nor loads a checkpoint.
 
-**Test.** `a_gradient_from_before_a_copy_does_not_count_when_its_interrupted_call_is_made_again` runs that seed, and is expected to fail.
+**Test.** The scripts `a_gradient_from_before_a_copy_does_not_count_when_its_call_is_made_again` and `a_gradient_does_not_outlive_a_copy_of_its_own_round`.
+The simulator now keeps any gradient from before a copy out of the copy's round too. `scripts/plant-bugs` has the old guess. With real workers,
+`test_a_gradient_is_stale_if_the_interrupted_call_replaced_the_model` now rests on the worker alone.
 
 **Cost.** None.

@@ -15,4 +15,7 @@ counted, so `a_stale_gradient_that_has_counted_is_said_to_have` has a script, an
 
 **Cost.** A script that repeats a batch after `StaleGradient` must look at `counted`.
 
-**Attack.** The unadapted reproducer still says BAD on the merged code, since it sends the batch again whatever it is told.
+**Attack.** The unadapted reproducer still says BAD on the merged code, since it sends the batch again whatever it is told. The script is wrong
+there, and not the system. It asks that the worker not be told "did not count", and the worker is told "its gradient has counted, so go on to the next
+batch". With `batch += bool(error.counted)` it says OK. As written it could pass only if the call returned the step, whose sums its `history=0` has
+the members drop. A second attack found [another way to lose the word](a-later-step-hides-that-a-gradient-counted.md), which is fixed.

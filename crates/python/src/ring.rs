@@ -309,16 +309,7 @@ impl Ring {
         py: Python<'_>,
         call: impl FnOnce(&mut dyn Caller) -> Result<Step, Error> + Send,
     ) -> PyResult<()> {
-        let (outcome, stale) = self.callbacks.block(py, |caller| {
-            let round = self.ring.rounds_seen();
-            let outcome = call(caller);
-            let has_moved = outcome.is_err() && self.ring.rounds_seen() != round;
-            Ok((outcome, has_moved.then(|| self.ring.stale_gradient(round))))
-        })?;
-        // The interrupt came after a model was loaded, so the retry must not submit again.
-        if let (Some(stale), Err(Error::Caller(_))) = (stale, &outcome) {
-            self.keep(py, Err(stale))?;
-        }
+        let outcome = self.callbacks.block(py, |caller| Ok(call(caller)))?;
         self.keep(py, outcome)
     }
 

@@ -69,6 +69,10 @@ pub enum Order {
     Interrupt,
     /// Takes it back at once.
     TakeBack,
+    /// Its next call that loads a model is then interrupted, and made again.
+    Repeat,
+    /// Asks for another copy of the model, and does not wait for it.
+    Discard,
     Close,
     /// Closes once it has been given its next step.
     CloseAfterStep,

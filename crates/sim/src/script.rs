@@ -7,7 +7,7 @@
 //! members of different epochs cannot read one another's frames.
 //!
 //! ```text
-//! ring 5 min 3                 the first line; it may end in one of those words, or in `no-model`
+//! ring 5 min 3                 the first line; it may end in any of those words, and in `no-model`
 //!
 //! kill W                       it stays dead until `start W`, or the script's end
 //! crash W                      it dies between two of its next few effects
@@ -18,6 +18,9 @@
 //! leave W                      it waits for its flush for as long as that takes
 //! close W                      its script ends with the next step that it is given
 //! interrupt W                  its trainer takes its gradient back
+//! repeat W                     its next call that loads a model is then interrupted, and made again
+//! discard W                    its script asks for another copy, and computes without waiting for it
+//! diverge W                    its next vote is for other bits
 //! poison W                     its gradients are not finite, until it is evicted
 //! corrupt W                    all the history that it sends from now on fails its digest
 //! damage W                     each chunk that it is sent breaks its link, until the script's end
@@ -89,6 +92,9 @@ pub(crate) enum Deed {
     Leave,
     Close,
     Interrupt,
+    Repeat,
+    Discard,
+    Diverge,
     Poison,
     Corrupt,
     Damage,
@@ -122,6 +128,8 @@ pub enum State {
     Faulty,
     /// It has acknowledged a successor that it has yet to enter.
     Acknowledges,
+    /// Its caller waits in a collective.
+    Gathers,
     /// The store has just served it, and the answer is on its way.
     Served,
     /// Its gradient is in a step that began after the script came to this line.
@@ -195,6 +203,7 @@ impl Script {
             [who @ .., "overdue"] => (who, State::Overdue),
             [who @ .., "stopped"] => (who, State::Stopped),
             [who @ .., "acknowledges"] => (who, State::Acknowledges),
+            [who @ .., "gathers"] => (who, State::Gathers),
             [who @ .., "served"] => (who, State::Served),
             [who @ .., "counts"] => (who, State::Counts),
             _ => return None,
@@ -219,20 +228,17 @@ impl Script {
 }
 
 fn header(words: &[&str]) -> Option<Script> {
-    let ["ring", workers, "min", min_workers, option @ ..] = words else { return None };
-    matches!(option, [] | ["skipping" | "no-model" | "refusing" | "gathering" | "widening"])
-        .then_some(Script {
-            quorum: Quorum {
-                workers: workers.parse().ok()?,
-                min_workers: min_workers.parse().ok()?,
-            },
-            skips: option == ["skipping"],
-            shares_model: option != ["no-model"],
-            refuses: option == ["refusing"],
-            gathers: option == ["gathering"],
-            widens: option == ["widening"],
-            lines: Vec::new(),
-        })
+    let ["ring", workers, "min", min_workers, options @ ..] = words else { return None };
+    let known = ["skipping", "no-model", "refusing", "gathering", "widening"];
+    options.iter().all(|option| known.contains(option)).then_some(Script {
+        quorum: Quorum { workers: workers.parse().ok()?, min_workers: min_workers.parse().ok()? },
+        skips: options.contains(&"skipping"),
+        shares_model: !options.contains(&"no-model"),
+        refuses: options.contains(&"refusing"),
+        gathers: options.contains(&"gathering"),
+        widens: options.contains(&"widening"),
+        lines: Vec::new(),
+    })
 }
 
 fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
@@ -245,6 +251,9 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("leave", None) => Deed::Leave,
         ("close", None) => Deed::Close,
         ("interrupt", None) => Deed::Interrupt,
+        ("repeat", None) => Deed::Repeat,
+        ("discard", None) => Deed::Discard,
+        ("diverge", None) => Deed::Diverge,
         ("poison", None) => Deed::Poison,
         ("corrupt", None) => Deed::Corrupt,
         ("damage", None) => Deed::Damage,

@@ -91,16 +91,3 @@ fn a_worker_of_a_job_without_a_model_is_not_left_in_its_first_ring() {
 fn a_rough_schedule_recovers_within_its_bound() {
     assert_eq!(sweep(8660217859..8660217860, None, 1, 1).1, []);
 }
-
-#[test]
-#[should_panic(expected = "caught up in the middle of an attempt")]
-fn a_worker_that_loads_a_model_is_in_no_attempt() {
-    assert_eq!(sweep(8710104409..8710104410, None, 1, 1).1, []);
-}
-
-/// Expected to fail: see journal/bugs/a-stale-gradient-counts-after-an-interrupt.md.
-#[test]
-#[should_panic(expected = "stale Gradient")]
-fn a_gradient_from_before_a_copy_does_not_count_when_its_interrupted_call_is_made_again() {
-    assert_eq!(sweep(4415211880..4415211881, None, 1, 1).1, []);
-}

@@ -124,8 +124,12 @@ enum Effect {
 
 pub struct Call {
     goal: Goal,
-    /// The caller's next, when it made the call.
+    /// The caller's next, when it first made the call.
     round: u64,
+    /// A model has been loaded since.
+    has_loaded: bool,
+    /// It takes over from an interrupted call, which had loaded that model.
+    is_repeat: bool,
     limit: WaitLimit,
     effect: Effect,
 }
@@ -137,6 +141,8 @@ impl Call {
         if !matches!(goal, Goal::Join { .. } | Goal::Finish) {
             worker.withdraw(now);
         }
+        let is_told = matches!(goal, Goal::Finish | Goal::NextMissed | Goal::Leave { .. });
+        let untold = worker.delivery.untold.take_if(|_| is_told);
         match goal {
             Goal::Join { .. } | Goal::NextMissed | Goal::Restore(_) => {}
             Goal::Discard => worker.catch_up.want_snapshot(worker.delivery.seen.round),
@@ -149,7 +155,9 @@ impl Call {
         worker.advance(now);
         Self {
             goal,
-            round: worker.delivery.seen.round,
+            round: untold.unwrap_or(worker.delivery.seen.round),
+            has_loaded: untold.is_some(),
+            is_repeat: untold.is_some(),
             limit: WaitLimit::new(now),
             effect: Effect::Loads,
         }
@@ -200,6 +208,7 @@ impl Call {
                 if !adopt(worker, position) {
                     return wait(worker);
                 }
+                self.has_loaded = true;
                 (outcome, None)
             }
             (Performed::Transfer(outcome), _) => (outcome, None),
@@ -226,7 +235,10 @@ impl Call {
         }
         let holds_residual = worker.failure.is_none() && !worker.consensus.is_flushed();
         match (self.goal, error) {
-            (Goal::Finish, Some(Error::Caller(_))) => worker.interrupt(now),
+            (Goal::Finish, Some(Error::Caller(_))) => {
+                worker.delivery.untold = self.has_loaded.then_some(self.round);
+                worker.interrupt(now);
+            }
             (Goal::Finish, _) => worker.withdraw(now),
             (Goal::Leave { .. }, Some(error)) if holds_residual => {
                 let why = format!("it left with no flush: {error}");
@@ -280,7 +292,15 @@ impl Call {
         is_half_loaded || (is_loading && !is_stalled)
     }
 
+    /// Whether no step will do instead. One from after a copy would seem to say that the gradient
+    /// did not count.
+    fn must_say_stale<B: Backend>(&self, worker: &Worker<B>) -> bool {
+        let may_have_counted = worker.consensus.has_counted(self.round) != Some(false);
+        worker.failure.is_none() && (self.is_repeat || (self.has_loaded && may_have_counted))
+    }
+
     fn check<B: Backend>(&mut self, worker: &mut Worker<B>, now: Duration) -> Turn<B> {
+        let must_say_stale = self.must_say_stale(worker);
         let limit = &mut self.limit;
         let ended = match self.goal {
             Goal::Join { waited } => joined(worker, waited + (now - limit.began), now),
@@ -292,6 +312,7 @@ impl Call {
                 worker.advance(now);
                 if has_way { Some(Ok(())) } else { limit.reached(worker, now).map(Err) }
             }
+            Goal::Finish if must_say_stale => Some(Err(worker.stale_gradient(self.round))),
             Goal::Finish => match next_round(worker, now) {
                 Some(turn) => return turn,
                 None if worker.failure.is_some() => None,
@@ -475,7 +496,8 @@ fn restore<B: Backend>(
     now: Duration,
 ) -> Result<(), Error> {
     let seen = worker.delivery.seen;
-    if worker.consensus.in_doubt() || seen != worker.consensus.position() {
+    let is_untold = worker.delivery.untold.is_some();
+    if is_untold || worker.consensus.in_doubt() || seen != worker.consensus.position() {
         return Err(Error::unclaimed_outcome());
     }
     let mut backend = worker.backend.write();
@@ -509,7 +531,7 @@ fn trouble<B: Backend>(worker: &Worker<B>) -> Option<String> {
 /// the caller must wait.
 impl<B: Backend> Worker<B> {
     /// For a call that had a gradient for `round`, and has loaded a model instead.
-    pub fn stale_gradient(&self, round: u64) -> Error {
+    fn stale_gradient(&self, round: u64) -> Error {
         Error::StaleGradient { counted: self.consensus.has_counted(round) }
     }
 
@@ -519,7 +541,7 @@ impl<B: Backend> Worker<B> {
             let why = "the job has gone on since leave(); take state_dict() before that";
             return Some(Err(Error::Failed(why.to_owned())));
         }
-        if self.delivery.next.is_some() {
+        if self.delivery.next.is_some() || self.delivery.untold.is_some() {
             return Some(Err(Error::unclaimed_outcome()));
         }
         let (backend, seen) = ((!self.settling.is_busy).then(|| self.backend.read())?, self.seen());

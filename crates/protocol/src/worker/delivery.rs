@@ -78,6 +78,9 @@ struct Skipped<B: Backend> {
 pub(super) struct Delivery<B: Backend> {
     pub submission: Option<Submission<B>>,
     pub seen: Position,
+    /// The round of a gradient whose call loaded a model, and was interrupted before it could say so.
+    /// Until the caller has been told, whatever it hands in may be that gradient.
+    pub untold: Option<u64>,
     /// The round after `seen`, with its sums where the caller reads them.
     pub next: Option<Outcome<B>>,
     /// The rounds after that one, oldest first.
@@ -91,6 +94,7 @@ impl<B: Backend> Delivery<B> {
         Self {
             submission: None,
             seen,
+            untold: None,
             next: None,
             backlog: VecDeque::new(),
             backlog_bytes: 0,
@@ -99,7 +103,7 @@ impl<B: Backend> Delivery<B> {
     }
 
     pub fn begin(&mut self, tensors: usize, refusal: Option<Refusal>) {
-        self.submission = Some(Submission {
+        self.submission = self.untold.is_none().then(|| Submission {
             round: self.seen.round,
             gradients: vec![None; tensors],
             supplied: 0,

@@ -241,7 +241,7 @@ impl<B: Backend> Worker<B> {
             Some(_) => self.consensus.withdraw(true, now),
         }
         self.exchange.run().into_iter().for_each(|run| run.release(now));
-        if submission.round == self.consensus.position().round {
+        if submission.round == self.consensus.position().round && !self.catch_up.needs_snapshot() {
             self.consensus.hand_in(now);
         }
     }

@@ -278,7 +278,9 @@ impl<B: Backend> Worker<B> {
 
         self.exchange.drop_if_given_up(&self.consensus, &mut self.outbox);
         if self.settling.is_done() && !self.watchdog.has_work_out() {
-            let submission = self.delivery.submission.as_mut();
+            // A gradient from a model that is about to be replaced must not leave.
+            let is_usable = !self.catch_up.needs_snapshot();
+            let submission = self.delivery.submission.as_mut().filter(|_| is_usable);
             self.exchange.start(&mut self.consensus, submission, &self.backend, now);
         }
         self.exchange.send(&mut self.outbox);

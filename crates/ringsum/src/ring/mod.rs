@@ -66,11 +66,6 @@ impl Ring {
         self.node.state.lock().worker.seen().round
     }
 
-    /// See [`Worker::stale_gradient`].
-    pub fn stale_gradient(&self, round: u64) -> Error {
-        self.node.state.lock().worker.stale_gradient(round)
-    }
-
     /// How long a step now waits for a late worker, if it may close without one.
     pub fn patience(&self) -> Option<Duration> {
         self.node.state.lock().worker.consensus().patience()

@@ -54,6 +54,10 @@ impl Process {
         true
     }
 
+    pub fn is_in_a_collective(&self) -> bool {
+        self.gatherer.awaited.is_some()
+    }
+
     pub(super) fn attend_collective(&mut self, env: &mut Env) {
         while let Some((key, limit)) = &mut self.gatherer.awaited {
             let key = *key;

@@ -48,6 +48,12 @@ pub struct Trainer {
     gives_up: bool,
     /// Those that it has given up in its latest such round. One may count in place of the next.
     given_up: Vec<Gradient>,
+    /// The last that it began.
+    latest: Option<Gradient>,
+    /// The one that it had when its model was replaced, until a call has told it so.
+    overtaken: Option<Gradient>,
+    repeats_after_a_copy: bool,
+    wants_another_copy: bool,
     wants_to_leave: bool,
     is_in_last_step: bool,
     /// It is to load a checkpoint before this round.
@@ -64,6 +70,7 @@ pub enum Purpose {
     Finish(Gradient),
     CatchUp,
     Restore,
+    Discard,
     Leave,
 }
 
@@ -166,6 +173,11 @@ impl Process {
             self.returned(purpose, result.map(|it| it.as_ref().map(Outcome::of)), env);
         } else {
             self.trainer.call = Some((call, purpose, now + Call::POLL_EVERY));
+            if self.trainer.overtaken.is_some()
+                && std::mem::take(&mut self.trainer.repeats_after_a_copy)
+            {
+                self.interrupt(true, env);
+            }
             self.follow_up(env);
         }
     }
@@ -183,7 +195,11 @@ impl Process {
         error.into_iter().for_each(|error| self.note(env, format_args!("is told: {error}")));
         env.stats.refused_calls +=
             u64::from(matches!(error, Some(Error::StepAborted(_) | Error::OutcomeUnknown(_))));
-        let mut catches_up = false;
+        let (mut catches_up, overtaken) = (false, self.trainer.overtaken.take());
+        // A caller takes a later step for word that its gradient did not count.
+        if let (Purpose::Finish(_), Ok(Some(_)), Some(gradient)) = (purpose, &result, overtaken) {
+            env.checker.told_of(gradient, &self.trainer.given_up, false);
+        }
         match (purpose, result) {
             (_, Ok(Some(outcome))) => {
                 self.see(&Rc::new(outcome), env);
@@ -217,7 +233,7 @@ impl Process {
             }
             (Purpose::Finish(gradient), Err(Error::StaleGradient { counted: Some(counted) })) => {
                 env.stats.counted_before_a_copy += u64::from(counted);
-                env.checker.told_of(gradient, &self.trainer.given_up, counted);
+                env.checker.told_of(overtaken.unwrap_or(gradient), &self.trainer.given_up, counted);
             }
             (Purpose::Restore, Ok(_)) => {
                 self.note(env, format_args!("has loaded a checkpoint"));
@@ -328,6 +344,10 @@ impl Process {
                 trainer.flush_awaited_for.get_or_insert(0);
                 self.call(Goal::Leave { until: now + env.leavers_patience() }, Purpose::Leave, env);
             }
+            Move::GoOn { .. } if trainer.wants_another_copy => {
+                trainer.wants_another_copy = false;
+                self.call(Goal::Discard, Purpose::Discard, env);
+            }
             // A member may serve a copy of its model, or be skipped, on its way to the load.
             Move::GoOn { catches_up } if trainer.loads_before == Some(self.worker.seen().round) => {
                 match catches_up && self.worker.is_caught_up() {
@@ -340,6 +360,7 @@ impl Process {
                 self.call(Goal::Restore(checkpoint), Purpose::Restore, env);
             }
             Move::GoOn { catches_up: true } | Move::CatchUp => {
+                (trainer.latest, trainer.overtaken) = (None, None);
                 self.call(Goal::NextMissed, Purpose::CatchUp, env);
             }
             Move::GoOn { .. } => {
@@ -353,6 +374,7 @@ impl Process {
                 trainer.was_bad = bad;
                 let (id, round) = (env.new_gradient_id(), self.worker.seen().round);
                 let gradient = Gradient { id, round, bad };
+                trainer.latest = Some(gradient);
                 _ = self.worker.begin(now);
                 self.worker.supply(1, gradient, now);
                 self.make_later(Move::Finish(gradient), env);
@@ -435,6 +457,13 @@ impl Process {
                 self.note(env, format_args!("loads a model at round {}", position.round));
                 self.toy.write().load_state(position.step, &outline.codec).expect("it is whole");
                 env.checker.loaded(self.id(), position);
+                // A copy of the same round may be another model, as after a rollback.
+                if let Some(gradient) = self.trainer.latest.take() {
+                    self.trainer.overtaken.get_or_insert(gradient);
+                    if gradient.round >= position.round {
+                        env.checker.withdrawn(gradient);
+                    }
+                }
                 (self.trainer.incoming, self.trainer.flush_awaited_for) = (None, None);
                 self.unsettled = None;
                 self.come_to_start(env);
@@ -462,7 +491,12 @@ impl Process {
             Order::Diverge => self.toy.read().will_diverge.set(true),
             Order::Rot(overflows) => self.toy.write().damage = Some(overflows),
             Order::Withdraw => self.trainer.gives_up = self.trainer.gradient().is_some(),
-            Order::Interrupt => self.interrupt(true, env),
+            Order::Interrupt => {
+                let is_even = self.trainer.gradient().is_some_and(|it| it.id.is_multiple_of(2));
+                self.interrupt(is_even, env);
+            }
+            Order::Repeat => self.trainer.repeats_after_a_copy = true,
+            Order::Discard => self.trainer.wants_another_copy = true,
             Order::TakeBack => self.interrupt(false, env),
             Order::Leave => self.trainer.wants_to_leave = true,
             Order::Flush => {
@@ -478,14 +512,14 @@ impl Process {
         }
     }
 
-    fn interrupt(&mut self, may_repeat: bool, env: &mut Env) {
+    fn interrupt(&mut self, repeats: bool, env: &mut Env) {
         let is_finish = |(_, purpose, _): &mut (_, _, _)| matches!(purpose, Purpose::Finish(_));
         match (self.trainer.call.take_if(is_finish), self.trainer.next) {
             (Some((call, Purpose::Finish(gradient), _)), _) => {
                 self.digest(gradient);
                 let interrupt = Error::Caller(Arc::new(std::fmt::Error));
                 call.end(&mut self.worker, Some(&interrupt), env.now());
-                if may_repeat && !self.trainer.gives_up && gradient.id.is_multiple_of(2) {
+                if repeats && !self.trainer.gives_up {
                     self.note(env, format_args!("is interrupted, and will call again"));
                     self.follow_up(env);
                     return self.make_later(Move::Repeat(gradient), env);

@@ -100,6 +100,7 @@ impl World {
             }),
             State::Stopped => worker.is_some_and(|worker| worker.is_stopped()),
             State::Acknowledges => worker.is_some_and(|worker| worker.successor().is_some()),
+            State::Gathers => self.processes.get(&host).is_some_and(|it| it.is_in_a_collective()),
             State::Served | State::Votes => just == Some((host, state)),
             State::Counts => self.env.checker.has_counted_since(name, self.director.next_step),
         }
@@ -163,6 +164,12 @@ impl World {
                 self.count(Harm::Withdraw);
                 self.tell(host, Input::Order(Order::TakeBack));
             }
+            Deed::Repeat => {
+                self.count(Harm::Withdraw);
+                self.tell(host, Input::Order(Order::Repeat));
+            }
+            Deed::Discard => self.tell(host, Input::Order(Order::Discard)),
+            Deed::Diverge => self.inflict(Harm::Diverge, host, now..now),
             Deed::Poison => {
                 self.count(Harm::BadGradient);
                 self.tell(host, Input::Order(Order::Poison));

@@ -9,8 +9,8 @@ use crate::reports::{Progress, Reports};
 use crate::set::MemberSet;
 use crate::succession::{Standing, check_acks};
 use crate::view::{
-    Absentee, Incarnation, Launch, Member, Peer, Position, Quorum, Reason, ResidualVersion,
-    ResultDigest, RingId, View, WriteOff, fingerprint,
+    Absentee, Incarnation, Launch, Member, Peer, Position, Quorum, Reason, ResidualVersion, RingId,
+    View, WriteOff, fingerprint,
 };
 
 const WRITE_OFFS_KEPT: usize = 1024;
@@ -238,33 +238,47 @@ impl Decision<'_> {
         evicted
     }
 
-    /// The members that are ready with another result than the one that the ring stands by.
+    /// The members that are ready with another result than the one that the ring stands by. It first
+    /// settles on an epoch, and then on one of that epoch's results.
     ///
     /// Workers that found no checkpoint must not outvote one that did, and train from scratch. Nor
     /// may new members undo a rollback: their copies are from just before it, and they fetch others.
-    /// Nor may leavers, which cannot load anything.
+    /// Nor may leavers, which cannot load anything, or members whose callers have yet to come to it.
     fn diverged(&self, end: Position) -> Vec<(usize, Reason)> {
         let is_new = |rank| self.view.is_new(rank, end) || self.reports.newborn.contains(rank);
-        let mut camps = Vec::from_iter(self.reports.ready_with(end.round));
+        let may_yet_load = |rank| self.reports.without_gradient.contains(rank);
+        let camps = Vec::from_iter(self.reports.ready_with(end.round));
         let latest_epoch = camps.iter().map(|(result, _)| result.epoch).max();
-        let ready = camps.iter().map(|(_, members)| members.len()).sum::<usize>();
-        let weight = |(result, members): &(ResultDigest, &MemberSet)| {
-            let cannot_load =
-                |rank| self.reports.leaving.contains(rank) && Some(result.epoch) < latest_epoch;
-            let has_resumed = end.round == 0 && result.epoch > 0;
-            let established =
-                members.iter().filter(|&rank| !is_new(rank) && !cannot_load(rank)).count();
-            (has_resumed, established, result.epoch, members.len())
+        let of_epoch = |epoch| camps.iter().filter(move |(result, _)| result.epoch == epoch);
+        let support = |&epoch: &u64| {
+            let cannot_load = |rank| self.reports.leaving.contains(rank);
+            let has_say =
+                |rank| Some(epoch) == latest_epoch || !may_yet_load(rank) && !cannot_load(rank);
+            let members = of_epoch(epoch).flat_map(|(_, members)| members.iter());
+            let has_resumed = end.round == 0 && epoch > 0;
+            (has_resumed, members.filter(|&rank| !is_new(rank) && has_say(rank)).count(), epoch)
         };
-        camps.sort_by_key(weight);
-        let Some(best @ (winner, _)) = camps.pop() else { return Vec::new() };
-        // Those that were stopped before they had a result will break a tie in the next attempt.
-        camps
-            .retain(|camp| weight(camp) < weight(&best) || ready == self.reports.reporters().len());
-        let losers = camps.iter().flat_map(|(result, members)| {
-            members.iter().filter_map(move |rank| match result.epoch < winner.epoch {
+        let Some(epoch) = camps.iter().map(|(result, _)| result.epoch).max_by_key(support) else {
+            return Vec::new();
+        };
+
+        // Two that agree are believed before one. But copies may share a fault of their donor's.
+        let weight = |members: &MemberSet| {
+            (members.len() > 1, members.iter().filter(|&rank| !is_new(rank)).count(), members.len())
+        };
+        let best = of_epoch(epoch).max_by_key(|(_, members)| weight(members));
+        let (winner, winners) = best.expect("some member is of that epoch");
+        // Those that were stopped before they had a result will speak in the next attempt.
+        let ready = camps.iter().map(|(_, members)| members.len()).sum::<usize>();
+        let is_final = ready == self.reports.reporters().len();
+        let is_outvoted = |members| winners.len() > 1 && weight(members) < weight(winners);
+        let losers = camps.iter().filter(|(result, members)| {
+            result != winner && (result.epoch != epoch || is_outvoted(members) || is_final)
+        });
+        let losers = losers.flat_map(|(result, members)| {
+            members.iter().filter_map(move |rank| match result.epoch < epoch {
                 true if self.reports.leaving.contains(rank) => Some((rank, Reason::MissedRollback)),
-                true if is_new(rank) => None,
+                true if is_new(rank) || may_yet_load(rank) => None,
                 _ => Some((rank, Reason::Diverged)),
             })
         });

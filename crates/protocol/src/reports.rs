@@ -63,6 +63,8 @@ pub struct Reports {
     pub excused: BTreeMap<usize, Reason>,
     /// Members whose callers have gone, and so load no checkpoint that the others do.
     pub leaving: MemberSet,
+    /// Members that take part without their callers, which may yet load a checkpoint.
+    pub without_gradient: MemberSet,
     /// Those whose process has committed nothing, though an earlier life may be in the last sum.
     pub newborn: MemberSet,
     /// Members that hold proposals, and so should be the first to write.
@@ -96,6 +98,7 @@ impl Reports {
         grew |= self.hearing.merge(&other.hearing) | self.suspicions.merge(&other.suspicions);
         grew |= self.leaving.merge(&other.leaving);
         grew |= self.newborn.merge(&other.newborn);
+        grew |= self.without_gradient.merge(&other.without_gradient);
         for (&report, members) in &other.reports {
             grew |= self.reports.entry(report).or_default().merge(members);
         }
@@ -162,6 +165,7 @@ impl Reports {
             && ranks.all(|&rank| rank < members)
             && self.leaving.fits(members)
             && self.newborn.fits(members)
+            && self.without_gradient.fits(members)
             && self.suspicions.fits(members)
     }
 

@@ -170,6 +170,9 @@ impl Consensus {
                 let round = self.position.round;
                 change.reports.epochs.entry((round, epoch)).or_default().insert(self.rank);
             }
+            if self.handed_in.is_none() || self.role() == Role::Abstains {
+                change.reports.without_gradient.insert(self.rank);
+            }
             self.kept_waiting = self.waited_for_us(now);
             if self.is_leaving() {
                 change.reports.leaving.insert(self.rank);

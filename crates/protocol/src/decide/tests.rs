@@ -147,6 +147,36 @@ fn a_tie_blames_nobody_while_a_member_that_had_no_result_yet_could_break_it() {
     assert_eq!(Stopped::new(3, 1).reporting(&[READY, odd]).next().members.len(), 1);
 }
 
+/// A ring in which these members have yet to commit anything.
+fn with_new_members(workers: usize, new: &[usize]) -> Stopped {
+    let mut ring = Stopped::new(workers, 1);
+    ring.reports.newborn = new.iter().copied().collect();
+    ring
+}
+
+#[test]
+fn one_member_does_not_outweigh_a_new_one_while_another_could_be_heard() {
+    let odd = Progress::Ready(ResultDigest { digest: 8, ..SUM });
+    let ring = with_new_members(3, &[1]).reporting(&[odd, READY, Progress::Sent]);
+    assert_eq!(names(&ring.next()), "abc");
+}
+
+#[test]
+fn new_members_that_agree_outweigh_one_other_member_but_not_two() {
+    let odd = Progress::Ready(ResultDigest { digest: 8, ..SUM });
+    assert_eq!(names(&with_new_members(3, &[1, 2]).reporting(&[odd, READY, READY]).next()), "bc");
+    let ring = with_new_members(5, &[2, 3, 4]).reporting(&[READY, READY, odd, odd, odd]);
+    assert_eq!(names(&ring.next()), "ab");
+}
+
+#[test]
+fn only_a_member_that_has_handed_in_a_gradient_has_missed_a_rollback() {
+    let loaded = Progress::Ready(ResultDigest { digest: 8, epoch: 2, ..SUM });
+    let mut ring = Stopped::new(4, 1).reporting(&[loaded, READY, READY, READY]);
+    ring.reports.without_gradient = [1, 2].into_iter().collect();
+    assert_eq!(names(&ring.next()), "abc");
+}
+
 #[test]
 fn too_few_workers_are_refused_with_the_names_of_the_missing() {
     let blocked = Stopped::new(3, 2).reporting(&[READY]).decide(StoreState::Current).unwrap_err();

@@ -362,6 +362,14 @@ impl Consensus {
         }
     }
 
+    /// A worker has spoken to us from the ring of this `number`, and not over a link. If it has missed
+    /// its eviction and waits in a collective, it sends nothing else that we could answer.
+    pub fn hear_from_ring(&mut self, from: Incarnation, number: u32) {
+        if number < self.view.ring.number && self.view.rank_of(from).is_none() {
+            self.reply(from, Body::Announce);
+        }
+    }
+
     /// Another worker has shown us the view of its ring.
     pub fn offer(&mut self, view: Arc<View>, now: Duration) {
         if view.run == self.view.run && view.ring.number > self.view.ring.number {

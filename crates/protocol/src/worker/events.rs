@@ -9,7 +9,7 @@ use super::courier::MessageId;
 use super::{ChunkJob, Outcome, Rates, Settle, Settled, Worker};
 use crate::backend::Backend;
 use crate::catch_up::{CallError, CallId, CatchUp, Query, Reply};
-use crate::collective::{Collectives, Contribution, Key};
+use crate::collective::{self, Collectives, Contribution, Key};
 use crate::consensus::{Consensus, Stored};
 use crate::decide::Proposal;
 use crate::error::Error;
@@ -120,7 +120,18 @@ impl<B: Backend> Worker<B> {
         self.outbox.wake();
     }
 
-    /// For a contribution of the caller's, or another worker's message, query or answer.
+    pub fn receive_collective(
+        &mut self,
+        from: Incarnation,
+        message: collective::Message,
+        now: Duration,
+    ) {
+        let (_, view, _) = message.id();
+        self.consensus.hear_from_ring(from, view);
+        self.courier.stir().receive(from, message, now);
+    }
+
+    /// For a contribution of the caller's, or another worker's query or answer.
     pub fn collectives_mut(&mut self) -> &mut Collectives {
         self.courier.stir()
     }

@@ -42,7 +42,7 @@ impl State {
     ) -> Response {
         let response = match request {
             CollectiveRequest::Message(message) => {
-                self.worker.collectives_mut().receive(from, message, now);
+                self.worker.receive_collective(from, message, now);
                 Some(Response::Done)
             }
             CollectiveRequest::Query(key, wait) => {

@@ -121,7 +121,7 @@ impl Process {
         let now = env.now();
         match call {
             CollectiveCall::Message(from, message) => {
-                self.worker.collectives_mut().receive(from, message, now);
+                self.worker.receive_collective(from, message, now);
             }
             CollectiveCall::Sent { to, id, timed_out } => {
                 self.worker.collective_sent(to, id, timed_out, now);

@@ -1,6 +1,8 @@
 # About one schedule in 60,000 ends a healthy worker, or recovers late
 
-**Open.** These are probably several bugs, and none has been traced.
+**Open** for the schedules that recover late. The others are fixed: [a new member](one-member-outweighs-a-new-one.md) or
+[a skipped one](a-skipped-member-is-blamed-for-a-rollback.md) was ended, a worker [panicked](a-member-that-needs-a-copy-sends-a-gradient.md), one
+[stayed in an old ring](a-worker-wakes-in-a-collective-of-an-old-ring.md), and one [was outrun](a-ring-of-one-outruns-a-replay.md).
 
 **How it showed.** A sweep at 8290fb4, from seed 8659934592, stopped at its tenth failure, after 370,241 passes. One was
 [a wrong name in `members`](a-namesakes-gradient-in-members.md), which is fixed. The other nine had no wrong sum:
@@ -25,7 +27,6 @@ After that fix, 334,000 fresh schedules of each of the three kinds ran, from see
 
 **Fix.** None has been tried. `ringsum-sim replay SEED` tells each story.
 
-**Test.** `no_healthy_worker_is_ended_for_other_bits`, `a_worker_of_a_job_without_a_model_is_not_left_in_its_first_ring`,
-`a_rough_schedule_recovers_within_its_bound` and `a_worker_that_loads_a_model_is_in_no_attempt` each run one seed, and are expected to fail. A change to the protocol's messages shifts the seeds.
+**Test.** `a_rough_schedule_recovers_within_its_bound` runs one seed, and is expected to fail. A change to the protocol's messages shifts the seeds.
 
 **Cost.** None.

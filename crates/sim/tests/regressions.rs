@@ -73,19 +73,7 @@ fn a_worker_that_has_missed_a_ring_is_not_named_for_a_gradient_of_that_ring() {
     assert_eq!(sweep(8660183829..8660183830, None, 1, 1).1, []);
 }
 
-/// Expected to fail: see journal/bugs/schedules-that-fail.md, as for the next three.
-#[test]
-#[should_panic(expected = "computed other bits")]
-fn no_healthy_worker_is_ended_for_other_bits() {
-    assert_eq!(sweep(8660244304..8660244305, None, 1, 1).1, []);
-}
-
-#[test]
-#[should_panic(expected = "not healed")]
-fn a_worker_of_a_job_without_a_model_is_not_left_in_its_first_ring() {
-    assert_eq!(sweep(8660105098..8660105099, None, 1, 1).1, []);
-}
-
+/// Expected to fail: see journal/bugs/schedules-that-fail.md.
 #[test]
 #[should_panic(expected = "recovery: no step")]
 fn a_rough_schedule_recovers_within_its_bound() {

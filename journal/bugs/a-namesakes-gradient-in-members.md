@@ -19,3 +19,8 @@ asks for a later copy.
 had sent its gradient, and missed the next ring, in which its namesake counted. Not knowing its own gradient's fate, it replayed that step. A gradient
 now may have counted only in the ring that it was sent in. `a_worker_that_has_missed_a_ring_is_not_named_for_a_gradient_of_that_ring` runs that seed,
 which a change to the protocol's messages can make stale.
+
+That second fix was attacked by someone who had not written it, and held. By reading: a name in the step of the ring that a gradient was sent in can only be
+its sender's, restarts of the attempt and a write-off included, and a wrong "no" costs only a copy. The seed still fails without the fix, and
+`earlier_life_in_members` says OK. 41,000 schedules that were crowded with doubles, cuts and pauses found nothing. That says little, since the 25,000 of
+them that also ran without the fix found nothing then either.

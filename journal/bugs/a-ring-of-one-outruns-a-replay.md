@@ -4,11 +4,11 @@
 
 **How it showed.** At seed 4415058237, the job did not heal in time. A lone member made 170 steps a second, and a newcomer replayed 25.
 
-**Cause.** Each collective costs a replaying worker a round trip, and a lone member nothing. A ring waits for a caller that does not gain on it, but that was
-judged only of callers that compute a gradient for each step that they replay.
+**Cause.** Each collective cost a replaying worker a round trip, and a lone member nothing.
 
-**Fix.** Outside a ring of one, a caller that makes collectives is judged too. A larger ring pays more for a collective than its replay does, and is as before.
+**Fix.** A member sends up to 64 kB of the following answers with the one that is asked for. The first try had a ring of one admit such a worker and wait
+for it. That left seed 4445022104, where the gap had grown during a cut, and was undone.
 
-**Test.** The script `a_ring_of_one_waits_for_a_worker_that_its_collectives_keep_behind`.
+**Test.** The script `a_worker_that_replays_collectives_gains_on_a_ring_of_one`.
 
-**Cost.** The lone member waits for the rest of that replay.
+**Cost.** The reply has a new format. Larger answers still take a round trip each.

@@ -306,7 +306,9 @@ impl World {
             if let Some(member) = self.rng.pick(&self.members()).filter(|&m| self.is_running(m))
                 && let Some(answer) = self.processes[member].machine.query(key, wait, now)
             {
+                let later = self.processes[member].machine.answers_after(key);
                 self.processes[index].machine.learn(key, answer);
+                self.processes[index].machine.learn_ahead(later);
             }
         }
         let process = &mut self.processes[index];

@@ -17,7 +17,7 @@ const NEGLIGIBLE_BYTES: usize = 2 << 20;
 /// The most strides that a ring waits for. On idle links, a round comes in about half a step.
 const WIDEST_GAP: u64 = 8;
 
-/// A caller that may be slower than the ring is judged after it has replayed so many rounds.
+/// A caller that computes a gradient for each round that it replays is judged after so many.
 const TRIAL_ROUNDS: u64 = 16;
 
 #[derive(Default)]
@@ -45,9 +45,9 @@ impl Gap {
     }
 
     /// Our caller has replayed a round, and still lacks these.
-    pub fn note_replayed(&mut self, lacked: Range<u64>, may_be_slower: bool) {
+    pub fn note_replayed(&mut self, lacked: Range<u64>, had_gradient: bool) {
         let trial = self.trial.get_or_insert(lacked.clone());
-        if !may_be_slower {
+        if !had_gradient {
             (self.trial, self.is_outrun) = (None, false);
         } else if lacked.start >= trial.start + TRIAL_ROUNDS {
             self.is_outrun |= lacked.clone().count() >= trial.clone().count();
@@ -55,7 +55,7 @@ impl Gap {
         }
     }
 
-    /// Whether our caller is too slow to gain on the ring, which must then wait for it.
+    /// Whether our caller computes too slowly to gain on the ring, which must then wait for it.
     pub fn is_outrun(&self) -> bool {
         self.is_outrun
     }

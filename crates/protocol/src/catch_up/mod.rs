@@ -249,10 +249,9 @@ impl<S: Kept> CatchUp<S> {
         self.replay.front()
     }
 
-    /// The driver has applied [`CatchUp::next_missed`], and moved the worker past it. A caller that
-    /// does more than replay, as by computing gradients, `may_be_slower` than the ring.
-    pub fn replayed(&mut self, worker: &Consensus, may_be_slower: bool) {
-        self.gap.note_replayed(worker.position().round..self.target.round, may_be_slower);
+    /// The driver has applied [`CatchUp::next_missed`], and moved the worker past it.
+    pub fn replayed(&mut self, worker: &Consensus, had_gradient: bool) {
+        self.gap.note_replayed(worker.position().round..self.target.round, had_gradient);
         let shards = self.replay.pop().into_iter().flatten();
         let has_siblings = self.ring.as_ref().is_some_and(|ring| !ring.siblings.is_empty());
         if has_siblings || self.may_gain_siblings(worker.view()) {

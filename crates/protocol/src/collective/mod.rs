@@ -22,7 +22,7 @@ mod instance;
 mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +40,8 @@ use crate::view::{Incarnation, Peer, View};
 const RESEND_AFTER: Duration = Duration::from_millis(200);
 /// What an answer takes to keep, besides its contributions.
 const BYTES_PER_ENTRY: usize = 64;
+/// Of the later answers that go with one that a worker has asked for.
+const READ_AHEAD_BYTES: usize = 64 << 10;
 
 /// The collective that is the `index`th after the round before `round`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -246,6 +248,28 @@ impl Collectives {
             self.open(key, wait, now);
         }
         self.answer(key).cloned()
+    }
+
+    /// The answers that follow `key`, for a worker that replays. With a round trip for each, it
+    /// might never gain on the ring.
+    pub fn answers_after(&self, key: Key) -> Vec<(Key, Answer)> {
+        let later = self.answers.range((Bound::Excluded(key), Bound::Unbounded));
+        let mut bytes = 0;
+        let fitting = later.take_while(|(_, answer)| {
+            bytes += answer.bytes();
+            bytes <= READ_AHEAD_BYTES
+        });
+        fitting.map(|(&key, answer)| (key, answer.clone())).collect()
+    }
+
+    /// Keeps those for our caller. The next answer that it waits for makes room for them.
+    pub fn learn_ahead(&mut self, answers: Vec<(Key, Answer)>) {
+        for (key, answer) in answers {
+            if self.answer(key).is_none() && !self.undecided.contains_key(&key) {
+                self.answer_bytes += answer.bytes();
+                self.answers.insert(key, answer);
+            }
+        }
     }
 
     /// The keys that we must [`query`](Self::query) a member for, since we are not one.

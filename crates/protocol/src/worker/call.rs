@@ -435,9 +435,7 @@ fn take_replayed<B: Backend>(
     };
     if catch_up_to(worker, at.after(round.ring, round.result)) {
         let had_gradient = worker.delivery.submission.as_ref().is_some_and(|it| it.has_gradient());
-        // Each collective costs us a round trip, and a ring of one nothing.
-        let lags = worker.courier.has_queried() && worker.consensus.view().members.len() == 1;
-        worker.catch_up.replayed(&worker.consensus, had_gradient || lags);
+        worker.catch_up.replayed(&worker.consensus, had_gradient);
         worker.delivery.next =
             Some(Outcome { at, round, sums, summary: None, attempts: 0, took_part: false });
     }

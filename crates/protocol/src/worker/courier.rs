@@ -59,11 +59,6 @@ impl Courier {
         &mut self.machine
     }
 
-    /// Whether our caller has ever made a collective from outside the ring.
-    pub fn has_queried(&self) -> bool {
-        !self.asked.0.is_empty()
-    }
-
     pub fn is_passing_on_a_decision(&self) -> bool {
         self.in_flight.values().any(|&is_decision| is_decision)
     }

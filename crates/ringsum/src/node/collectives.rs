@@ -46,7 +46,9 @@ impl State {
                 Some(Response::Done)
             }
             CollectiveRequest::Query(key, wait) => {
-                self.worker.collectives_mut().query(key, wait, now).map(Response::Collective)
+                let collectives = self.worker.collectives_mut();
+                let answer = collectives.query(key, wait, now);
+                answer.map(|answer| Response::Collective(answer, collectives.answers_after(key)))
             }
             CollectiveRequest::Report(keys) => Some(Response::Report(self.worker.report(&keys))),
             CollectiveRequest::SetUpLog(_) => self.set_up_log.clone().map(|bytes| {
@@ -81,8 +83,11 @@ impl Node {
             let asking = ask_members(&self.rpc, &view, move || CollectiveRequest::Query(key, wait));
             // The view may be out of date, and all whom we ask silent.
             let asked = timeout(self.config.dial_timeout(), asking).await;
-            if let Ok(Some(Response::Collective(answer))) = asked {
-                self.update(|state, _| state.worker.collectives_mut().learn(key, answer));
+            if let Ok(Some(Response::Collective(answer, later))) = asked {
+                self.update(|state, _| {
+                    state.worker.collectives_mut().learn(key, answer);
+                    state.worker.collectives_mut().learn_ahead(later);
+                });
             }
         }
         self.update(|state, now| state.worker.collectives_queried(now));

@@ -42,7 +42,8 @@ pub enum Response {
     /// In bits a second.
     Rate(f64),
     CatchUp(Reply<WireShard>),
-    Collective(Answer),
+    /// With some that follow it.
+    Collective(Answer, Vec<(Key, Answer)>),
     /// An evicted worker's part in the collectives that wait for it.
     Report(Vec<(Key, Contribution)>),
     SetUpLog(SetUpLog),

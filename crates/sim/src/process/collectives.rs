@@ -20,7 +20,7 @@ pub enum CollectiveCall {
     AskForReport { from: Peer, call: u64, keys: Vec<Key> },
     Report { from: Incarnation, call: u64, report: Result<Vec<(Key, Contribution)>, Unreachable> },
     Query(Peer, Key, Wait),
-    Answer(Key, Answer),
+    Answer(Key, Answer, Vec<(Key, Answer)>),
     Queried,
 }
 
@@ -138,10 +138,15 @@ impl Process {
             }
             CollectiveCall::Query(from, key, wait) => {
                 if let Some(answer) = self.worker.collectives_mut().query(key, wait, now) {
-                    self.call_about_collective(&from, CollectiveCall::Answer(key, answer), env);
+                    let later = self.worker.collectives().answers_after(key);
+                    let answer = CollectiveCall::Answer(key, answer, later);
+                    self.call_about_collective(&from, answer, env);
                 }
             }
-            CollectiveCall::Answer(key, answer) => self.worker.collectives_mut().learn(key, answer),
+            CollectiveCall::Answer(key, answer, later) => {
+                self.worker.collectives_mut().learn(key, answer);
+                self.worker.collectives_mut().learn_ahead(later);
+            }
             CollectiveCall::Queried => self.worker.collectives_queried(now),
         }
     }

@@ -155,3 +155,4 @@ Each was judged by someone who did not write it.
 | A small step that loses a reader: steps without members are left out of the sizes | Such a step must now move no weight and count no sample, and the step after it must have all nine. The workload is the same. Not yet checked by another. |
 | Clones: `spoilt()` calls `_spoil`, and a constructor must raise `RuntimeError`; the flat clone and the look have more cases | It was an expected failure, and PyTorch raises that error itself, with ringsum's words. The old cases are kept. Not yet checked by another. |
 | A restart's `rm` of a save is among the lines that may raise | It was expected to fail, and ran unguarded. It is now refused, as the lines beside it are, and the file must still be there. |
+| Four pinned seeds that were expected to fail give way to eight scripts, and the simulator checks two more things of a gradient from before a copy | Stricter. Each script was seen to fail without its fix. Not yet checked by another. |

@@ -170,6 +170,9 @@ impl Consensus {
                 let round = self.position.round;
                 change.reports.epochs.entry((round, epoch)).or_default().insert(self.rank);
             }
+            if self.handed_in.is_none() || self.role() == Role::Abstains {
+                change.reports.without_gradient.insert(self.rank);
+            }
             self.kept_waiting = self.waited_for_us(now);
             if self.is_leaving() {
                 change.reports.leaving.insert(self.rank);
@@ -377,6 +380,14 @@ impl Consensus {
                 if change.is_spreading(now.saturating_sub(self.timing.heartbeat_timeout / 2)) => {}
             Err(why) if view.rank_of(self.me.incarnation).is_some() => self.block(why),
             Err(_) => self.block(Blocked::Evicted),
+        }
+    }
+
+    /// A worker has spoken to us from the ring of this `number`, and not over a link. If it has missed
+    /// its eviction and waits in a collective, it sends nothing else that we could answer.
+    pub fn hear_from_ring(&mut self, from: Incarnation, number: u32) {
+        if number < self.view.ring.number && self.view.rank_of(from).is_none() {
+            self.reply(from, Body::Announce);
         }
     }
 

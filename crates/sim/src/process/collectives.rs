@@ -20,7 +20,7 @@ pub enum CollectiveCall {
     AskForReport { from: Peer, call: u64, keys: Vec<Key> },
     Report { from: Incarnation, call: u64, report: Result<Vec<(Key, Contribution)>, Unreachable> },
     Query(Peer, Key, Wait),
-    Answer(Key, Answer),
+    Answer(Key, Answer, Vec<(Key, Answer)>),
     Queried,
 }
 
@@ -52,6 +52,10 @@ impl Process {
         self.worker.collectives_mut().contribute(key, bytes, wait, now);
         self.gatherer.awaited = Some((key, WaitLimit::new(now)));
         true
+    }
+
+    pub fn is_in_a_collective(&self) -> bool {
+        self.gatherer.awaited.is_some()
     }
 
     pub(super) fn attend_collective(&mut self, env: &mut Env) {
@@ -117,7 +121,7 @@ impl Process {
         let now = env.now();
         match call {
             CollectiveCall::Message(from, message) => {
-                self.worker.collectives_mut().receive(from, message, now);
+                self.worker.receive_collective(from, message, now);
             }
             CollectiveCall::Sent { to, id, timed_out } => {
                 self.worker.collective_sent(to, id, timed_out, now);
@@ -134,10 +138,15 @@ impl Process {
             }
             CollectiveCall::Query(from, key, wait) => {
                 if let Some(answer) = self.worker.collectives_mut().query(key, wait, now) {
-                    self.call_about_collective(&from, CollectiveCall::Answer(key, answer), env);
+                    let later = self.worker.collectives().answers_after(key);
+                    let answer = CollectiveCall::Answer(key, answer, later);
+                    self.call_about_collective(&from, answer, env);
                 }
             }
-            CollectiveCall::Answer(key, answer) => self.worker.collectives_mut().learn(key, answer),
+            CollectiveCall::Answer(key, answer, later) => {
+                self.worker.collectives_mut().learn(key, answer);
+                self.worker.collectives_mut().learn_ahead(later);
+            }
             CollectiveCall::Queried => self.worker.collectives_queried(now),
         }
     }

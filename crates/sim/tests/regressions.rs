@@ -86,8 +86,8 @@ fn a_worker_of_a_job_without_a_model_is_not_left_in_its_first_ring() {
     assert_eq!(sweep(8660105098..8660105099, None, 1, 1).1, []);
 }
 
+/// A hung trainer holds up the step under way, and rank 0 hangs only after that step.
 #[test]
-#[should_panic(expected = "recovery: no step")]
 fn a_rough_schedule_recovers_within_its_bound() {
     assert_eq!(sweep(8660217859..8660217860, None, 1, 1).1, []);
 }

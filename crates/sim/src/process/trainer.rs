@@ -106,6 +106,10 @@ impl Trainer {
 }
 
 impl Process {
+    pub fn hangs(&self, now: Duration) -> bool {
+        now < self.trainer.hung_until
+    }
+
     pub(super) fn join(&mut self, env: &mut Env) {
         if self.consensus().rank().is_some() {
             env.checker.loaded(self.id(), self.worker.seen());

@@ -20,6 +20,7 @@ const PROBING: Duration = Duration::from_millis(500);
 const LEAST_OVERDUE: Duration = Duration::from_millis(250);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 const AUTO_WAIT: Duration = Duration::from_millis(200);
+const INSISTING: Duration = Duration::from_secs(1);
 const WRITER_HEAD_START: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,13 +45,16 @@ pub fn step_bound(members: usize, scenario: &Scenario) -> Duration {
 }
 
 /// A step that skips a trainer which stalls part way waits for it first, and then starts over.
-pub fn stalled_step_bound(members: usize, scenario: &Scenario) -> Duration {
+/// One that `insists` is waited for until it has taken twice as long as before, and a second more.
+pub fn stalled_step_bound(members: usize, insists: bool, scenario: &Scenario) -> Duration {
     let step = step_bound(members, scenario);
-    match scenario.timing.straggler_wait {
-        StragglerWait::Forever => step,
-        StragglerWait::Auto => 2 * step + AUTO_WAIT,
-        StragglerWait::After(wait) => 2 * step + wait,
-    }
+    let insisting = if insists { 2 * scenario.compute + INSISTING } else { Duration::ZERO };
+    insisting
+        + match scenario.timing.straggler_wait {
+            StragglerWait::Forever => step,
+            StragglerWait::Auto => 2 * step + AUTO_WAIT,
+            StragglerWait::After(wait) => 2 * step + wait,
+        }
 }
 
 /// From a fault to the first step of a new ring, or to the second step of one that needs no change.

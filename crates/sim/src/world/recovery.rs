@@ -41,6 +41,8 @@ pub struct Watch {
     step: u64,
     /// Of the last step before.
     ring: Option<RingId>,
+    /// The step that was under way had to wait for a member that had been skipped too often.
+    has_insisted: bool,
 }
 
 impl World {
@@ -74,7 +76,7 @@ impl World {
 
     fn watch(&self) -> Watch {
         let ring = self.env.checker.last_sum().map(|(sum, _)| sum.ring);
-        Watch { since: self.env.now(), step: self.next_step(), ring }
+        Watch { since: self.env.now(), step: self.next_step(), ring, has_insisted: false }
     }
 
     fn has_stepped(&self, watch: Watch) -> bool {
@@ -283,8 +285,15 @@ impl World {
         self.act = Act::LastingFault(fault, self.watch(), bound);
     }
 
-    fn inspect_recovery(&mut self, fault: Lasting, watch: Watch, bound: Duration) {
+    fn inspect_recovery(&mut self, fault: Lasting, mut watch: Watch, bound: Duration) {
         let waited = self.env.now() - watch.since;
+        watch.has_insisted |= self.processes.values().any(|process| {
+            let member = process.consensus();
+            process.hangs(self.env.now())
+                && member.insists()
+                && member.position().step + 1 == watch.step
+        });
+        self.act = Act::LastingFault(fault, watch, bound);
         if self.has_stepped(watch) {
             self.env.stats.slowest_recovery = self.env.stats.slowest_recovery.max(waited);
             return self.act = Act::Over;
@@ -295,7 +304,8 @@ impl World {
             _ if Some(sum.ring) != watch.ring => bound + SECOND_STEP_BOUND,
             // Those that were waiting for the step under way hang only from its end.
             Lasting::Hang if sum.step + 1 == watch.step => {
-                let longest = stalled_step_bound(view.members.len(), &self.env.scenario);
+                let longest =
+                    stalled_step_bound(view.members.len(), watch.has_insisted, &self.env.scenario);
                 bound - step + longest.min(self.env.last_round_seen - watch.since)
             }
             _ => bound,

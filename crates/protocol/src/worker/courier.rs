@@ -1,6 +1,7 @@
 //! Says when the messages of [`Collectives`] are sent, and when the evicted and the ring are asked.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use super::output::{Outbox, Output};
@@ -27,13 +28,19 @@ enum Calling {
     Since(Duration, Duration),
 }
 
+/// The calls to one member that have timed out, one after the other.
+struct Undelivered {
+    about: (Key, u32),
+    count: u32,
+    last_failed: Duration,
+}
+
 pub(super) struct Courier {
     pub machine: Collectives,
     /// So that retransmissions do not pile up behind a slow link or a frozen worker. With each,
-    /// whether it is a decision.
-    in_flight: BTreeMap<(Incarnation, MessageId), bool>,
-    /// The last message that did not get to each member, and how often in a row.
-    undelivered: BTreeMap<Incarnation, (MessageId, u32)>,
+    /// whether it is a decision, and when it was sent.
+    in_flight: BTreeMap<(Incarnation, MessageId), (bool, Duration)>,
+    undelivered: BTreeMap<Incarnation, Undelivered>,
     absentees: BTreeMap<Incarnation, Calling>,
     /// What we last asked the members about, and when we may ask that again: not while we are asking.
     asked: (Vec<Key>, Option<Duration>),
@@ -60,13 +67,14 @@ impl Courier {
     }
 
     pub fn is_passing_on_a_decision(&self) -> bool {
-        self.in_flight.values().any(|&is_decision| is_decision)
+        self.in_flight.values().any(|&(is_decision, _)| is_decision)
     }
 
     pub fn advance(&mut self, progress: Progress, outbox: &mut Outbox, now: Duration) {
         for (to, message) in self.machine.poll(progress, now) {
             let id = (to.incarnation, message.id());
-            if self.in_flight.insert(id, message.is_decision()).is_none() {
+            if let Entry::Vacant(call) = self.in_flight.entry(id) {
+                call.insert((message.is_decision(), now));
                 outbox.push(Output::SendCollective { to, message });
             }
         }
@@ -103,25 +111,33 @@ impl Courier {
 
     /// Returns whether `to` has turned out to be out of reach. Its link in the ring may be open all the
     /// same, as when one of us can open no more connections.
-    pub fn sent(&mut self, to: Incarnation, id: MessageId, has_timed_out: bool) -> bool {
-        if self.in_flight.remove(&(to, id)) == Some(true) {
+    pub fn sent(
+        &mut self,
+        to: Incarnation,
+        id: MessageId,
+        has_timed_out: bool,
+        now: Duration,
+    ) -> bool {
+        let Some((is_decision, began)) = self.in_flight.remove(&(to, id)) else { return false };
+        if is_decision {
             self.stir();
             return false;
         }
         if Message::is_aside(id) {
             return false;
         }
-        let (key, view, _) = id;
-        let mut failed =
-            self.undelivered.remove(&to).filter(|((k, v, _), _)| (*k, *v) == (key, view));
+        let about = (id.0, id.1);
+        let earlier = self.undelivered.remove(&to).filter(|failed| failed.about == about);
         if has_timed_out {
+            let mut failed = earlier.unwrap_or(Undelivered { about, count: 0, last_failed: began });
             // Messages of several kinds may be out at once, and fail together.
-            let (first, count) = failed.get_or_insert((id, 0));
-            *count += u32::from(*first == id || !self.in_flight.contains_key(&(to, *first)));
-            if *count == MOST_UNDELIVERED {
+            if began >= failed.last_failed {
+                (failed.count, failed.last_failed) = (failed.count + 1, now);
+            }
+            if failed.count == MOST_UNDELIVERED {
                 return true;
             }
-            self.undelivered.insert(to, (*first, *count));
+            self.undelivered.insert(to, failed);
         }
         false
     }
@@ -172,5 +188,21 @@ mod tests {
             assert_eq!([asks(&mut courier), asks(&mut courier)], [true, false]);
             courier.stir().learn(key, Answer::Forgotten);
         }
+    }
+
+    #[test]
+    fn calls_that_were_out_together_count_as_one_when_they_time_out() {
+        let (second, quorum) = (Duration::from_secs(1), Quorum { workers: 2, min_workers: 1 });
+        let (me, peer) = (candidate("a", 0, &[]).worker, Incarnation(1));
+        let view = bootstrap(&[me.clone().into()], quorum, 0).into();
+        let limits = Limits { step_timeout: second, heartbeat_timeout: second, kept_bytes: 0 };
+        let mut courier = Courier::new(Collectives::new(me, view, limits));
+        let mut accuses_after = |kinds: &[u8], sent: u32| {
+            let ids = kinds.iter().map(|&kind| (Key { round: 0, index: 0 }, 1, kind));
+            courier.in_flight.extend(ids.clone().map(|id| ((peer, id), (false, sent * second))));
+            ids.filter(|&id| courier.sent(peer, id, true, (sent + 1) * second)).count() > 0
+        };
+        assert!(!accuses_after(&[0, 1, 3], 0) && !accuses_after(&[0, 1, 3], 1));
+        assert!(accuses_after(&[0], 2));
     }
 }

@@ -139,7 +139,7 @@ impl<B: Backend> Worker<B> {
         now: Duration,
     ) {
         let (_, view, _) = id;
-        if self.courier.sent(to, id, timed_out) && view == self.consensus.view().ring.number {
+        if self.courier.sent(to, id, timed_out, now) && view == self.consensus.view().ring.number {
             self.consensus.accuse(to, now);
         }
     }

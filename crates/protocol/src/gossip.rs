@@ -2,18 +2,22 @@
 //!
 //! While a thousand members report, there is news all the time. Telling every neighbour of each
 //! piece swamps the links, and then the news that would end it waits behind the old. So news goes
-//! at once along the tree of votes, which is enough unless the fault has broken it, and to the
+//! at once along the tree of votes, mended where silent members have broken it, and to the
 //! other neighbours a few at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::commit_tree;
 use crate::reports::Reports;
+use crate::set::MemberSet;
 
 /// Neighbours that are told in each batch, besides those in the tree.
 const FAN_OUT: usize = 4;
+/// A member stands in for suspects as the parent of so many. Any others wait their turn.
+const MOST_ADOPTED: usize = 32;
 /// All are told again this often even without news, in case a link has mended.
 const REPEAT: Duration = Duration::from_secs(1);
 /// Reports swell when many links fail. Batches then slow down, as if sent whole at this rate.
@@ -32,6 +36,8 @@ pub struct Gossip {
     /// The neighbour that was told last, and how many have yet to be.
     last_told: usize,
     untold: usize,
+    /// Of those that we suspect though they have reported, the one that was told last.
+    last_retried: usize,
     last_batch: Option<Duration>,
     /// What each neighbour has been told over its present link, and when it was last sent all.
     told: BTreeMap<usize, (Arc<Reports>, Duration)>,
@@ -40,7 +46,16 @@ pub struct Gossip {
 impl Gossip {
     pub fn new(me: usize, members: usize) -> Self {
         let told = BTreeMap::new();
-        Self { me, members, has_news: true, last_told: me, untold: 0, last_batch: None, told }
+        Self {
+            me,
+            members,
+            has_news: true,
+            last_told: me,
+            untold: 0,
+            last_retried: me,
+            last_batch: None,
+            told,
+        }
     }
 
     /// What to send a neighbour of `reports`. Long lists leave out what it has been told.
@@ -61,14 +76,15 @@ impl Gossip {
         self.told.remove(&neighbour);
     }
 
-    /// The neighbours to tell now. Batches are further apart in a large ring, and when the reports
-    /// have many `bytes`.
+    /// The neighbours to tell now. Batches are further apart in a large ring, and when the
+    /// `reports` are long.
     pub fn recipients(
         &mut self,
         neighbours: &BTreeSet<usize>,
-        bytes: usize,
+        reports: &Reports,
         now: Duration,
     ) -> BTreeSet<usize> {
+        let bytes = reports.listed_bytes();
         let batch = Duration::from_micros(5_000 + 25 * self.members as u64);
         let batch =
             batch.max(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND).min(LONGEST_PAUSE));
@@ -82,6 +98,7 @@ impl Gossip {
             told.extend(
                 commit_tree::children(self.me, self.members).chain(commit_tree::parent(self.me)),
             );
+            told.extend(self.around_the_suspects(reports));
             self.untold = neighbours.len();
         }
         let in_turn = neighbours.range(self.last_told + 1..).chain(neighbours);
@@ -89,23 +106,72 @@ impl Gossip {
             (self.last_told, self.untold) = (neighbour, self.untold - 1);
             told.insert(neighbour);
         }
+        // A partition that has healed holds the ring up until each suspicion has been answered.
+        let reporters = reports.reporters();
+        let ours = reports.suspicions.standing().filter(|s| s.observer == self.me);
+        let returned = ours.map(|s| s.suspect).filter(|&rank| reporters.contains(rank));
+        if let Some(next) = returned.min_by_key(|&rank| (rank <= self.last_retried, rank)) {
+            self.last_retried = next;
+            told.insert(next);
+        }
         told
+    }
+
+    /// The edges that mend the tree. A member whose parent is a suspect that has not reported turns
+    /// to its nearest ancestor that is not, or else to the first such member of the ring.
+    fn around_the_suspects(&self, reports: &Reports) -> Vec<usize> {
+        // Deaths alone leave the reports short, and so batches follow one another fast enough.
+        if reports.suspicions.standing().next().is_none() {
+            return Vec::new();
+        }
+        let reporters = reports.reporters();
+        let suspects =
+            MemberSet::from_iter(reports.suspects().iter().filter(|&it| !reporters.contains(it)));
+        let first = (0..self.members).find(|&rank| !suspects.contains(rank));
+        let stand_in = |orphan: usize| {
+            let parent = commit_tree::parent(orphan).filter(|&rank| suspects.contains(rank))?;
+            let mut ancestors = successors(Some(parent), |&rank| commit_tree::parent(rank));
+            ancestors.find(|&rank| !suspects.contains(rank)).or(first).filter(|&it| it != orphan)
+        };
+        let adopted = reporters.iter().filter(|&rank| stand_in(rank) == Some(self.me));
+        adopted.take(MOST_ADOPTED).chain(stand_in(self.me)).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::reports::{Progress, Report};
+    use crate::suspicions::Suspicion;
 
     #[test]
     fn news_reaches_the_tree_at_once_and_every_neighbour_a_few_at_a_time() {
         let (mut gossip, neighbours) = (Gossip::new(500, 1000), BTreeSet::from_iter(0..40));
-        let batch = |n| gossip.recipients(&neighbours, 0, Duration::from_millis(40) * n);
+        let reports = Reports::default();
+        let batch = |n| gossip.recipients(&neighbours, &reports, Duration::from_millis(40) * n);
         let batches = Vec::from_iter((0..20).map(batch));
 
         assert!(batches[0].contains(&commit_tree::parent(500).unwrap()));
         assert!(batches.iter().all(|told| told.len() <= 1 + FAN_OUT));
         assert_eq!(BTreeSet::from_iter(batches.iter().flatten().copied()), neighbours);
         assert!(batches[10..].iter().all(BTreeSet::is_empty));
+    }
+
+    #[test]
+    fn news_goes_round_the_silent_members_of_the_tree_at_once() {
+        let mut reports = Reports::default();
+        for suspect in [0, 1] {
+            reports.suspicions.raise(Suspicion { suspect, observer: 2 });
+        }
+        let report = Report { position: Default::default(), progress: Progress::Partial };
+        reports.reports.insert(report, (2..337).collect());
+        let (mut informed, mut tellers) = (BTreeSet::from([336]), vec![336]);
+        for _hop in 0..6 {
+            let tell =
+                |me| Gossip::new(me, 337).recipients(&BTreeSet::new(), &reports, Duration::ZERO);
+            let told = tellers.into_iter().flat_map(tell);
+            tellers = told.filter(|&rank| rank > 1 && informed.insert(rank)).collect();
+        }
+        assert_eq!(informed.len(), 335);
     }
 }

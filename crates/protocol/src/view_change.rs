@@ -22,8 +22,23 @@ const MOST_FRAGMENTS: usize = 16;
 /// so often, or a large ring that heals would find the store too busy to take its view.
 const EAGER_WRITERS: u32 = 8;
 const MOST_DOUBLINGS: u32 = 3;
+/// While nobody may write a view, only so many read the store: as many as in a healthy ring.
+const WATCHERS: u32 = 2;
+/// The eager writers have all had a turn within this time.
+const EAGER_TURNS: Duration = Duration::from_secs(1);
+/// A member calls so many of the missing that follow it in rank, and as many before it.
+const CALLED_EACH_WAY: usize = 2;
 /// If more than this share of the ring is overdue, the fault is likelier the network's than theirs.
 const MOST_BYPASSED_PERCENT: usize = 3;
+
+/// What would come of writing a view now.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+enum Outlook {
+    /// It would leave out members that are about to be heard.
+    TooEarly,
+    TooFew,
+    Open,
+}
 
 /// One member's picture of its stopped ring.
 #[derive(Clone, Debug)]
@@ -43,12 +58,19 @@ pub struct ViewChange {
     deadline: Duration,
     complete_since: Option<Duration>,
     suspected_since: Option<Duration>,
+    outlook: Outlook,
+    /// When that last became better. The writers then take their turns afresh.
+    brightened_at: Duration,
+    /// How many have reported, and when the last of them was first heard of.
+    reporters: (usize, Duration),
+    /// The missing members that we have called.
+    called: MemberSet,
     /// The suspects that have reported after all.
     returned: MemberSet,
     /// Of each member that has denied being gone: how often it had when it next refused us, and when.
     refused_again: BTreeMap<usize, (u32, Duration)>,
     /// A partition is healing, and those that it cut off have until then to be heard again.
-    heals_until: Duration,
+    heals_until: Option<Duration>,
     /// The same for a firewall that has refused, from when the first of the gone denied it.
     denials_until: Option<Duration>,
     /// A successor that we have heard of is left to spread by itself until then.
@@ -74,9 +96,13 @@ impl ViewChange {
             deadline: now + heartbeat_timeout,
             complete_since: None,
             suspected_since: None,
+            outlook: Outlook::Open,
+            brightened_at: now,
+            reporters: (0, now),
+            called: MemberSet::default(),
             returned: MemberSet::default(),
             refused_again: BTreeMap::new(),
-            heals_until: now,
+            heals_until: None,
             denials_until: None,
             spreads_until: None,
             probed: now,
@@ -109,8 +135,27 @@ impl ViewChange {
         if !self.reports.denials.is_empty() {
             self.denials_until.get_or_insert(now + heartbeat_timeout);
         }
-        if now >= self.deadline || self.may_bypass(&self.reports.missing(self.members), view) {
+        let is_full = self.may_bypass(&self.reports.missing(self.members), view);
+        if now >= self.deadline || is_full {
             self.complete_since.get_or_insert(now);
+        }
+        let reporters = self.reports.reporters().len();
+        if reporters > self.reporters.0 {
+            self.reporters = (reporters, now);
+        }
+        // Where the fault has broken the tree of votes, reports come in slowly by other ways.
+        let are_coming_in = !is_full
+            && now < self.reporters.1 + self.probe_interval()
+            && now < self.stopped_at + heartbeat_timeout;
+        let outlook = if are_coming_in || self.is_healing(now, heartbeat_timeout) {
+            Outlook::TooEarly
+        } else if reporters < view.quorum.min_workers {
+            Outlook::TooFew
+        } else {
+            Outlook::Open
+        };
+        if outlook > std::mem::replace(&mut self.outlook, outlook) {
+            self.brightened_at = now;
         }
         if !self.reports.acks.is_empty() {
             self.spreads_until.get_or_insert(now + 5 * self.probe_interval());
@@ -119,6 +164,9 @@ impl ViewChange {
 
     /// A suspect that reports later than gossip can explain has been cut off, and is back. Links
     /// come back one by one, and the first `min_workers` to meet must not leave the rest behind.
+    ///
+    /// A deaf member accuses one reporter after another, which looks the same. So a ring that has
+    /// enough members waits a second time only if its writers have had their turns in vain.
     fn notice_healing(&mut self, now: Duration, heartbeat_timeout: Duration) {
         let gossip = HEAD_START + self.probe_interval();
         let is_late = now >= *self.suspected_since.get_or_insert(now) + gossip;
@@ -126,8 +174,9 @@ impl ViewChange {
             (self.reports.reporters(), self.reports.suspicions.standing());
         let returned = suspicions.map(|s| s.suspect).filter(|&rank| reporters.contains(rank));
         let has_returned = self.returned.merge(&returned.collect());
-        if has_returned && is_late && now >= self.heals_until {
-            self.heals_until = now + heartbeat_timeout;
+        let turns = if self.outlook == Outlook::TooFew { Duration::ZERO } else { EAGER_TURNS };
+        if has_returned && is_late && self.heals_until.is_none_or(|last| now >= last + turns) {
+            self.heals_until = Some(now + heartbeat_timeout);
         }
     }
 
@@ -149,7 +198,7 @@ impl ViewChange {
         let suspicions = &self.reports.suspicions;
         let is_back = self.reports.lapsed.len() > 0
             && (self.returned.len() > 0 || suspicions.len() > suspicions.standing().count());
-        (now < self.heals_until && is_cut)
+        (self.heals_until.is_some_and(|until| now < until) && is_cut)
             || (is_back
                 && now < self.stopped_at + heartbeat_timeout
                 && (0..self.members).any(is_unheard))
@@ -179,6 +228,24 @@ impl ViewChange {
         self.complete_since.is_some_and(|since| now >= since + time)
     }
 
+    /// The missing members next to us in rank, once each, if somebody is silent. Their only links may
+    /// be to the silent, and they would then notice it too late to keep their places.
+    pub fn call_the_missing(&mut self) -> Vec<usize> {
+        if self.suspected_since.is_none() || !self.reports.acks.is_empty() {
+            return Vec::new();
+        }
+        let (reporters, suspects) = (self.reports.reporters(), self.reports.suspects());
+        let nearest = |stride: usize| {
+            let ranks = (1..self.members).map(move |n| n * stride);
+            let ranks = ranks.map(|distance| (self.me + distance) % self.members);
+            let unheard = ranks.take_while(|&rank| !reporters.contains(rank));
+            unheard.filter(|&rank| !suspects.contains(rank)).take(CALLED_EACH_WAY)
+        };
+        let mut missing = Vec::from_iter(nearest(1).chain(nearest(self.members - 1)));
+        missing.retain(|&rank| self.called.insert(rank));
+        missing
+    }
+
     /// A member to call on, since its own neighbours may all be dead. Each member begins at a
     /// distance of its own. If all used the same, groups could miss one another for a dozen probes.
     pub fn probe(&mut self, now: Duration) -> Option<usize> {
@@ -204,21 +271,22 @@ impl ViewChange {
     /// Whether to go to the store now. Usually one member does, and the rest hear of its view
     /// before their time comes. If it cannot, twice as many try, and so on.
     pub fn try_store(&mut self, now: Duration) -> bool {
-        let due = match (self.tried_store, self.complete_since) {
-            (_, None) => false,
-            (Some(at), _) => {
-                let ahead = self.writers_ahead();
+        let Some(since) = self.complete_since.map(|at| at.max(self.brightened_at)) else {
+            return false;
+        };
+        let ahead = self.writers_ahead();
+        let is_eager = ahead < EAGER_WRITERS;
+        let due = match self.tried_store {
+            _ if self.outlook == Outlook::TooEarly && ahead >= WATCHERS => false,
+            Some(at) if at >= since || !is_eager => {
                 let pause = HEAD_START + Duration::from_millis(20) * ahead;
-                let doublings =
-                    if ahead < EAGER_WRITERS { 0 } else { self.tries.min(MOST_DOUBLINGS) };
-                now >= at + pause * self.fragments() * (1 << doublings)
+                let doublings = if is_eager { 0 } else { self.tries.min(MOST_DOUBLINGS) };
+                now >= at.max(since) + pause * self.fragments() * (1 << doublings)
             }
-            (None, Some(since)) => {
+            _ => {
                 let suspected = self.reports.suspects().len() + self.reports.overdue.len();
                 let settle = if suspected == 0 { Duration::ZERO } else { SETTLE };
-                now >= since
-                    + settle
-                    + HEAD_START * (u32::BITS - self.writers_ahead().leading_zeros())
+                now >= since + settle + HEAD_START * (u32::BITS - ahead.leading_zeros())
             }
         };
         if due {
@@ -254,6 +322,7 @@ impl ViewChange {
         let mut acks = self.reports.acks.values().flat_map(MemberSet::iter);
         self.tried_store.is_some()
             && self.successor.is_none()
+            && self.outlook != Outlook::TooEarly
             && !self.is_healing(now, heartbeat_timeout)
             && !self.must_defer(now, heartbeat_timeout)
             && acks.all(|b| suspect.contains(b))
@@ -283,9 +352,14 @@ impl ViewChange {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::*;
+    use crate::decide::bootstrap;
+    use crate::decide::tests::candidate;
     use crate::reports::{Progress, Report};
     use crate::suspicions::Suspicion;
+    use crate::view::Quorum;
 
     /// By one member of a blocked ring of 256.
     fn reads_in_a_minute(me: usize) -> usize {
@@ -309,6 +383,73 @@ mod tests {
     fn a_large_ring_that_stays_blocked_reads_the_store_under_ten_times_a_second() {
         let reads = (0..256).map(reads_in_a_minute).sum::<usize>();
         assert!(reads < 60 * 10, "{reads} reads in a minute");
+    }
+
+    const TICK: Duration = Duration::from_millis(10);
+    const TIMEOUT: Duration = Duration::from_secs(3);
+
+    fn ring_of(workers: usize) -> View {
+        let founder = |id| candidate(&format!("w{id:03}"), id as u64, &[]).worker.into();
+        let quorum = Quorum { workers, min_workers: workers / 2 + 1 };
+        bootstrap(&Vec::from_iter((0..workers).map(founder)), quorum, 0)
+    }
+
+    fn hear_from(change: &mut ViewChange, ranks: Range<usize>) {
+        let report = Report { position: Default::default(), progress: Progress::Partial };
+        change.reports.reports.entry(report).or_default().merge(&ranks.collect());
+    }
+
+    /// When it reads the store in the first 12 s, and whether it may then write. `news` comes by tick.
+    fn turns(me: usize, view: &View, news: impl Fn(&mut ViewChange, u32)) -> Vec<(Duration, bool)> {
+        let mut change = ViewChange::new(me, view.members.len(), Duration::ZERO, TIMEOUT);
+        let turn = |tick| {
+            let now = tick * TICK;
+            news(&mut change, tick);
+            change.observe(view, now, TIMEOUT);
+            change.try_store(now).then(|| (now, change.may_write(now, TIMEOUT)))
+        };
+        (0..1200).filter_map(turn).collect()
+    }
+
+    #[test]
+    fn a_deaf_member_that_accuses_one_after_another_holds_the_ring_up_only_once() {
+        let turns = turns(0, &ring_of(30), |change, tick| {
+            hear_from(change, 0..30);
+            let suspect = 1 + (tick as usize / 40).min(27);
+            change.reports.suspicions.raise(Suspicion { suspect, observer: 29 });
+        });
+        let (wrote, _) = turns.into_iter().find(|&(at, may)| may && at > TIMEOUT / 4).unwrap();
+        assert!(wrote < TIMEOUT + 2 * HEAD_START, "{wrote:?}");
+    }
+
+    #[test]
+    fn no_view_is_written_while_reports_still_come_in_and_one_is_as_soon_as_all_have() {
+        let turns = turns(0, &ring_of(30), |change, tick| {
+            hear_from(change, 0..(1 + tick as usize / 5).min(29));
+            change.reports.suspicions.raise(Suspicion { suspect: 29, observer: 0 });
+        });
+        let (wrote, _) = turns.into_iter().find(|&(_, may_write)| may_write).unwrap();
+        assert_eq!(wrote, 140 * TICK + SETTLE);
+    }
+
+    /// A third of the ring is blocked for 6 s. Then all but one of the rest are back.
+    #[test]
+    fn a_large_ring_that_heals_leaves_the_store_to_its_first_writers() {
+        let view = ring_of(256);
+        let news = |change: &mut ViewChange, tick| match tick {
+            0 => {
+                hear_from(change, 0..85);
+                for suspect in [85, 255] {
+                    change.reports.suspicions.raise(Suspicion { suspect, observer: 84 });
+                }
+            }
+            600 => hear_from(change, 85..255),
+            _ => {}
+        };
+        let (healed, written) = (600 * TICK, 600 * TICK + TIMEOUT + HEAD_START);
+        let turns = (0..256).step_by(3).flat_map(|me| turns(me, &view, news));
+        let reads = Vec::from_iter(turns.filter(|(at, _)| (healed..written).contains(at)));
+        assert!(reads.len() < 15 && reads.iter().any(|&(_, may_write)| may_write), "{reads:?}");
     }
 
     #[test]

@@ -50,9 +50,8 @@ fn a_joiner_waits_only_once_for_a_holder_that_hangs() {
     assert_eq!(sweep(0..2500, Some(&script("a_donor_that_hangs_is_given_up")), 4, 1).1, []);
 }
 
-/// Expected to fail: see journal/bugs/a-cut-evicts-a-healthy-neighbour.md.
+/// About one seed in 35 has a member linked only to w0, and the rest notice the cut first.
 #[test]
-#[should_panic(expected = "for 1s w1-w4 member")]
 fn a_member_whose_only_neighbour_is_cut_off_is_found_in_time() {
     let script = "ring 5 min 3\nawait all counts\ncut w0 from w1-w4 for 850ms\nfor 1s w1-w4 member";
     assert_eq!(sweep(0..1000, Some(&script.parse().unwrap()), 4, 1).1, []);

@@ -290,9 +290,11 @@ impl Consensus {
         change.observe(&self.view, now, self.timing.heartbeat_timeout);
 
         let active = !change.is_winding_down() && !change.is_spreading(now);
-        let mut told =
-            change.gossip.recipients(&self.neighbours, change.reports.listed_bytes(), now);
+        let mut told = change.gossip.recipients(&self.neighbours, &change.reports, now);
         told.extend(change.probe(now).filter(|_| active));
+        if active {
+            told.extend(change.call_the_missing());
+        }
         let try_store = active && self.store_call.is_none() && change.try_store(now);
         if !told.is_empty() {
             let reports = Arc::new(change.reports.clone());

@@ -11,6 +11,7 @@
 //!
 //! kill W                       it stays dead until `start W`, or the script's end
 //! crash W                      it dies between two of its next few effects
+//! copy-files W                 its next process begins with a copy of its files as they are now
 //! pause W for 2s               the whole process
 //! hang W for 2s                its trainer
 //! stall W                      its next job on a chunk never ends
@@ -84,6 +85,7 @@ pub(crate) enum Deed {
     Kill,
     Start,
     Crash,
+    CopyFiles,
     Pause(Duration),
     Hang(Duration),
     Leave,
@@ -240,6 +242,7 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("kill", None) => Deed::Kill,
         ("start", None) => Deed::Start,
         ("crash", None) => Deed::Crash,
+        ("copy-files", None) => Deed::CopyFiles,
         ("pause", Some(time)) => Deed::Pause(time),
         ("hang", Some(time)) => Deed::Hang(time),
         ("leave", None) => Deed::Leave,

@@ -110,6 +110,8 @@ pub struct Toy {
     messages: Messages,
     rng: RefCell<Rng>,
     file: RefCell<ResidualFile>,
+    /// What it found in the file while an earlier life still had that, until it reads it again.
+    pub copy: Option<Holdings>,
     epoch: u64,
     /// Of the codec: a hash of every sum since the last checkpoint.
     state: u64,
@@ -142,6 +144,7 @@ impl Toy {
             messages,
             rng: rng.into(),
             file: file.into(),
+            copy: None,
             epoch: 0,
             state: 0,
             is_flush: false,
@@ -304,7 +307,11 @@ impl Backend for Toy {
     }
 
     fn holdings(&self) -> Holdings {
-        self.file.borrow().holdings()
+        self.copy.unwrap_or_else(|| self.file.borrow().holdings())
+    }
+
+    fn reread(&mut self) {
+        self.copy = None;
     }
 
     fn leftover(&mut self, _: u64) -> f64 {
@@ -313,6 +320,7 @@ impl Backend for Toy {
 
     fn settle(&mut self, settlement: Settlement, _: bool) -> Result<(), String> {
         if settlement != Settlement::Wait {
+            self.copy = None;
             let version = |toy: &Self| toy.file.borrow().current().map(|it| it.stamp.version);
             let before = version(self);
             self.change_file(|file| file.settle(settlement));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringsum_protocol::encoding::encode;
-use ringsum_protocol::{Fault, Incarnation, LinkSample, Pool, RingId, View};
+use ringsum_protocol::{Fault, Holdings, Incarnation, LinkSample, Pool, RingId, View};
 
 use crate::agenda::{Agenda, Event, Input};
 use crate::checker::Checker;
@@ -41,6 +41,8 @@ pub struct Host {
     pub file: ResidualFile,
     /// What a backup of the file would hold.
     pub old_file: ResidualFile,
+    /// What the next process finds in its copy of the file, if it is to begin with one.
+    pub copy: Option<Holdings>,
     /// No supervisor restarts its worker.
     pub retired: bool,
     pub corrupts_history: bool,
@@ -142,6 +144,7 @@ impl Env {
             paused: Range::default(),
             file: ResidualFile::default(),
             old_file: ResidualFile::default(),
+            copy: None,
             retired: false,
             corrupts_history: false,
             spent: None,

@@ -69,7 +69,7 @@ impl Process {
         let (host, scenario) = (&mut env.hosts[host_of(me.incarnation)], &env.scenario);
         host.running = Some(me.incarnation);
         let mut toy = Toy::new(scenario.blocks, env.messages.clone(), host.file.clone(), rng);
-        toy.widens = scenario.widens;
+        (toy.widens, toy.copy) = (scenario.widens, host.copy.take());
         #[expect(clippy::arc_with_non_send_sync, reason = "it is the runtime that has threads")]
         let toy = Arc::new(RwLock::new(toy));
         let settings = Settings {

@@ -148,6 +148,9 @@ impl World {
             }
             Deed::Start => self.env.agenda.after(Duration::ZERO, Event::Start(host)),
             Deed::Crash => self.inflict(Harm::Crash, host, now..now),
+            Deed::CopyFiles => {
+                self.env.hosts[host].copy = Some(self.env.hosts[host].file.holdings());
+            }
             Deed::Pause(time) => self.inflict(Harm::Pause, host, now..now + time),
             Deed::Hang(time) => {
                 self.count(Harm::Hang);

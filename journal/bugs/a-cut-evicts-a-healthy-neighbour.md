@@ -1,6 +1,6 @@
 # A cut can evict a healthy neighbour
 
-**Fixed** for one cause, and **open** for another. Either costs the neighbour a step or a few, and nothing is lost.
+**Fixed**, for two causes. Either cost the neighbour a step or a few, and nothing was lost.
 
 ## How it showed
 
@@ -14,16 +14,17 @@ In the simulator, one worker of five or seven was cut off for about `heartbeat_t
 ## Fix
 
 1. Once a member that knows that it was out of touch is back, the writer waits for those that are unheard, until `heartbeat_timeout` after the ring stopped. That left 1 of the 9.
-2. Having the stranded member probe four times as fast changed nothing, and was taken out. Left to try: wait the whole timeout for a member that nobody suspects, which lengthens [the bound on recovery](../../docs/guarantees.md#the-bound-on-recovery).
+2. Once anyone is suspected, each stopped member calls the two nearest on either side, in rank, that are neither heard of nor suspected. And no view is written while reports still come in. With the root of five cut off for 850 ms, 29 of 1,000 schedules evicted a healthy member, and none does now. With seven members it was 89 of 1,000, and with two of 17 cut off 39 of 200: none does now.
 
 ## Test
 
-`a_member_that_is_back_from_a_cut_does_not_have_one_written_out_on_its_word_alone`. Expected to fail: `a_member_whose_only_neighbour_is_cut_off_is_found_in_time`.
+`a_member_that_is_back_from_a_cut_does_not_have_one_written_out_on_its_word_alone`. For the second cause, `a_member_whose_only_neighbour_is_cut_off_is_found_in_time`, the script `members_whose_only_neighbours_are_cut_off_keep_their_places`, and
+`no_view_is_written_while_reports_still_come_in_and_one_is_as_soon_as_all_have`.
 
 ## Cost
 
-If one member wakes while another stays silent, the view change may take up to `heartbeat_timeout` longer.
+If one member wakes while another stays silent, the view change may take up to `heartbeat_timeout` longer. After silence, a member may open a few more connections.
 
 ## Attack
 
-Only read. The added wait is bounded by `heartbeat_timeout`.
+The first fix was only read. The added wait is bounded by `heartbeat_timeout`.

@@ -9,7 +9,7 @@
 |---|---|
 | 8660029257, 8660244304, 8660272135, 8660304833 | A healthy worker was ended for computing other bits. In the second a rollback was under way, and in the others another worker did compute other bits. |
 | 8660105098 | In a job that shares no model, one worker stayed in the first ring for good. |
-| 8659970607, 8660078784, 8660217859, 8660291997 | No step came within the bound for recovery, after a pause, a one-way split or a hang. |
+| 8659970607, 8660078784, 8660217859, 8660291997 | No step came within the bound for recovery, after a pause, a one-way split or a hang. [Fixed](late-recoveries.md). |
 
 After that fix, 334,000 fresh schedules of each of the three kinds ran, from seeds 120000000, 4414967296 and 8709934592. Seventeen failed. One was
 [a stale gradient](a-stale-gradient-counts-after-an-interrupt.md), and the others were:
@@ -18,7 +18,7 @@ After that fix, 334,000 fresh schedules of each of the three kinds ran, from see
 |---|---|
 | 120116525, 120219917, 120319569, 4415172800, 4415243543, 8710029769 | A healthy worker was ended for computing other bits. |
 | 4415058237 | The job did not heal. |
-| 120281246, 4415070888, 4415228356, 8710001115, 8710080799, 8710157374, 8710182832, 8710184965 | No step came within the bound for recovery. |
+| 120281246, 4415070888, 4415228356, 8710001115, 8710080799, 8710157374, 8710182832, 8710184965 | No step came within the bound for recovery. [Fixed](late-recoveries.md). |
 | 8710104409 | A worker panicked as it loaded a model: "caught up in the middle of an attempt". |
 
 **Cause.** Not known. The simulator's own bounds and excuses have just been made stricter, and may be at fault in some.
@@ -26,6 +26,6 @@ After that fix, 334,000 fresh schedules of each of the three kinds ran, from see
 **Fix.** None has been tried. `ringsum-sim replay SEED` tells each story.
 
 **Test.** `no_healthy_worker_is_ended_for_other_bits`, `a_worker_of_a_job_without_a_model_is_not_left_in_its_first_ring`,
-`a_rough_schedule_recovers_within_its_bound` and `a_worker_that_loads_a_model_is_in_no_attempt` each run one seed, and are expected to fail. A change to the protocol's messages shifts the seeds.
+and `a_worker_that_loads_a_model_is_in_no_attempt` each run one seed, and are expected to fail. A change to the protocol's messages shifts the seeds.
 
 **Cost.** None.

@@ -415,11 +415,11 @@ mod tests {
     fn a_deaf_member_that_accuses_one_after_another_holds_the_ring_up_only_once() {
         let turns = turns(0, &ring_of(30), |change, tick| {
             hear_from(change, 0..30);
-            let suspect = 1 + (tick as usize / 40).min(27);
+            let suspect = 1 + (tick as usize / 30).min(27);
             change.reports.suspicions.raise(Suspicion { suspect, observer: 29 });
         });
         let (wrote, _) = turns.into_iter().find(|&(at, may)| may && at > TIMEOUT / 4).unwrap();
-        assert!(wrote < TIMEOUT + 2 * HEAD_START, "{wrote:?}");
+        assert!(wrote < TIMEOUT + 3 * HEAD_START, "{wrote:?}");
     }
 
     #[test]

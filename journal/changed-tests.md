@@ -153,3 +153,4 @@ Each was judged by someone who did not write it.
 | cd4bd0a: the differential scripts have their steps on the command line too | After seed 18 was refused. **Narrower:** a longer run whose stop is only in the environment is no longer tried. It is refused, and is a known issue. Scripts, seeds and oracle are unchanged. By reading. |
 | Count the documented wait for a starved trainer in the simulator's bound after a hang | Five schedules in 1.4 million failed on a wait that docs/late-workers.md promises. See [the bug's file](bugs/late-recoveries.md). It is granted only if a hung trainer was seen to insist on the step under way, and only for as long as that step took. Not yet checked by another. |
 | Catch the planted bug of equal probes with deaths | Calls to the missing now hide that bug from the script that pauses members, which stays as it was. A twin that kills them, under the same limit, catches it at seed 6. Not yet checked by another. |
+| Catch the planted bug of a count that is never repeated with a script | It escaped 20,000 schedules, at 6a7cdcf too. The script catches it in 56 of 200 seeds. Not yet checked by another. |

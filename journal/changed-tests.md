@@ -156,3 +156,6 @@ Each was judged by someone who did not write it.
 | Clones: `spoilt()` calls `_spoil`, and a constructor must raise `RuntimeError`; the flat clone and the look have more cases | It was an expected failure, and PyTorch raises that error itself, with ringsum's words. The old cases are kept. Not yet checked by another. |
 | A restart's `rm` of a save is among the lines that may raise | It was expected to fail, and ran unguarded. It is now refused, as the lines beside it are, and the file must still be there. |
 | Four pinned seeds that were expected to fail give way to eight scripts, and the simulator checks two more things of a gradient from before a copy | Stricter. Each script was seen to fail without its fix. Not yet checked by another. |
+| Count the documented wait for a starved trainer in the simulator's bound after a hang | Five schedules in 1.4 million failed on a wait that docs/late-workers.md promises. See [the bug's file](bugs/late-recoveries.md). It is granted only if a hung trainer was seen to insist on the step under way, and only for as long as that step took. Not yet checked by another. |
+| Catch the planted bug of equal probes with deaths | Calls to the missing now hide that bug from the script that pauses members, which stays as it was. A twin that kills them, under the same limit, catches it at seed 6. Not yet checked by another. |
+| Catch the planted bug of a count that is never repeated with a script | It escaped 20,000 schedules, at 6a7cdcf too. The script catches it in 56 of 200 seeds. Not yet checked by another. |

@@ -13,7 +13,7 @@ A worker that missed the last step reads the first worker's share, so as to make
 
 ## Fix
 
-From that pass until the next step it only listens, as under `EvalLoader`.
+From that pass until the next step begins, it only listens to sums and gathers.
 
 ## Test
 
@@ -21,4 +21,9 @@ From that pass until the next step it only listens, as under `EvalLoader`.
 
 ## Cost
 
-Until that step, a broadcast from that worker raises, as it did while the worker was gone.
+Until then `dist.all_gather` raises, as it did while the worker was gone.
+
+## Attack
+
+At first it listened to every call until the step was made. So a broadcast from a rank 0 that had come back during the validation ended the job, and the next step's sum of tokens lacked a
+worker whose gradient counted. Test: `test_rank_0_broadcasts_and_counts_again_after_a_validation_that_it_listened_to`, which also saves.

@@ -1,6 +1,6 @@
 # Some validations lack a dead worker's samples
 
-**Fixed** inside Lightning's `fit()`, and in a script's own loop for a worker that had gone by the last step. For one that goes later it is fixed in Accelerate's usual loop, and for a stream that picks its own part where Fabric can read it for another. The rest is **given up**.
+**Fixed** inside Lightning's `fit()`, and in a script's own loop for a worker that had gone by the last step. For one that goes later it is fixed in Accelerate's usual loop. The rest is **given up**.
 
 ## How it showed
 
@@ -24,8 +24,6 @@ A worker may also be lost after that step. If an Accelerate script gathers in ev
 before the lost rows, and the samples from there on are dealt out among the rest (`mending.py`). Giving the lost batches at the end would be simpler, but a script that
 matches its predictions with the dataset by position would then get the right number in the wrong order.
 
-Under Fabric, a loader with no `len()` that looks up its rank is read for a gone rank by one of the others, if the loop has made no collective (`Borrowing`).
-
 ## What is given up
 
 | | tried, or why it cannot be |
@@ -34,6 +32,7 @@ Under Fabric, a loader with no `len()` that looks up its rank is read for a gone
 | The first rank is lost | Its rows must come first, and nobody has them. So that gather can only be empty or out of order. Tried an empty one: a mean of it made the score NaN. |
 | The script has taken `len()` | More turns would make its divisor too small. See [the attempts at that](a-validations-len-is-wrong.md). |
 | A stream has fixed its part | The other parts were chosen by code that has already run, so no object here can give them. One that `datasets` shards could be sharded again, and has the next row's trouble. |
+| A stream looks up its rank, under Fabric | Tried having one worker read the gone rank's batches after its own, and took that out again. An `all_gather` of the predictions after the loop then had rows of two lengths, and ended the job. A stream with a fixed part, shuffled by rank, was taken for one that follows its rank, and 8 of 24 samples counted twice. |
 | A stream's loop has a collective | All must take as many turns. One lost batch for two workers is then left out or read twice, and the script's own sums would count it twice. |
 
 Fabric's `all_gather` in every turn is not mended, since its samples are dealt out one by one, and so no gather with a rank missing has a whole beginning. Nor are other samplers, which may not give one order twice.
@@ -64,3 +63,8 @@ The iterator is now dropped only if the cut itself has changed, and for every ki
 Test: `test_a_healthy_job_keeps_the_processes_of_its_validation_stream`.
 
 A worker that had just returned [added a share twice](a-returning-worker-repeats-a-validations-share.md).
+
+Mending paired the wrong batches of two zipped loaders. With an iterator that the script held, it cut short the gathers of later training steps, and raised `IndexError` in a healthy job.
+Those are fixed: `test_a_loss_in_a_validation_leaves_other_loaders_and_later_gathers_alone`, `test_a_healthy_job_reads_a_loader_that_it_holds_an_iterator_of`. A loader that is zipped with
+anything unprepared cannot be seen. Of 40 random jobs (3 to 5 workers, 1 to 60 samples, one or two deaths), 39 had every sample in order, and one had taken `len()`, as Hugging Face's own examples do in each turn.
+The reading for a gone rank under Fabric was undone: `test_a_stream_that_looks_up_its_rank_outlives_a_loss_with_no_sample_twice`.

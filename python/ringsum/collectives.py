@@ -78,6 +78,8 @@ class _Place:
     """After a copy, its script may yet be this many rounds before that one."""
     listens: bool = False
     """Others have done its part of this round's work, so it adds nothing to its calls."""
+    repeats: bool = False
+    """It reads another's share of a validation, so it only listens to sums and gathers."""
     holders: frozenset[str] = frozenset()
     """Workers that each hold a part of a metric, without which its sums would be wrong."""
     is_summed: bool = False
@@ -230,6 +232,7 @@ class Collectives:
         self._astray = None
         self._set_up.note_top()
         self._mark_top()
+        self._place = replace(self._place, repeats=False)
 
     def refuse_until_top(self, why: str) -> None:
         """For wrappers: the script is at lines that the others are not at, until `begin_step`."""
@@ -249,6 +252,10 @@ class Collectives:
     def only_listen(self) -> None:
         """For wrappers: until the next step, this worker hears the answers, and is in none."""
         self._place = replace(self._locate(), listens=True)
+
+    def note_repeat(self) -> None:
+        """For wrappers: until `begin_step` or a step, this worker is in no sum or gather."""
+        self._place = replace(self._locate(), repeats=True)
 
     def expect_parts(self, holders: Iterable[str]) -> None:
         """For wrappers: until a save or the top of the loop, a sum that lacks one of them raises.
@@ -689,7 +696,7 @@ class Collectives:
         place = self._place
         self._first_round = place.round if self._first_round is None else self._first_round
         call = Call(kind, place.since_top == 0, self._first_round, site)
-        if place.listens:
+        if listens := place.listens or (place.repeats and kind.startswith(_COMBINING)):
             call, data = call._replace(kind=exchanges.LISTENING), b""
         round = place.round - place.back
 
@@ -700,7 +707,7 @@ class Collectives:
             # Only listeners are left, so they make the call themselves. One that is at the top of
             # the loop may have left out calls that another has yet to make.
             again = call._replace(kind=f"{call.kind} at the top") if call.is_first else call
-            again = call if place.listens else again
+            again = call if listens else again
             answer, index = exchanges.gather(ring, round, index, again, data, wait)
             return replace(answer, kind=kind) if answer.kind == again.kind else answer, index
 

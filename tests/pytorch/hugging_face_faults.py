@@ -535,7 +535,7 @@ def accelerate_loses_workers_in_validations(deaths, habit="", processes=0):
             if habit != "sum":
                 seen += accelerator.gather_for_metrics(accelerator.pad_across_processes(batch))
                 labels += accelerator.gather_for_metrics(batch.tolist(), use_gather_object=True)
-        if habit == "sum":
+        if habit in ("sum", "both"):
             return int(accelerator.reduce(torch.tensor(own)))
         assert seen == labels and turns == (length or len(validation))
         return labels
@@ -581,6 +581,76 @@ def accelerate_validates_as_a_worker_returns():
         next(steps), next(steps)
 
     run(work, 3)
+
+
+def accelerate_goes_on_with_rank_0_after_a_validation():
+    """That rank has missed the last step, and is back before the validation's end."""
+
+    def work():
+        accelerator, model, steps = accelerated()
+        validation = accelerator.prepare(DataLoader(range(24), 2))
+        for count in steps:
+            if (RANK, count) == (0, 1):
+                fail_once("frozen", "SIGSTOP")
+            if count == 3:
+                break
+        if RANK == 1:
+            wake_all()
+        Path(f"replayed-{RANK}").touch()
+        wait_for("replayed-0")
+        while "w0" not in model.ring.members:
+            time.sleep(0.02)
+        with torch.no_grad():
+            assert accelerator.reduce(torch.tensor(len(torch.cat([*validation])))) == 24
+        accelerator.save_state("saved")
+        assert_is_whole("saved", 3)
+        torch.distributed.broadcast_object_list(verdict := [RANK], 0)
+        assert verdict == [0]
+        workers = []
+        model.register_forward_pre_hook(
+            lambda *_: workers.append(accelerator.reduce(torch.ones(())))
+        )
+        next(steps)
+        assert workers == [3]
+        next(steps)
+        model.collectives.declare_result()
+
+    run(work, 3)
+
+
+def accelerate_loses_a_worker_with_other_passes_open(habit):
+    def work():
+        accelerator, model, steps = accelerated()
+        first, second = (accelerator.prepare(DataLoader(range(24), 2)) for _ in range(2))
+        next(steps)
+        if RANK == 1:
+            fail_once("validation")
+        with torch.no_grad():
+            if habit == "pairs":
+                for one, other in zip(first, second, strict=False):
+                    assert accelerator.gather(one).equal(accelerator.gather(other))
+            else:
+                accelerator.gather(next(held := iter(first)))
+        next(steps)
+        assert accelerator.gather(torch.tensor(RANK)).tolist() == [0, 2]
+        if habit == "held":
+            assert len(accelerator.gather(next(held))) == 4
+        model.collectives.declare_result()
+
+    run(work, 3)
+
+
+def accelerate_reads_a_loader_that_it_holds_an_iterator_of():
+    def work():
+        accelerator, _, steps = accelerated()
+        loader = accelerator.prepare(DataLoader(range(8), 2))
+        with torch.no_grad():
+            next(held := iter(loader))
+        next(steps)
+        assert torch.cat([*map(accelerator.gather, loader)]).tolist() == [*range(8)]
+        held.close()
+
+    run(work, 2)
 
 
 class Stream(IterableDataset):
@@ -645,8 +715,14 @@ class StreamByRank(IterableDataset):
         return iter(range(int(os.environ["RANK"]), 24, 3))
 
 
+class ShuffledByRank(Stream):
+    def __iter__(self):
+        order = torch.Generator().manual_seed(int(os.environ["RANK"]))
+        return (self.samples[at] for at in torch.randperm(len(self.samples), generator=order))
+
+
 def fabric_validates_from_a_stream(processes, habit="fixed"):
-    """Only with the habit "sum" are there no calls inside the loop."""
+    """With the habits "fixed" and "gather" there are calls inside the loop."""
     import lightning
 
     def work():
@@ -655,13 +731,16 @@ def fabric_validates_from_a_stream(processes, habit="fixed"):
         (fabric := lightning.Fabric(accelerator="cpu", strategy=RingsumStrategy())).launch()
         module = torch.nn.Linear(1, 1)
         model, optimizer = fabric.setup(module, torch.optim.SGD(module.parameters(), 1.0))
-        stream = Stream(RANK, None, 3) if habit == "fixed" else StreamByRank()
+        kind = {"fixed": Stream, "shuffled": ShuffledByRank}.get(habit)
+        stream = kind(RANK, None, 3) if kind else StreamByRank()
         loading = {"num_workers": processes, "persistent_workers": bool(processes)}
         validation = fabric.setup_dataloaders(DataLoader(stream, 2, **loading))
 
         def batches():
-            if habit != "sum":
+            if habit in ("fixed", "gather"):
                 return map(fabric.all_gather, validation)
+            if habit == "after":
+                return [fabric.all_gather(torch.cat([*validation]))]
             counts = torch.cat([*validation]).bincount(minlength=24)
             return [torch.arange(24).repeat_interleave(fabric.all_reduce(counts, reduce_op="sum"))]
 

@@ -135,19 +135,33 @@ def test_a_scripts_own_validation_has_the_samples_of_a_worker_that_is_lost(run, 
         pytest.param({0: 2}, "", 0, marks=UNDER_WAY),
         pytest.param({1: 2}, "len", 0, marks=UNDER_WAY),
         pytest.param({1: 2}, "sum", 0, marks=UNDER_WAY),
+        pytest.param({1: 0}, "both", 0, marks=UNDER_WAY),
     ],
-    ids=["twice", "last", "padding", "first", "len", "sum"],
+    ids=["twice", "last", "padding", "first", "len", "sum", "both"],
 )
 def test_a_validation_goes_on_with_a_lost_workers_samples(run, tmp_path, deaths, habit, processes):
     run("accelerate_loses_workers_in_validations", deaths, habit, processes)
     first, second = json.loads((tmp_path / "results-2").read_text())
-    assert second == (48 if habit == "sum" else [*range(45)])
+    assert second == (48 if habit in ("sum", "both") else [*range(45)])
     if first != second:
         pytest.fail(f"it had {first}")
 
 
 def test_a_worker_that_has_just_returned_adds_no_repeats_to_a_validations_sum(run):
     run("accelerate_validates_as_a_worker_returns")
+
+
+def test_rank_0_broadcasts_and_counts_again_after_a_validation_that_it_listened_to(run):
+    run("accelerate_goes_on_with_rank_0_after_a_validation")
+
+
+@pytest.mark.parametrize("habit", ["pairs", "held"])
+def test_a_loss_in_a_validation_leaves_other_loaders_and_later_gathers_alone(run, habit):
+    run("accelerate_loses_a_worker_with_other_passes_open", habit)
+
+
+def test_a_healthy_job_reads_a_loader_that_it_holds_an_iterator_of(run):
+    run("accelerate_reads_a_loader_that_it_holds_an_iterator_of")
 
 
 OWN_PART = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it cuts itself")
@@ -173,6 +187,13 @@ def test_a_stream_that_looks_up_its_rank_is_read_for_a_lost_worker(run, tmp_path
     assert whole == [*range(24)] and all(len({*each}) == len(each) for each in later)
     if later != [whole] * 2:
         pytest.fail(f"it had {later}")
+
+
+@pytest.mark.parametrize("habit", ["after", "shuffled"])
+def test_a_stream_that_looks_up_its_rank_outlives_a_loss_with_no_sample_twice(run, tmp_path, habit):
+    run("fabric_validates_from_a_stream", 0, habit)
+    for seen in json.loads((tmp_path / "seen-0").read_text()):
+        assert len({*seen}) == len(seen) >= 16
 
 
 def test_a_healthy_job_keeps_the_processes_of_its_validation_stream(run):

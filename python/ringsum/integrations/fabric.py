@@ -19,7 +19,7 @@ from torch.utils.data import BatchSampler, DistributedSampler
 from ringsum.collectives import Collectives
 from ringsum.integrations.job import OPERATIONS, Job, overriding
 from ringsum.integrations.lightning_names import fabric
-from ringsum.integrations.shares import Borrowing, Recut, recut_in_each_pass
+from ringsum.integrations.shares import Recut, recut_in_each_pass
 from ringsum.saving import Saved
 from ringsum.torch import DataParallel, Unsupported, backend
 from ringsum.torch.private import rank_and_size
@@ -171,9 +171,6 @@ class RingsumStrategy(Following, fabric.strategies.DDPStrategy):
         is_known = getattr(type(sampler), "__iter__", None) in KNOWN_ORDERS
         if is_known and sampler.num_replicas == self.world_size:
             dataloader._recut = Recut(self._job, sampler)  # Fabric's wrapper copies it.
-        else:
-            move = fabric.utilities.move_data_to_device
-            dataloader._recut = Borrowing(self._job, dataloader, move)
         return dataloader
 
     def get_module_state_dict(self, module: nn.Module) -> Any:

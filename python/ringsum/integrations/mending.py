@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import Any, ClassVar
 
 from torch.utils.data import BatchSampler, SequentialSampler
 
@@ -21,6 +21,9 @@ class Mending(Recut):
     are dealt out among the rest. So the script gets each sample once, and in the usual order.
     """
 
+    _passes: ClassVar[list[int]] = []
+    """The round in which each open pass began, of any prepared loader."""
+
     def __init__(self, job: Job, sampler: Any, copier: Any) -> None:
         super().__init__(job, sampler, copier)
         self._is_open = False
@@ -33,11 +36,15 @@ class Mending(Recut):
 
     @property
     def can_mend(self) -> bool:
-        """Not if the script may hold a `len()`, since the pass would become longer."""
-        return self._is_open and self._measured_at != self._read_at == self._job.round
+        """Not if the script may hold a `len()`, since the pass would become longer. Nor beside
+        another pass, whose batches the script may pair with these."""
+        is_alone = self._passes.count(round := self._job.round) == 1
+        return self._is_open and is_alone and self._measured_at != self._read_at == round
 
     def whole(self, parts: dict[int, Any], all_can_mend: bool) -> dict[int, Any]:
         """Those of a gather's parts that will not come again. All that hear it decide alike."""
+        if self._read_at != self._job.round:
+            self._kept = None  # The script holds the iterator, and has gone back to training.
         self._gathers += 1
         there = [rank in parts for rank in self.ranks]
         # With the first part gone, no rows could be given that keep the order.
@@ -48,8 +55,13 @@ class Mending(Recut):
         return {rank: parts[rank] for rank in self.ranks[: self._kept] if rank in parts}
 
     def read(self, usual: Callable[[Any], Any], loader: Any) -> Iterator[Any]:
+        self._is_open, self._kept = False, None
         is_plain = self.ranks and _is_plain(self._sampler)
-        return self._mended(usual, loader) if is_plain else super().read(usual, loader)
+        self._passes.append(round := self._job.round)
+        try:
+            yield from self._mended(usual, loader) if is_plain else usual(loader)
+        finally:
+            self._passes.remove(round)
 
     def _mended(self, usual: Callable[[Any], Any], loader: Any) -> Iterator[Any]:
         shard, turns = self._sampler, 0
@@ -64,8 +76,12 @@ class Mending(Recut):
                 turns += 1
                 self._is_open &= bool(self._gathers)
                 unread = unread[size * (self._kept or len(self.ranks)) :]
-                if self._kept and unread:
-                    logger.warning("ranks %s read the last %d samples", self._left, len(unread))
+                if self._kept and unread and self._read_at == self._job.round:
+                    logger.warning(
+                        "ranks %s read the last %d samples, so a len() of this loader from an "
+                        "earlier step is too small",
+                        *(self._left, len(unread)),
+                    )
                     batches.close()
                     loader.end()
                     self.deal_among(self._left)

@@ -65,7 +65,7 @@ class Recut:
     def deal_among(self, ranks: list[int]) -> None:
         values = self._cut(ranks)
         if values and int(dist.get_rank()) in {*range(dist.get_world_size())}.difference(ranks):
-            self._job.collectives.only_listen()  # It is on its way back, and reads another's part.
+            self._job.collectives.note_repeat()  # It is on its way back.
         if self._copier is not None and values != self._copied:
             # The second is a StatefulDataLoader's, which makes its first iterator early.
             vars(self._copier).update(_iterator=None, _initial_iter_for_state_dict=False)
@@ -83,53 +83,6 @@ class Recut:
         self._usual = {name: getattr(sampler, name) for name in values}
         vars(sampler).update(values)
         return values
-
-
-class Borrowing(Recut):
-    """For a loader with no `len()` that picks its own part, by looking up its rank in each pass.
-
-    After their own batches the workers read those of the ranks that missed the last step. Some
-    then take more turns than others, so it is done only for a loop that has made no collective.
-    """
-
-    def __init__(self, job: Job, loader: Any, move: Callable[[Any, Any], Any]) -> None:
-        super().__init__(job, None)
-        self._loader, self._move = loader, move
-
-    def begin_pass(self) -> None:
-        pass
-
-    def measure(self, is_for_show: bool) -> None:
-        pass
-
-    def read(self, usual: Callable[[Any], Any], loader: Any) -> Iterator[Any]:
-        gone = set() if self._job.is_training() else self._job.absentees()
-        return self._with(sorted(gone), usual(loader), loader.device) if gone else usual(loader)
-
-    def _with(self, gone: list[int], batches: Iterator[Any], device: Any) -> Iterator[Any]:
-        collectives, own = self._job.collectives, int(dist.get_rank())
-        place = collectives._locate()
-        yield from batches
-        there = [rank for rank in range(dist.get_world_size()) if rank not in gone]
-        if not there or collectives._locate() != place or _has_length(self._loader):
-            return
-        if own in gone and self._follows(own, there[0]):
-            collectives.only_listen()  # It replays, and another worker has read its part.
-        for rank in gone[there.index(own) :: len(there)] if own in there else ():
-            if self._follows(own, rank):
-                for batch in read_as(rank, self._loader):
-                    yield batch if device is None else self._move(batch, device)
-
-    def _follows(self, own: int, other: int) -> bool:
-        first, again, theirs = (first_batch_as(rank, self._loader) for rank in (own, own, other))
-        return None not in (first, theirs) and first == again != theirs
-
-
-def _has_length(loader: Any) -> bool:
-    try:
-        return len(loader) >= 0
-    except (TypeError, NotImplementedError):
-        return False
 
 
 def recut_in_each_pass(kind: Any) -> None:

@@ -180,7 +180,8 @@ def test_a_validation_from_a_stream_has_a_lost_workers_samples(run, tmp_path, fr
             pytest.fail(f"it had {later}")
 
 
-@pytest.mark.parametrize("habit", ["sum", pytest.param("gather", marks=OWN_PART)])
+@OWN_PART
+@pytest.mark.parametrize("habit", ["sum", "gather"])
 def test_a_stream_that_looks_up_its_rank_is_read_for_a_lost_worker(run, tmp_path, habit):
     run("fabric_validates_from_a_stream", int(habit == "sum"), habit)
     whole, *later = json.loads((tmp_path / "seen-0").read_text())

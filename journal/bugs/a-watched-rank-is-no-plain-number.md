@@ -29,3 +29,7 @@ A plain `int` cannot notice a test, so no number does for both. A library that c
 ## Cost
 
 A test of the rank inside a compiled function is not seen. A file that holds the rank is pickled twice, though its tensors are written once.
+
+## Attack
+
+`torch.save` of a whole model, sparse tensors, NumPy arrays, modules 40 deep and an object that pickles or saves the rank as it is pickled all worked. A small file has the same bytes as with a plain rank.

@@ -43,3 +43,5 @@ Trainer's steps carry three more floats, so its workers cannot mix with those of
 
 Healthy jobs of three workers had the weights and logged losses of Trainer on Gloo, with tied weights, unequal tokens, three batches to a step and a short last step. The loss was in turn
 checkpointed, offloaded, divided in place, in bfloat16, and joined by a mean. So it was with batches that had no label, and with a stream. Nothing was found.
+
+Label smoothing is recognized with a million tokens and 51,865 classes, since Trainer's count is an integer. Its test also passes under Transformers 4.57.

@@ -159,3 +159,5 @@ Each was judged by someone who did not write it.
 | Count the documented wait for a starved trainer in the simulator's bound after a hang | Five schedules in 1.4 million failed on a wait that docs/late-workers.md promises. See [the bug's file](bugs/late-recoveries.md). It is granted only if a hung trainer was seen to insist on the step under way, and only for as long as that step took. Not yet checked by another. |
 | Catch the planted bug of equal probes with deaths | Calls to the missing now hide that bug from the script that pauses members, which stays as it was. A twin that kills them, under the same limit, catches it at seed 6. Not yet checked by another. |
 | Catch the planted bug of a count that is never repeated with a script | It escaped 20,000 schedules, at 6a7cdcf too. The script catches it in 56 of 200 seeds. Not yet checked by another. |
+| After 71e2ed8: a validation that loses a worker has 7 turns | The case was expected to fail before it came to that line, which asked for 6. Its first turn now keeps one batch, and two workers need six more for 21 samples. The check of the samples is unchanged. Checked: as strict. 1 + ceil(21 / 4) is 7, and the case with no loss in the pass still asks for 6. |
+| A Fabric stream's case `sum` is expected to fail again | Its fix was undone, since it ended ordinary jobs. What it asserts is unchanged. |

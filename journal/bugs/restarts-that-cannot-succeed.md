@@ -54,3 +54,7 @@ That was attacked by reading, and nothing was found: a frozen teacher inside the
 
 `restart_can_never_return` fails on overloaded cores, and that was traced. The restart takes 2 s from wrapping to its first steps, where it takes 0.4 s
 on idle ones. It then replays no faster than the job steps, since the script sleeps in every turn, and the job ends after 200 steps. It is told so.
+
+**Looking inside lists had a bug, fixed.** A broadcast list of data files such as `utt-00001.pt` cost a listing and a `stat` of the folder's files for each: 0.6 s
+in a folder of 20,000 on busy cores, so minutes for 256. And the last of them could be given another file as its successor. More than three files of one folder are
+now taken for data, and only ties are `stat`ed: `test_a_list_of_data_files_is_not_searched_for_checkpoints`.

@@ -105,6 +105,18 @@ def test_only_the_latest_of_a_series_of_checkpoints_has_a_successor(tmp_path):
     assert rotation.successor(tmp_path / "epoch-3.pt").name == "epoch-3.pt"
 
 
+def test_a_list_of_data_files_is_not_searched_for_checkpoints(tmp_path, monkeypatch):
+    """Another shard would stand for the last, and a large folder would be listed for each."""
+    shards, listed = [tmp_path / f"shard-{at}.pt" for at in range(9)], []
+    (checkpoint := tmp_path / "out" / "step-5.pt").parent.mkdir()
+    for path in [*shards, checkpoint]:
+        path.touch()
+    latest = rotation._latest
+    monkeypatch.setattr(rotation, "_latest", lambda path: listed.append(path) or latest(path))
+    assert rotation.latest_checkpoints({"data": shards, "resume": checkpoint}) == [str(checkpoint)]
+    assert listed == [checkpoint]
+
+
 def test_a_checkpoint_that_is_named_by_its_loss_has_a_successor(tmp_path):
     (tmp_path / "loss-0.4.pt").touch()
     assert rotation.successor(tmp_path / "loss-0.5.pt").exists()

@@ -176,8 +176,7 @@ class Group(dist.ProcessGroup):
         """After them come the paths of latest checkpoints in them, each with its object's place."""
         latest: dict[int, list[str]] = {}
         for at, each in enumerate(() if self.collectives._set_up.is_closed else call.objects[:16]):
-            rotation.map_paths((paths := list[Any]()).append, each)
-            if found := [*map(os.fspath, filter(rotation.is_latest_checkpoint, paths))]:
+            if found := rotation.latest_checkpoints(each):
                 latest[at] = found
         return _pack([*call.dump(), json.dumps([*latest.items()]).encode()])
 

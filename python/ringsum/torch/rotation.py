@@ -7,6 +7,7 @@ for itself. The job's copy of the model overrides whichever it loads.
 import os
 import re
 from argparse import Namespace
+from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -16,13 +17,24 @@ _CHECKPOINT = re.compile(r"checkpoint|ckpt|\.(pt|pth|safetensors)$")
 _NUMBER = r"\d+(?:\.\d+)?"
 _MOST_ENTRIES = 256
 """A larger container holds data, and no settings."""
+_MOST_OF_A_FOLDER = 3
+"""More files of one folder are data too. No other can stand for one, and each costs a listing."""
 
 
 def is_latest_checkpoint(value: object) -> bool:
-    if not isinstance(value, str | Path) or len(name := os.path.basename(value)) > 255:
+    if not (isinstance(value, str | Path) and _is_named(name := os.path.basename(value))):
         return False
-    is_named = _CHECKPOINT.search(name) and re.search(r"\d", name)
-    return bool(is_named and os.path.exists(value) and _latest(Path(value)) == name)
+    return os.path.exists(value) and _latest(Path(value)) == name
+
+
+def latest_checkpoints(settings: object) -> list[str]:
+    map_paths((paths := list[Any]()).append, settings)
+    folders = defaultdict(set)
+    for path in map(os.fspath, paths):
+        if _is_named(os.path.basename(path)):
+            folders[os.path.dirname(path)].add(path)
+    few = (path for each in folders.values() if len(each) <= _MOST_OF_A_FOLDER for path in each)
+    return sorted(filter(is_latest_checkpoint, few))
 
 
 def successor(path: Any) -> Any:
@@ -45,6 +57,10 @@ def map_paths(change: Callable[[Any], Any], value: Any, depth: int = 2) -> Any:
     return value
 
 
+def _is_named(name: str) -> bool:
+    return bool(len(name) <= 255 and _CHECKPOINT.search(name) and re.search(r"\d", name))
+
+
 def _latest(path: Path) -> str | None:
     """Of the names that differ from this one only in numbers, and do not come before it.
 
@@ -55,10 +71,11 @@ def _latest(path: Path) -> str | None:
         return [int(each) for each in re.findall(_NUMBER, name) if each.isdigit()]
 
     series = re.compile(_NUMBER.join(map(re.escape, re.split(_NUMBER, path.name))))
-    later = []
+    names = []
     with suppress(OSError):
-        for name in filter(series.fullmatch, os.listdir(path.parent)):
-            with suppress(OSError):  # The job may be rotating them.
-                if counts(name) >= counts(path.name):
-                    later.append((counts(name), (path.parent / name).lstat().st_mtime_ns, name))
-    return max(later)[-1] if later else None
+        names = [*filter(series.fullmatch, os.listdir(path.parent))]
+    highest, written = max(map(counts, [path.name, *names])), {}
+    for name in (name for name in names if counts(name) == highest):
+        with suppress(OSError):  # The job may be rotating them.
+            written[name] = (path.parent / name).lstat().st_mtime_ns, name
+    return max(written, key=written.__getitem__, default=None)

@@ -15,3 +15,7 @@ Any other error comes again there, and reaches the script.
 `test_a_stream_that_is_bound_to_the_scripts_thread_is_read_between_steps`, in `tests/pytorch/test_long_streams.py`.
 
 **Cost.** Such a stream is read twice up to where it raised. The job may go at half its speed while it is read.
+
+**The fix had a bug, fixed.** A stream that returns one generator from every `__iter__` is empty once it has raised, so the second reading took a real error for
+the stream's end, and counted nothing as lost. A second reading that ends before the first did now raises the first's error:
+`test_an_error_is_not_taken_for_the_end_of_a_stream_that_cannot_be_opened_again`.

@@ -182,6 +182,14 @@ def test_a_stream_that_is_bound_to_the_scripts_thread_is_read_between_steps(monk
     assert reader.take(0)[1] == 4 and not reader.is_anew
 
 
+def test_an_error_is_not_taken_for_the_end_of_a_stream_that_cannot_be_opened_again():
+    once = (1 / left for left in (2, 1, 0))
+    passing = Passing(once, again=lambda: once)
+    assert not passing.wait(is_late=lambda: True)
+    with pytest.raises(ZeroDivisionError):
+        passing.wait()
+
+
 class Closed(Mapping):
     """As `np.load` gives, once its file is closed."""
 

@@ -27,6 +27,8 @@ class Passing:
         self._error: BaseException | None = None
         self._turn_ended: float | None = None
         """None unless it is read by turns."""
+        self._lead = 0
+        """How much further the first reading got than the second has."""
 
     def wait(self, seconds: float | None = None, is_late: Callable[[], bool] = bool) -> bool:
         """Whether all have been read. It reads until it `is_late`, or waits for the thread."""
@@ -62,10 +64,16 @@ class Passing:
         turn = math.inf if seconds is None else seconds or min(now - since, _LONGEST_TURN_SECONDS)
         is_there = self._read(lambda: time.monotonic() > now + turn)
         self._turn_ended = time.monotonic()
+        if is_there and self._lead > 0 and self._error is not None:
+            raise self._error  # It has ended the stream, as it does a generator.
         return is_there
 
     def _read(self, gives_up: Callable[[], bool]) -> bool:
-        return not any(gives_up() for _ in self._batches)
+        for _ in self._batches:
+            self._lead += 1 if self._error is None else -1
+            if gives_up():
+                return False
+        return True
 
     def _go_on(self) -> None:
         try:

@@ -151,6 +151,7 @@ Each was judged by someone who did not write it.
 | 35080b5: `launching.run` names the workers' errors | As strict: the same exit code is asserted. |
 | 8a24ffd: the oracle demands that a spare batch moves no buffer | After seed 12 failed. The oracle demanded the bug that had just been fixed. As strict: it accepts one value for each worker, as before. By reading. |
 | cd4bd0a: the differential scripts have their steps on the command line too | After seed 18 was refused. **Narrower:** a longer run whose stop is only in the environment is no longer tried. It is refused, and is a known issue. Scripts, seeds and oracle are unchanged. By reading. |
-| A small step that loses a reader: steps without members are left out of the sizes | Such a step must now move no weight and count no sample, and the step after it must have all nine. The workload is the same. Not yet checked by another. |
-| Clones: `spoilt()` calls `_spoil`, and a constructor must raise `RuntimeError`; the flat clone and the look have more cases | It was an expected failure, and PyTorch raises that error itself, with ringsum's words. The old cases are kept. Not yet checked by another. |
+| A small step that loses a reader: steps without members are left out of the sizes | Such a step must now move no weight and count no sample, and the step after it must have all nine. The workload is the same. Stricter: a step that counted any sample, or moved a weight, is still judged. |
+| Clones: `spoilt()` calls `_spoil`, and a constructor must raise `RuntimeError`; the flat clone and the look have more cases | It was an expected failure, and PyTorch raises that error itself, with ringsum's words. The old cases are kept. As strict: the message is matched, and the flat clone's assertion is the same. |
 | A restart's `rm` of a save is among the lines that may raise | It was expected to fail, and ran unguarded. It is now refused, as the lines beside it are, and the file must still be there. |
+| The differential oracle knows void steps | It called one a step that left a worker out. It now asks that of those who gave a gradient, and demands that they had under an eighth of a step. Scripts and seeds are unchanged. Not yet checked by another. |

@@ -125,7 +125,7 @@ class Oracle:
             if verb != "AVG" and (behind := needed - came):
                 raise Wrong(f"left-out: {where} went on without {sorted(behind)}, not gone")
             if verb == "AVG" and step in self.steps:
-                needed &= set(self.steps[step].members or ())
+                needed &= set(self.steps[step].givers or ())
                 if self.launch.skips:
                     needed -= self._bypassed(self.steps[step].t, answer.t)
                 due = calls[0].t + SHORT_TIMEOUT
@@ -169,6 +169,8 @@ class Oracle:
             first = self.steps[event.step]
             if (event.members, event.leader) != (first.members, first.leader):
                 raise Wrong(f"members: w{event.rank} and w{first.rank} differ on step {event.step}")
+            if event.givers != event.members:
+                self._check_void(event)
         if self.launch.skips:
             return
         idle = {(e.rank, e.step + 1) for e in self.events if e.kind == "dealt" and not e.samples}
@@ -176,8 +178,16 @@ class Oracle:
             since = self.steps.get(number - 1, step).t
             needed = self.ranks - self._gone(since, step.t)
             needed -= {rank for rank in needed if (rank, number) in idle}
-            if step.members is not None and (behind := needed - set(step.members)):
+            if step.members is not None and (behind := needed - set(step.givers)):
                 raise Wrong(f"left-out: in a ring that waits, step {number} lacks {sorted(behind)}")
+
+    def _check_void(self, step: Event) -> None:
+        """Gradients may be thrown away only all together, if they have too few samples."""
+        before = (e for e in self.events if e.kind == "dealt" and e.t < step.t)
+        dealt = {e.rank: len(e.samples) for e in before if e.step + 1 == step.step}
+        count = sum(dealt.get(rank, 0) for rank in step.givers)
+        if step.members or not 0 < count < self.launch.workers * self.launch.batch / 8:
+            raise Wrong(f"members: step {step.step} ignored {count} samples of {step.givers}")
 
     def _check_trace(self, life: Life) -> None:
         """It saw what its ideal twin saw, and skipped nothing except by being gone."""

@@ -60,7 +60,10 @@ def stepped() -> None:
     # Asking who leads could change the answer, so we go by the documents where we can.
     is_rank_0 = not _given["uses_leader"] or (step and "w0" in step.skipped)
     leader = 0 if is_rank_0 else min(members) if members else _model.leader
-    _observe("step", members=members, leader=leader, value=plain([gradients, buffers]))
+    # A void step has no members, though some gave it their gradients.
+    givers = step and [int(name[1:]) for name in _model.ring.last_outcome.members]
+    value = plain([gradients, buffers])
+    _observe("step", members=members, givers=givers, leader=leader, value=value)
 
 
 def dealt(loader: Any, batch: torch.Tensor) -> None:

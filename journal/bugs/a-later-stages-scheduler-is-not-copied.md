@@ -24,3 +24,7 @@ worker that has them, and are not compared, so a restart may make them, keep the
 
 `__init__` of PyTorch's schedulers is wrapped, and that of any other kind once it has been found. A later stage's scheduler that shares no class
 with those is not seen, nor is any if the script gives `scheduler=`. A restart then raises `Diverged`, as before.
+
+## Attack
+
+A worker joined a job that made a new scheduler in each epoch of a `Loader`, of eight kinds, with `SWALR`, `SequentialLR` and `ChainedScheduler`. All ended at one rate.

@@ -21,3 +21,6 @@ step is void after five in a row, or while a sample is on trial. A framework's s
 
 In 1,500 simulated runs of the dealer with random deaths and bad samples, 32 had such a step without the fix, and none with it. Every
 sample that was not dropped counted once for each epoch, as many good ones were dropped as before, and 65 of 11,421 steps were void.
+
+**Attack.** Six workers with a death and a replay of the void step, under a GradScaler, `weigh()`, accumulation and AdamW, fused or not, at 2 and 32 bits:
+no weight or step count moved, and all agreed. Six differential scripts that were made to have a void step matched the reference, once the oracle knew of such steps.

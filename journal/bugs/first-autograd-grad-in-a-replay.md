@@ -23,3 +23,7 @@ A `torch.autograd.grad` that misses an input goes on beyond the cut by the chain
 
 A restarted worker in such a job replays with whole backward passes, as the others do. A replay holds as much memory as a step until its backward
 pass. From a process's first replay on, `torch.autograd._engine_run_backward` is wrapped.
+
+**Attack.** A compiled model works. A compiled loss with donated buffers raised, since the pass to the cut always kept its graph. It now does so only if
+asked. **Open:** with `allow_unused=True` it must be kept for a second pass, so PyTorch raises. Both are cases of
+`test_autograd_grad_goes_beyond_a_cut_through_a_loss_that_cannot_keep_its_graph`.

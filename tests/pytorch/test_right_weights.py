@@ -629,6 +629,20 @@ def test_autograd_grad_is_right_beyond_a_cut_and_a_backward_pass_lets_the_graph_
     assert len(reached) == 2 and layer.weight.grad is None and not cutter.cuts()
 
 
+KEEPS_GRAPH = pytest.mark.xfail(strict=True, raises=RuntimeError, reason="it takes two passes")
+
+
+@pytest.mark.parametrize("allow_unused", [False, pytest.param(True, marks=KEEPS_GRAPH)])
+def test_autograd_grad_goes_beyond_a_cut_through_a_loss_that_cannot_keep_its_graph(allow_unused):
+    def as_if_compiled(_):
+        if torch._C._autograd._get_current_graph_task_keep_graph():
+            raise RuntimeError("compiled with donated buffers, which requires retain_graph=False")
+
+    weight, cutter = torch.ones(2, requires_grad=True), GraphCutter()
+    (loss := cutter.cut(3 * weight, (), print).sum()).register_hook(as_if_compiled)
+    assert torch.autograd.grad(loss, weight, allow_unused=allow_unused)[0].tolist() == [3, 3]
+
+
 def test_a_copy_of_a_model_that_was_pruned_after_wrapping_says_what_to_change(wrap):
     (pruned, _), (restarted, _) = wrap(job="one"), wrap(job="other")
     prune.identity(pruned.module, "weight")

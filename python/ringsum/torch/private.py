@@ -179,7 +179,7 @@ def _mend_cuts() -> None:
 
         found = gradients(outputs, given, inputs, keeps or allows_unused)
         if any(each is None for each in found):
-            at_cuts = gradients(outputs, given, [leaf for _, leaf, _ in cuts], True)
+            at_cuts = gradients(outputs, given, [x for _, x, _ in cuts], keeps or allows_unused)
             if met := [(*cut, x) for cut, x in zip(cuts, at_cuts, strict=True) if x is not None]:
                 owners, _, uncut, onward = zip(*met, strict=True)
                 for at, more in enumerate(gradients(uncut, onward, inputs, keeps)):

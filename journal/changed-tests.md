@@ -161,3 +161,7 @@ Each was judged by someone who did not write it.
 | Catch the planted bug of a count that is never repeated with a script | It escaped 20,000 schedules, at 6a7cdcf too. The script catches it in 56 of 200 seeds. Not yet checked by another. |
 | After 71e2ed8: a validation that loses a worker has 7 turns | The case was expected to fail before it came to that line, which asked for 6. Its first turn now keeps one batch, and two workers need six more for 21 samples. The check of the samples is unchanged. Checked: as strict. 1 + ceil(21 / 4) is 7, and the case with no loss in the pass still asks for 6. |
 | A Fabric stream's case `sum` is expected to fail again | Its fix was undone, since it ended ordinary jobs. What it asserts is unchanged. |
+| A small step that loses a reader: steps without members are left out of the sizes | Such a step must now move no weight and count no sample, and the step after it must have all nine. The workload is the same. Stricter: a step that counted any sample, or moved a weight, is still judged. |
+| Clones: `spoilt()` calls `_spoil`, and a constructor must raise `RuntimeError`; the flat clone and the look have more cases | It was an expected failure, and PyTorch raises that error itself, with ringsum's words. The old cases are kept. As strict: the message is matched, and the flat clone's assertion is the same. |
+| A restart's `rm` of a save is among the lines that may raise | It was expected to fail, and ran unguarded. It is now refused, as the lines beside it are, and the file must still be there. |
+| The differential oracle knows void steps | It called one a step that left a worker out. It now asks that of those who gave a gradient, and demands that they had under an eighth of a step. Scripts and seeds are unchanged. Not yet checked by another. |

@@ -1,0 +1,46 @@
+"""Faults that a check must catch: the kind of run, its seed, the promise, and its settings."""
+
+SAVES = "script=pytorch layout=file rotates=false clears=false deaths=0 steps=60"
+TRAINING = "data=plain sizes=[4,4] accumulation=1 fault_every=0.3"
+PLANTS = [
+    ("sum", 3, "forged", "seconds=40 collectives=true rollbacks=0.04 forges=true"),
+    ("training", 0, "P74", f"{TRAINING} plant=lost_batches_forgotten"),
+    ("training", 0, "P74", f"{TRAINING} data=ranked plant=absent_lane_advances"),
+    ("training", 0, "P62", f"{TRAINING} data=lengths plant=weights_ignored"),
+    ("training", 0, "P74", f"{TRAINING} plant=resume_loses_place"),
+    ("training", 0, "P65", f"{TRAINING} plant=joiner_lacks_momentum"),
+    ("saves", 0, "P8", f"{SAVES} plant=torn"),
+    ("saves", 0, "P8", f"{SAVES} plant=stale"),
+    ("saves", 0, "P8", f"{SAVES} plant=deleted"),
+    ("saves", 0, "P8", f"{SAVES} plant=misnamed"),
+    ("saves", 0, "P59", f"{SAVES} plant=no_result"),
+    ("saves", 0, "P59", f"{SAVES} plant=old_result"),
+]
+PLANTS += [
+    ("scenes", 0, promise, f"scene={scene} form={form} plant=true")
+    for scene, form, promise in [
+        ("silent_ring", 0, "P13"),
+        ("whole_restart", 1, "P32"),
+        ("restart_without_a_load", 0, "P71"),
+        ("growth", 0, "P46"),
+        ("slow_worker", 0, "P21"),
+        ("odd_caller", 0, "P54"),
+        ("odd_caller", 1, "P54"),
+        ("odd_caller", 2, "P55"),
+        ("odd_caller", 3, "P55"),
+        ("odd_caller", 4, "P56"),
+        ("garbage", 0, "P102"),
+        ("wrong_secret", 0, "P99"),
+        ("weak_secret", 0, "P100"),
+        ("other_settings", 0, "P95"),
+        ("status", 0, "P96"),
+        ("forger", 0, "P101"),
+        ("launcher_restarts", 0, "P93"),
+        ("launcher_verdict", 1, "P93"),
+        ("stray_replica", 0, "P64"),
+        ("unsupported", 0, "P69"),
+        ("lost_quorum", 0, "P67"),
+        ("forked_child", 0, "P73"),
+        ("drill", 1, "P97"),
+    ]
+]

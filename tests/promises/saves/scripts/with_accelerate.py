@@ -1,0 +1,24 @@
+from common import CASE, DATA, EPOCHS, OUT, Net, finished, may_fail, names, newest, set_up, sgd, stepped
+from ringsum.integrations.accelerate import Accelerator
+from torch.utils.data import DataLoader
+
+set_up()
+accelerator, net = Accelerator(cpu=True), Net()
+model, optimizer, loader = accelerator.prepare(net, sgd(net.parameters()), DataLoader(DATA, 4))
+if path := newest():
+    accelerator.load_state(path)
+
+for _ in loader.epochs(EPOCHS):
+    for x in loader:
+        accelerator.backward(model(x))
+        optimizer.step()
+        optimizer.zero_grad()
+        stepped(model.step, optimizer)
+        if model.step % CASE.every == 0:
+            path, needless = names(model.step)
+            with may_fail(model.step):
+                accelerator.save_state(path)
+                model.collectives.remove(needless)
+finished(net)
+accelerator.save_model(model, OUT / "final")
+accelerator.end_training()

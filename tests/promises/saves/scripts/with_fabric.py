@@ -1,0 +1,29 @@
+from common import CASE, DATA, EPOCHS, OUT, Net, finished, insist, may_fail, names, newest, set_up, sgd, stepped
+from lightning import Fabric
+from ringsum.integrations.fabric import RingsumStrategy
+from ringsum.torch import Loader
+from torch.utils.data import DataLoader
+
+set_up()
+fabric, net = Fabric(strategy=RingsumStrategy()), Net()
+fabric.launch()
+model, optimizer = fabric.setup(net, sgd(net.parameters()))
+loader = Loader(model, DataLoader(DATA, 4))
+state = {"model": model, "optimizer": optimizer, "data": loader}
+if path := newest():
+    fabric.load(path, state)
+
+for _ in loader.epochs(EPOCHS):
+    for x in loader:
+        fabric.backward(model(x))
+        optimizer.step()
+        optimizer.zero_grad()
+        stepped(model.step, optimizer)
+        if model.step % CASE.every == 0:
+            path, needless = names(model.step, ".ckpt")
+            with may_fail(model.step):
+                fabric.save(path, state)
+                model.collectives.remove(needless)
+finished(net)
+insist(lambda: fabric.save(OUT / "final.ckpt", {"model": model}))
+model.collectives.declare_result()

@@ -1,0 +1,22 @@
+"""Short jobs, each of which goes through one event that random faults would seldom make."""
+
+import random
+
+from . import calls, drill, launcher, runs, strangers, wrapper
+from .stage import Stage
+
+SCENES = {
+    scene.__name__: scene
+    for module in (runs, calls, strangers, launcher, wrapper, drill)
+    for scene in module.SCENES
+}
+
+
+def draw(seed):
+    """A scene has several forms, of which `form` picks one. `plant` makes the world break a promise."""
+    dice = random.Random(f"scenes {seed}")
+    return dict(scene=dice.choice([*SCENES]), form=dice.randrange(720), plant=False)
+
+
+def run(seed, case, folder, verdict):
+    SCENES[case.scene](Stage(case, folder, random.Random(seed), verdict))

@@ -26,7 +26,9 @@ def check_steps(case, of, verdict, survival):
     first, saves = {}, PROMISE_OF_SAVES.get(case.script, "P87")
     for r in of["stepped"]:
         other = first.setdefault((r.launch, r.step), r)
-        verdict.hold(survival, r.marks == other.marks, f"{r.name} differs from {other.name} at step {r.step}")
+        verdict.hold(
+            survival, r.marks == other.marks, f"{r.name} differs from {other.name} at step {r.step}"
+        )
     for r in of["launched"]:
         steps = sorted(step for launch, step in first if launch == r.launch)
         is_right = steps == list(range(r.step + 1, r.step + 1 + len(steps)))
@@ -40,7 +42,9 @@ def check_steps(case, of, verdict, survival):
         if step % case.every == 0 and (launch, step + 1) in first and (launch, step) not in failed:
             verdict.hold(saves, step in seen, f"the checkpoint of step {step} never appeared")
     for r in of["failed"] + [r for r in of["raised"] if r.text.startswith("SaveFailed")]:
-        was_full = any(f.fault == "full" and f.launch == r.launch and f.t < r.t for f in of["fault"])
+        was_full = any(
+            f.fault == "full" and f.launch == r.launch and f.t < r.t for f in of["fault"]
+        )
         verdict.hold(survival, was_full, f"a save failed on a good disk: {r.text}")
 
 
@@ -56,14 +60,22 @@ def check_errors(case, of, verdict, survival):
         life = r.launch, r.name, r.life
         has_stepped = any((s.launch, s.name, s.life) == life for s in of["stepped"])
         is_late = any(f.launch == r.launch and f.t < r.t for f in of["finished"])
-        was_struck = any((f.launch, f.who) == life[:2] and r.t - 10 < f.t < r.t for f in of["fault"])
+        was_struck = any(
+            (f.launch, f.who) == life[:2] and r.t - 10 < f.t < r.t for f in of["fault"]
+        )
         if r.text.startswith("SaveFailed") or ("No space left" in r.text and was_struck):
             continue
-        if r.life and not has_stepped and re.match("FileNotFound|.*(No such file|Can't find)", r.text):
+        if (
+            r.life
+            and not has_stepped
+            and re.match("FileNotFound|.*(No such file|Can't find)", r.text)
+        ):
             continue  # The script's own load raced with a rotation.
         if case.script == "replicas" and was_struck and "gloo" in r.text:
             continue  # The other process of its replica had died.
-        known = next((issue for text, issue in KNOWN_ERRORS.items() if re.search(text, r.text)), None)
+        known = next(
+            (issue for text, issue in KNOWN_ERRORS.items() if re.search(text, r.text)), None
+        )
         if is_late and not any((f.launch, f.name, f.life) == life for f in of["finished"]):
             known = "X14: a worker that comes back after the end fails"
         verdict.hold(survival, False, f"{life} raised {r.text}", known)
@@ -71,7 +83,9 @@ def check_errors(case, of, verdict, survival):
         codes = (0, 1, -9, 70) if case.script == "own_files" or lacked_room(of) else (0, 1, -9)
         verdict.hold(survival, r.code in codes, f"{r.who} exited with {r.code}")
     for r in of["lost"]:
-        verdict.hold(survival, False, f"all of launch {r.launch} ended by themselves, at step {r.step}")
+        verdict.hold(
+            survival, False, f"all of launch {r.launch} ended by themselves, at step {r.step}"
+        )
     for r in of["hung"]:
         verdict.hold("P43", False, f"ranks {r.alive} hung after step {r.step}")
 

@@ -181,14 +181,16 @@ class Nemesis:
         self.read_records()
         self.look()
         self.plant(call)
-        callers = [(r, p) for r, processes in self.workers.items() for p in processes if p.pid == pid]
+        callers = [
+            (r, p) for r, processes in self.workers.items() for p in processes if p.pid == pid
+        ]
         refusal = errno.EINVAL if call == "renameat2" and not self.case.can_exchange else 0
         if callers and self.health[callers[0][0]] and not self.is_over:
             # Most calls only fill a draft. Those that change a name matter more.
             is_telling = call.startswith("rename") or "final" in path
-            if time.time() > self.next_fault or is_telling and self.dice.random() < 0.05:
+            if time.time() > self.next_fault or (is_telling and self.dice.random() < 0.05):
                 self.calls_to_fault -= 1 + 2 * is_telling
-            if self.calls_to_fault < 0 or "final" in path and self.dice.random() < 0.15:
+            if self.calls_to_fault < 0 or ("final" in path and self.dice.random() < 0.15):
                 refusal = self.strike_in(*callers[0], call, path) or refusal
         try:
             line.send(bytes([refusal]))
@@ -225,7 +227,9 @@ class Nemesis:
         self.thaws[rank] = time.time() + self.dice.choice([0.5, 2, 2.5, 3, 5])
 
     def note(self, fault, rank, where):
-        record("fault", launch=self.launch, fault=fault, who=f"w{rank}", where=where, step=self.step)
+        record(
+            "fault", launch=self.launch, fault=fault, who=f"w{rank}", where=where, step=self.step
+        )
         self.verdict.counts.update(["faults", f"saves: {fault}"])
         self.verdict.counts["faults at a call on the disk"] += where != "no call"
         self.next_fault, self.calls_to_fault = time.time() + 0.3, self.dice.randrange(25)

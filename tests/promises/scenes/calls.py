@@ -18,15 +18,25 @@ def odd_caller(stage):
     answers = {r.name: r.answer for r in stage.of("answer", step=5)}
     odd = answers.pop(f"w{rank}", None)
     if habit == "never comes":
-        is_right = all("CollectiveTimeout" in str(a) and f"w{rank}" in a for a in [odd, *answers.values()])
+        is_right = all(
+            "CollectiveTimeout" in str(a) and f"w{rank}" in a for a in [odd, *answers.values()]
+        )
     elif verb == "broadcast":
         is_right = all("WorkerMissing" in str(answer) for answer in answers.values())
     else:
         is_right = set(answers.values()) == {15 - 2**rank * (habit != "is late")}
         is_right &= habit != "differs" or "CallMismatch" in str(odd)
-    stage.hold(promise, is_right and len(answers) == 3, f"w{rank} {habit}: it got {odd}, and the rest {answers}")
+    stage.hold(
+        promise,
+        is_right and len(answers) == 3,
+        f"w{rank} {habit}: it got {odd}, and the rest {answers}",
+    )
     last = [r.answer for r in stage.of("answer", step=9)]
-    stage.hold("P53", len(last) >= 3 and len(set(last)) == 1, f"the last call gave {last}: {stage.errors()}")
+    stage.hold(
+        "P53",
+        len(last) >= 3 and len(set(last)) == 1,
+        f"the last call gave {last}: {stage.errors()}",
+    )
 
 
 SCENES = [odd_caller]

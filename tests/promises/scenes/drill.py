@@ -25,7 +25,9 @@ def drill(stage):
     script = [sys.executable, "drilled.py", "none" if stage.plant else habit, real]
     stage.fault("a drill")
     command = [sys.executable, "-m", "ringsum", "drill", "--", *script]
-    done = subprocess.run(command, cwd=home, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    done = subprocess.run(
+        command, cwd=home, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+    )
     (stage.folder / "drill.log").write_text(done.stdout)
     is_right = done.returncode == 1 and word in done.stdout if word else done.returncode == 0
     text = f"for the habit {habit} it exited with {done.returncode}: {done.stdout[-600:]}"

@@ -34,7 +34,11 @@ def kill(stage, rank):
 
 def code_of(stage, launcher):
     stage.until(lambda: launcher.poll() is not None, 120)
-    others = lambda: [p.cmdline() for p in psutil.process_iter() if p.pid > launcher.pid and p.status() != "zombie"]  # noqa: E731
+    others = lambda: [
+        p.cmdline()
+        for p in psutil.process_iter()
+        if p.pid > launcher.pid and p.status() != "zombie"
+    ]
     files = lambda: [path for path in Path("/dev/shm").rglob("*") if path.is_file()]  # noqa: E731
     stage.until(lambda: not others() and not files(), 10)
     stage.hold("P93", not others(), f"it left {others()} running")
@@ -47,14 +51,24 @@ def launcher_restarts(stage):
     launcher, kills = launch(stage, 0 if stage.plant else 9), stage.dice.randint(2, 6)
     for _ in range(kills):
         if stage.dice.random() < 0.3:
-            stores = [p for p in psutil.Process(launcher.pid).children(True) if "coordinator" in str(p.cmdline())]
+            stores = [
+                p
+                for p in psutil.Process(launcher.pid).children(True)
+                if "coordinator" in str(p.cmdline())
+            ]
             stage.fault(f"a kill of {len(stores)} stores")
             for store in stores:
                 store.kill()
             stage.reaches(stage.step() + 150)  # By which time the ring has restored it.
         kill(stage, rank := stage.dice.randrange(3))
         since = stage.step() + 2
-        is_back = stage.until(lambda r=rank, s=since: any(len(e.agreed["members"]) == 3 and e.step > s for e in stage.of("stepped", name=f"w{r}")), 70)
+        is_back = stage.until(
+            lambda r=rank, s=since: any(
+                len(e.agreed["members"]) == 3 and e.step > s
+                for e in stage.of("stepped", name=f"w{r}")
+            ),
+            70,
+        )
         if not stage.hold("P93", is_back, f"w{rank} was not restarted: {stage.errors()}"):
             return
     stage.hold("P93", len(stage.of("born")) == 3 + kills, "workers that were not struck restarted")
@@ -63,16 +77,28 @@ def launcher_restarts(stage):
     else:
         launcher.terminate()
     code = code_of(stage, launcher)
-    stage.hold("P93", code in (0, 128 + signal.SIGTERM) and (stage.folder / "result").exists(), f"it exited with {code}")
+    stage.hold(
+        "P93",
+        code in (0, 128 + signal.SIGTERM) and (stage.folder / "result").exists(),
+        f"it exited with {code}",
+    )
 
 
 def launcher_verdict(stage):
-    ending, should_fail = stage.choose(("saves", False), ("has no result", True), ("raises", True), ("exits 70", True))
-    launcher = launch(stage, 2 * (ending == "exits 70"), steps=60, ending="saves" if stage.plant else ending)
+    ending, should_fail = stage.choose(
+        ("saves", False), ("has no result", True), ("raises", True), ("exits 70", True)
+    )
+    launcher = launch(
+        stage, 2 * (ending == "exits 70"), steps=60, ending="saves" if stage.plant else ending
+    )
     if ending in ("saves", "has no result"):
         kill(stage, 0)
     code = code_of(stage, launcher)
-    stage.hold("P93", code is not None and bool(code) == should_fail, f"the job {ending}, and it exited with {code}")
+    stage.hold(
+        "P93",
+        code is not None and bool(code) == should_fail,
+        f"the job {ending}, and it exited with {code}",
+    )
     stage.hold("P93", len(stage.of("born")) == 3, f"the job {ending}, and somebody was restarted")
     stage.hold("P59", code or (stage.folder / "result").exists(), "exit 0 without a result")
 

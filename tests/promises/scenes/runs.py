@@ -36,7 +36,9 @@ def silent_ring(stage):
         # One step may have committed as they froze, and one have been given and not recorded.
         text = f"the old run went on from step {last} to {stage.step(group='old')}"
         stage.hold("P13", stage.step(group="old") <= last + 2, text, None if is_due else FORGOTTEN)
-        stage.hold("P42", stage.reaches(stage.step(group="new") + 10, group="new"), "the new run stopped")
+        stage.hold(
+            "P42", stage.reaches(stage.step(group="new") + 10, group="new"), "the new run stopped"
+        )
     else:
         stage.hold("P36", stage.reaches(last + 30, 80), f"nobody went on: {stage.errors()}")
         runs = {r.run for r in stage.of("stepped")}
@@ -51,7 +53,9 @@ def whole_restart(stage):
     steps, ends = stage.choose(60, 130), []
     stage.start_store()
     for name in "first", "second":
-        codes = stage.ends(stage.workers(name, options=dict(steps=steps), RINGSUM_JOB=name, **exact))
+        codes = stage.ends(
+            stage.workers(name, options=dict(steps=steps), RINGSUM_JOB=name, **exact)
+        )
         stage.hold("P60", codes == [0] * 3, f"a healthy job ended with {codes}")
         ends.append({r.agreed["weights"] for r in stage.of("stepped", group=name, step=steps)})
     stage.hold("P22", ends[0] == ends[1], "two healthy runs differ")
@@ -59,8 +63,12 @@ def whole_restart(stage):
     for stop in sorted(stage.dice.sample(range(3, steps - 10), 3)):
         workers = stage.workers("job", options=options, **exact)
         began = time.time()
-        is_there = stage.until(lambda: any(r.t > began and r.step >= stop for r in stage.of("stepped", group="job")))  # noqa: B023
-        stage.hold("P36", is_there, f"a restart of all did not get to step {stop}: {stage.errors()}")
+        is_there = stage.until(
+            lambda: any(r.t > began and r.step >= stop for r in stage.of("stepped", group="job"))
+        )
+        stage.hold(
+            "P36", is_there, f"a restart of all did not get to step {stop}: {stage.errors()}"
+        )
         time.sleep(stage.dice.uniform(0, 0.05))
         stage.strike(workers, SIGKILL)
         if stage.dice.random() < 0.5:
@@ -95,9 +103,16 @@ def growth(stage):
     stage.start_store()
     first = stage.workers("job")
     stage.reaches(5)
-    later = stage.workers("job", range(3, stage.choose(6, 7, 8)), RINGSUM_JOB="other" if stage.plant else "default")
+    later = stage.workers(
+        "job", range(3, stage.choose(6, 7, 8)), RINGSUM_JOB="other" if stage.plant else "default"
+    )
     for process in later:
-        is_in = stage.until(lambda p=process: any(p.name in r.agreed["members"] for r in stage.of("stepped", name="w0")), 20)
+        is_in = stage.until(
+            lambda p=process: any(
+                p.name in r.agreed["members"] for r in stage.of("stepped", name="w0")
+            ),
+            20,
+        )
         stage.hold("P46", is_in, f"{process.name} never counted: {stage.errors()}")
     for process in first:
         stage.strike([process], SIGKILL)
@@ -115,7 +130,9 @@ def slow_worker(stage):
     stage.start_store()
     stage.fault("a slow worker")
     stage.ends(stage.workers("job", options=options, RINGSUM_STRAGGLER_WAIT=0.05))
-    skips = "".join("x" if f"w{rank}" in r.agreed["skipped"] else "." for r in stage.of("stepped", name="w0"))
+    skips = "".join(
+        "x" if f"w{rank}" in r.agreed["skipped"] else "." for r in stage.of("stepped", name="w0")
+    )
     stage.hold("P20", rank or "x" not in skips, f"rank 0 was skipped: {skips}")
     stage.hold("P21", skips and "xxx" not in skips, f"w{rank} was starved: {skips}")
     stage.agree("P1")

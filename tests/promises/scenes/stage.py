@@ -26,7 +26,9 @@ class Stage(Crew):
         settings |= dict(RINGSUM_STATE_DIR=self.folder / f"{group}.disk", RINGSUM_THREADS=1)
         settings |= environment
         return [
-            self.start(SCRIPTS / f"{script}.py", dict(group=group, name=f"w{rank}"), RANK=rank, **settings)
+            self.start(
+                SCRIPTS / f"{script}.py", dict(group=group, name=f"w{rank}"), RANK=rank, **settings
+            )
             for rank in ranks
         ]
 

@@ -21,7 +21,9 @@ TEXT = b"for members only"
 
 def tool(*arguments, secret=SECRET):
     command = [sys.executable, "-m", "ringsum", *arguments]
-    environment = os.environ | dict(RINGSUM_SECRET=secret, RINGSUM_COORDINATOR="ringsum://127.0.0.1:7400")
+    environment = os.environ | dict(
+        RINGSUM_SECRET=secret, RINGSUM_COORDINATOR="ringsum://127.0.0.1:7400"
+    )
     return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=60)
 
 
@@ -44,7 +46,9 @@ def garbage(stage):
         with suppress(OSError):
             line = socket.create_connection(("127.0.0.1", stage.dice.choice(ports())), 1)
             noise = stage.dice.randbytes(stage.dice.choice([1, 5, 100, 70000]))
-            line.sendall(stage.dice.choice([b"", noise, b"\x16\x03\x01" + noise, b"\xff" * 64, *hellos[:2]]))
+            line.sendall(
+                stage.dice.choice([b"", noise, b"\x16\x03\x01" + noise, b"\xff" * 64, *hellos[:2]])
+            )
             held += [line] * (stage.dice.random() < 0.7)
     if stage.plant:
         stage.strike(workers[2:], SIGKILL)
@@ -69,19 +73,31 @@ def wrong_secret(stage):
     strangers = stage.workers("stranger", [1, 3], RINGSUM_SECRET=secret, RINGSUM_JOIN_TIMEOUT=4)
     codes = stage.ends(strangers, 20)
     stage.hold("P99", all(codes) and not stage.step(group="stranger"), f"strangers joined: {codes}")
-    short = [r.step for r in stage.of("stepped", name="w0") if r.agreed["members"] != ["w0", "w1", "w2"]]
+    short = [
+        r.step for r in stage.of("stepped", name="w0") if r.agreed["members"] != ["w0", "w1", "w2"]
+    ]
     stage.hold("P99", not short, f"strangers changed the members of steps {short[:5]}")
-    stage.hold("P99", "w2" not in tool("status", "--json", secret=secret).stdout, "a stranger got the status")
+    stage.hold(
+        "P99",
+        "w2" not in tool("status", "--json", secret=secret).stdout,
+        "a stranger got the status",
+    )
 
     tap, heard = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3)), []
     stage.workers("job", [4])
-    listener = threading.Thread(target=lambda: heard.extend(iter(lambda: tap.recv(70000), None)), daemon=True)
+    listener = threading.Thread(
+        target=lambda: heard.extend(iter(lambda: tap.recv(70000), None)), daemon=True
+    )
     listener.start()
     if stage.plant:
         socket.create_connection(("127.0.0.1", 7400)).sendall(TEXT)
     stage.hold("P46", stage.reaches(1, name="w4"), "a newcomer got no copy")
     packets = list(heard)
-    stage.hold("P99", packets and not any(TEXT in each for each in packets), "the model travels in the clear")
+    stage.hold(
+        "P99",
+        packets and not any(TEXT in each for each in packets),
+        "the model travels in the clear",
+    )
     stage.agree("P1")
 
 
@@ -103,7 +119,9 @@ def weak_secret(stage):
 
 
 def other_settings(stage):
-    key, value = stage.choose(("bits", 4), ("min_workers", 1), ("schedule", "flat"), ("straggler_wait", 0.5))
+    key, value = stage.choose(
+        ("bits", 4), ("min_workers", 1), ("schedule", "flat"), ("straggler_wait", 0.5)
+    )
     stage.start_store()
     stage.workers("job")
     stage.reaches(5)
@@ -146,7 +164,9 @@ def forger(stage):
     entries = etcd("range", key="AA==", range_end="AA==")["kvs"]
     for entry in entries:
         stage.fault("a forged value")
-        stage.hold("P101", b64decode(entry["key"]).startswith(b"/ringsum/"), f"{entry} is out of bounds")
+        stage.hold(
+            "P101", b64decode(entry["key"]).startswith(b"/ringsum/"), f"{entry} is out of bounds"
+        )
         forged = b64decode(entry["value"]).replace(b"w2", b"w7")
         etcd("put", key=entry["key"], value=b64encode(forged).decode())
     stage.strike(workers[1:2], SIGKILL)
@@ -154,9 +174,13 @@ def forger(stage):
     if stage.plant:
         stage.workers("job", [7])
     time.sleep(8)
-    names = {name for r in stage.of("stepped") for name in r.agreed["members"] + r.agreed["skipped"]}
+    names = {
+        name for r in stage.of("stepped") for name in r.agreed["members"] + r.agreed["skipped"]
+    }
     runs = {r.run for r in stage.of("stepped")}
-    stage.hold("P101", names == {"w0", "w1", "w2"} and len(runs) == 1, f"the job had {names} in {runs}")
+    stage.hold(
+        "P101", names == {"w0", "w1", "w2"} and len(runs) == 1, f"the job had {names} in {runs}"
+    )
     stage.agree("P101")
 
 

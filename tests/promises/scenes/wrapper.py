@@ -44,7 +44,11 @@ def lost_quorum(stage):
 def forked_child(stage):
     codes = stage.ends(start(stage, habit="looks" if stage.plant else "forks", rank=1))
     held = [r.files for r in stage.of("holds")]
-    stage.hold("P73", held == [[]] and codes == [0] * 3, f"a child holds {held}; the job ended with {codes}")
+    stage.hold(
+        "P73",
+        held == [[]] and codes == [0] * 3,
+        f"a child holds {held}; the job ended with {codes}",
+    )
     stage.agree("P62")
 
 

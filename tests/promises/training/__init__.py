@@ -23,15 +23,32 @@ LIMITS = dict(
 
 def draw(seed):
     pick = random.Random(seed).choice
-    settings = dict(bits=pick([32, 32, 32, 2]), straggler_wait=pick(["auto", 0.05, 0.2]), heartbeat_timeout=pick([1, 3]))
+    settings = dict(
+        bits=pick([32, 32, 32, 2]),
+        straggler_wait=pick(["auto", 0.05, 0.2]),
+        heartbeat_timeout=pick([1, 3]),
+    )
     settings |= pick([{}, {}, {"history": 0}]) | pick([{}, {}, {"simulated_device": "1e9,0.001"}])
     return dict(
-        seed=seed, settings=settings, sizes=[pick([4, 4, 5, 6]), *(pick([3, 4, 5]) for _ in range(pick([0, 1, 2])))],
-        data=pick(["plain", "plain", "lengths", "ranked", "ranked", "whole", "own", "stream"]), epochs=pick([3, 5]),
-        samples=pick(range(250, 550)), batch=pick([2, 3, 5]), accumulation=pick([1, 1, 2, 3]), loaders=pick([0, 0, 1, 2]),
-        overflow=pick(["never", "scaler", "caught"]), adam=pick([0, 1]), schedule=pick(["step", "epoch"]),
-        average=pick([0, 1]), replay=pick([0, 1]), set_to_none=pick([True, False]), save_every=pick([3, 7]),
-        ballast=pick([0, 0, 2_000_000]), hogs=pick([0, 0, 0, 1]), fault_every=pick([0.3, 0.7, 1.5]),
+        seed=seed,
+        settings=settings,
+        sizes=[pick([4, 4, 5, 6]), *(pick([3, 4, 5]) for _ in range(pick([0, 1, 2])))],
+        data=pick(["plain", "plain", "lengths", "ranked", "ranked", "whole", "own", "stream"]),
+        epochs=pick([3, 5]),
+        samples=pick(range(250, 550)),
+        batch=pick([2, 3, 5]),
+        accumulation=pick([1, 1, 2, 3]),
+        loaders=pick([0, 0, 1, 2]),
+        overflow=pick(["never", "scaler", "caught"]),
+        adam=pick([0, 1]),
+        schedule=pick(["step", "epoch"]),
+        average=pick([0, 1]),
+        replay=pick([0, 1]),
+        set_to_none=pick([True, False]),
+        save_every=pick([3, 7]),
+        ballast=pick([0, 0, 2_000_000]),
+        hogs=pick([0, 0, 0, 1]),
+        fault_every=pick([0.3, 0.7, 1.5]),
         faults=pick([[*FAULTS], [*FAULTS], ["kill", "term"], ["freeze", "stall", "interrupt"]]),
         faults_in_set_up=pick([0, 0, 1, 2]),
         plant=None,

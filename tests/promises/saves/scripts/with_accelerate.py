@@ -1,4 +1,17 @@
-from common import CASE, DATA, EPOCHS, OUT, Net, finished, may_fail, names, newest, set_up, sgd, stepped
+from common import (
+    CASE,
+    DATA,
+    EPOCHS,
+    OUT,
+    Net,
+    finished,
+    may_fail,
+    names,
+    newest,
+    set_up,
+    sgd,
+    stepped,
+)
 from ringsum.integrations.accelerate import Accelerator
 from torch.utils.data import DataLoader
 

@@ -1,4 +1,18 @@
-from common import CASE, DATA, EPOCHS, OUT, Net, finished, insist, may_fail, names, newest, set_up, sgd, stepped
+from common import (
+    CASE,
+    DATA,
+    EPOCHS,
+    OUT,
+    Net,
+    finished,
+    insist,
+    may_fail,
+    names,
+    newest,
+    set_up,
+    sgd,
+    stepped,
+)
 from lightning import Fabric
 from ringsum.integrations.fabric import RingsumStrategy
 from ringsum.torch import Loader

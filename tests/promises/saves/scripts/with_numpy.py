@@ -44,6 +44,8 @@ while count[0] < CASE.steps:
     if step:
         apply(step)
 record("finished", marks=marks(weights))
-insist(lambda: collectives.save(lambda to: np.save(to, [weights]), OUT / "final.npy", is_result=True))
+insist(
+    lambda: collectives.save(lambda to: np.save(to, [weights]), OUT / "final.npy", is_result=True)
+)
 collectives.finish()
 ring.close()

@@ -10,7 +10,9 @@ model = ringsum.torch.DataParallel(net, optimizer)
 parts = {"model": model, "optimizer": optimizer, "ringsum": model.ringsum_state}
 if path := newest():
     for key, part in parts.items():
-        part.load_state_dict(torch.load(path / f"{key}.pt") if path.is_dir() else torch.load(path)[key])
+        part.load_state_dict(
+            torch.load(path / f"{key}.pt") if path.is_dir() else torch.load(path)[key]
+        )
 
 
 def write(to):

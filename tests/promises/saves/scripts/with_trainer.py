@@ -27,7 +27,9 @@ arguments = TrainingArguments(
     disable_tqdm=True,
 )
 data = [{"x": x} for x in DATA]
-trainer = Trainer(net, arguments, train_dataset=data, optimizers=(optimizer, None), callbacks=[Recorder()])
+trainer = Trainer(
+    net, arguments, train_dataset=data, optimizers=(optimizer, None), callbacks=[Recorder()]
+)
 trainer.train(resume_from_checkpoint=(path := newest("checkpoint-*")) and str(path))
 finished(net)
 trainer.save_model(OUT / "final")

@@ -27,7 +27,9 @@ signal.signal(signal.SIGTERM, lambda *_: told.append(True))
 weights, count, run = np.zeros((64, 200), np.float32), np.zeros(1, int), np.array([os.getpid()])
 text = np.frombuffer(b"for members only" * 4096, np.uint8).copy()
 shapes = {"weights": weights.shape, "ranks": (16,), "stop": (1,)}
-ring = ringsum.join(shapes, exact=["ranks", "stop"], state=[weights, count, run, text], same_start=True)
+ring = ringsum.join(
+    shapes, exact=["ranks", "stop"], state=[weights, count, run, text], same_start=True
+)
 collectives, path = ringsum.Collectives(ring), Path(OPTIONS.get("checkpoint", "checkpoint"))
 if OPTIONS.get("resumes") and not ring.joined_late and path.exists():
     weights[...], count[0], state = pickle.loads(path.read_bytes())

@@ -44,7 +44,7 @@ for step in model.steps(OPTIONS.get("steps", 40)):
     optimizer.step()
     optimizer.zero_grad()
     record("stepped", run=0, step=model.step, agreed=digest(), is_whole=True)
-    if step == 5 and RANK == OPTIONS.get("rank"):
+    if step == 5 and OPTIONS.get("rank") == RANK:
         match HABIT:
             case "weights":
                 net[1].bias.data += 1e-3

@@ -34,6 +34,7 @@ def draw(seed):
         has_history=pick([True, True, False]),
         deaths=pick([0, 2, 4]),
         faults=pick([["kill", "freeze", "full"], ["kill", "freeze"], ["freeze"], ["kill"]]),
+        counts_samples=pick([True, True, False]),
         plant=None,
     )
 

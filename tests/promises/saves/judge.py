@@ -18,6 +18,8 @@ def judge(case, records, result, verdict):
         of[r.kind].append(r)
     survival = PROMISE_OF_SURVIVAL.get(case.script, "P83")
     check_steps(case, of, verdict, survival)
+    if case.counts_samples and case.script not in PROMISE_OF_SAVES:
+        check_samples(case, of, verdict)
     check_errors(case, of, verdict, survival)
     check_end(case, of, result, verdict)
 
@@ -53,6 +55,29 @@ def follows_an_idle_step(of, launched, steps):
     folder = [r for r in of["folder"] if r.t < launched.t]
     newest = max(folder[-1].steps.values(), default=[]) if folder else []
     return steps[0] - 1 in newest and steps[-1] - steps[0] == len(steps) - 1
+
+
+def check_samples(case, of, verdict):
+    """A resume makes its steps again, so the last launch to make a step has the word on it."""
+    history = {r.step: r.counted for r in sorted(of["stepped"], key=lambda r: r.launch)}
+    times = dict.fromkeys(range(case.steps // 3 * case.workers * 4), 0)
+    if case.plant == "repeated":
+        history[5] = history[4]
+    for step, samples in sorted(history.items()):
+        for sample in samples:
+            times[sample] += 1
+        fewest = min(times.values())
+        early = [sample for sample in samples if times[sample] > fewest + 1]
+        owed = [sample for sample in times if times[sample] == fewest]
+        text = f"step {step} counts {early[:4]} again, while {len(owed)} are owed: {owed[:4]}"
+        if not verdict.hold("P84", not early, text):
+            return
+    if of["finished"]:
+        known = None
+        if case.script in ("trainer", "lightning"):
+            known = "Lightning's and Trainer's last epoch lacks what faults have cost"
+        short = sum(count != 3 for count in times.values())
+        verdict.hold("P84", not short, f"{short} samples did not count once an epoch", known)
 
 
 def check_errors(case, of, verdict, survival):

@@ -10,6 +10,7 @@ import socket
 import struct
 import time
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 from crew import Crew, record
@@ -93,6 +94,7 @@ class Nemesis:
             RINGSUM_JOIN_TIMEOUT=30,
             RINGSUM_THREADS=1,
         )
+        settings |= dict(RINGSUM_BITS=32) if case.counts_samples else {}
         settings |= {} if case.has_history else dict(RINGSUM_HISTORY=0)
         settings |= dict(RINGSUM_START_OVER=1) if case.script == "own_files" else {}
         size, ranks = case.workers, [rank]
@@ -192,10 +194,8 @@ class Nemesis:
                 self.calls_to_fault -= 1 + 2 * is_telling
             if self.calls_to_fault < 0 or ("final" in path and self.dice.random() < 0.15):
                 refusal = self.strike_in(*callers[0], call, path) or refusal
-        try:
+        with suppress(OSError):  # It has just been killed.
             line.send(bytes([refusal]))
-        except OSError:
-            pass  # It has just been killed.
 
     def strike_in(self, rank, process, call, path):
         where = f"{call} {Path(path).relative_to(self.folder.path)}"

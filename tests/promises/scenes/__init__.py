@@ -13,7 +13,7 @@ SCENES = {
 
 
 def draw(seed):
-    """A scene has several forms, of which `form` picks one. `plant` makes the world break a promise."""
+    """`form` picks one of a scene's forms. With `plant`, the scene itself breaks its promise."""
     dice = random.Random(f"scenes {seed}")
     return dict(scene=dice.choice([*SCENES]), form=dice.randrange(720), plant=False)
 

@@ -1,6 +1,5 @@
 """`ringsum drill` passes a good script, fails a bad one, and changes no real file."""
 
-import shutil
 import subprocess
 import sys
 
@@ -21,7 +20,10 @@ def drill(stage):
     (real := stage.folder / "real" / "best.pt").parent.mkdir()
     real.write_text("a month of training")
     before = real.stat()
-    shutil.copy(SCRIPTS / "drilled.py", home)
+    source = (SCRIPTS / "drilled.py").read_text()
+    if habit == "divides_by_world_size":  # The drill would find this even where it does not run.
+        source = source.replace("print(total)", "print(total / dist.get_world_size())")
+    (home / "drilled.py").write_text(source)
     script = [sys.executable, "drilled.py", "none" if stage.plant else habit, real]
     stage.fault("a drill")
     command = [sys.executable, "-m", "ringsum", "drill", "--", *script]

@@ -34,12 +34,16 @@ def kill(stage, rank):
 
 def code_of(stage, launcher):
     stage.until(lambda: launcher.poll() is not None, 120)
-    others = lambda: [
-        p.cmdline()
-        for p in psutil.process_iter()
-        if p.pid > launcher.pid and p.status() != "zombie"
-    ]
-    files = lambda: [path for path in Path("/dev/shm").rglob("*") if path.is_file()]  # noqa: E731
+
+    def others():
+        alive = [
+            p for p in psutil.process_iter(["status", "cmdline"]) if p.info["status"] != "zombie"
+        ]
+        return [p.info["cmdline"] for p in alive if p.pid > launcher.pid]
+
+    def files():
+        return [path for path in Path("/dev/shm").rglob("*") if path.is_file()]
+
     stage.until(lambda: not others() and not files(), 10)
     stage.hold("P93", not others(), f"it left {others()} running")
     stage.hold("P94", not files(), f"it left {files()} behind")

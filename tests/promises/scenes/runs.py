@@ -60,12 +60,9 @@ def whole_restart(stage):
         ends.append({r.agreed["weights"] for r in stage.of("stepped", group=name, step=steps)})
     stage.hold("P22", ends[0] == ends[1], "two healthy runs differ")
     options = dict(steps=steps, saves=True, resumes=True, flushes=not stage.plant)
-    for stop in sorted(stage.dice.sample(range(3, steps - 10), 3)):
-        workers = stage.workers("job", options=options, **exact)
-        began = time.time()
-        is_there = stage.until(
-            lambda: any(r.t > began and r.step >= stop for r in stage.of("stepped", group="job"))
-        )
+    for stop in sorted(stage.dice.sample(range(3, steps - 10, 4), 3)):
+        workers = stage.workers(stop, options=options, **exact)
+        is_there = stage.reaches(stop, group=stop)
         stage.hold(
             "P36", is_there, f"a restart of all did not get to step {stop}: {stage.errors()}"
         )

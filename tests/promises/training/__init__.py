@@ -13,9 +13,10 @@ from .plants import PLANTS
 PROMISES = dict(
     agreement="P65", buffers="P61", crash="P6", dropped="P78", gradient="P62", hang="P43",
     mean="P53", members="P11", raised="P36", refusal="P68", result="P59", resume="P76",
-    samples="P74", steps="P10", validation="P81", weights="P66",
+    samples="P74", small="P78", steps="P10", validation="P81", weights="P66",
 )  # fmt: skip
 LIMITS = dict(
+    small="a short last step that loses a reader has under an eighth of a full one",
     raised="X14: a worker that comes back too late, or from too far behind, fails aloud",
     samples="X17: a stream or a sampler of one's own misses or repeats samples",
 )

@@ -1,9 +1,10 @@
 from common import (
+    BATCH,
     CASE,
     DATA,
     EPOCHS,
     OUT,
-    Net,
+    Counting,
     finished,
     may_fail,
     names,
@@ -16,8 +17,8 @@ from ringsum.integrations.accelerate import Accelerator
 from torch.utils.data import DataLoader
 
 set_up()
-accelerator, net = Accelerator(cpu=True), Net()
-model, optimizer, loader = accelerator.prepare(net, sgd(net.parameters()), DataLoader(DATA, 4))
+accelerator, net = Accelerator(cpu=True), Counting()
+model, optimizer, loader = accelerator.prepare(net, sgd(net.parameters()), DataLoader(DATA, BATCH))
 if path := newest():
     accelerator.load_state(path)
 

@@ -1,9 +1,10 @@
 from common import (
+    BATCH,
     CASE,
     DATA,
     EPOCHS,
     OUT,
-    Net,
+    Counting,
     finished,
     insist,
     may_fail,
@@ -19,10 +20,10 @@ from ringsum.torch import Loader
 from torch.utils.data import DataLoader
 
 set_up()
-fabric, net = Fabric(strategy=RingsumStrategy()), Net()
+fabric, net = Fabric(strategy=RingsumStrategy()), Counting()
 fabric.launch()
 model, optimizer = fabric.setup(net, sgd(net.parameters()))
-loader = Loader(model, DataLoader(DATA, 4))
+loader = Loader(model, DataLoader(DATA, BATCH))
 state = {"model": model, "optimizer": optimizer, "data": loader}
 if path := newest():
     fabric.load(path, state)

@@ -1,5 +1,5 @@
 import lightning
-from common import CASE, DATA, OUT, Net, finished, newest, set_up, sgd, stepped
+from common import BATCH, CASE, DATA, OUT, Counting, finished, newest, set_up, sgd, stepped
 from lightning.pytorch.callbacks import ModelCheckpoint
 from ringsum.integrations.lightning import RingsumStrategy
 from torch.utils.data import DataLoader
@@ -8,7 +8,7 @@ from torch.utils.data import DataLoader
 class Module(lightning.LightningModule):
     def __init__(self):
         super().__init__()
-        self.net = Net()
+        self.net = Counting()
 
     def training_step(self, batch):
         return self.net(batch)
@@ -37,6 +37,6 @@ trainer = lightning.Trainer(
     logger=False,
     enable_progress_bar=False,
 )
-trainer.fit(module := Module(), DataLoader(DATA, 4), ckpt_path=newest("step-*"))
+trainer.fit(module := Module(), DataLoader(DATA, BATCH), ckpt_path=newest("step-*"))
 finished(module)
 trainer.save_checkpoint(OUT / "final.ckpt")

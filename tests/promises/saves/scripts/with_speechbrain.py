@@ -1,4 +1,4 @@
-from common import CASE, DATA, EPOCHS, OUT, Net, finished, set_up, sgd, stepped
+from common import BATCH, CASE, DATA, EPOCHS, OUT, Counting, finished, set_up, sgd, stepped
 from ringsum.integrations.speechbrain import Brain
 from speechbrain.utils.checkpoints import Checkpointer
 from speechbrain.utils.epoch_loop import EpochCounter
@@ -20,8 +20,8 @@ class Learner(Brain):
 
 
 set_up()
-net, counter = Net(), EpochCounter(EPOCHS)
+net, counter = Counting(), EpochCounter(EPOCHS)
 options = {"noprogressbar": True, "ckpt_interval_steps": CASE.every, "distributed_backend": "gloo"}
 brain = Learner({"net": net}, sgd, {}, options, Checkpointer(OUT, {"net": net, "counter": counter}))
-brain.fit(counter, TensorDataset(DATA), train_loader_kwargs={"batch_size": 4})
+brain.fit(counter, TensorDataset(DATA), train_loader_kwargs={"batch_size": BATCH})
 finished(net)

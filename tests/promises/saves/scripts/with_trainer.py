@@ -1,9 +1,9 @@
-from common import CASE, DATA, OUT, Net, finished, newest, set_up, sgd, stepped
+from common import BATCH, CASE, DATA, OUT, Counting, finished, newest, set_up, sgd, stepped
 from ringsum.integrations.transformers import Trainer
 from transformers import TrainerCallback, TrainingArguments
 
 
-class Model(Net):
+class Model(Counting):
     def forward(self, x):
         return {"loss": super().forward(x)}
 
@@ -18,7 +18,7 @@ optimizer = sgd((net := Model()).parameters())
 arguments = TrainingArguments(
     OUT,
     max_steps=CASE.steps,
-    per_device_train_batch_size=4,
+    per_device_train_batch_size=BATCH,
     save_steps=CASE.every,
     save_total_limit=CASE.keep,
     lr_scheduler_type="constant",

@@ -1,4 +1,4 @@
-"""A script for `ringsum drill`. Its first argument names a bad habit, and its second a real file."""
+"""A script for `ringsum drill`. Its arguments are a bad habit and a real file."""
 
 import shutil
 import signal
@@ -42,7 +42,7 @@ for step in model.steps(48):
     optimizer.zero_grad()
     if HABIT == "divides_by_world_size":
         dist.all_reduce(total := loss.detach())
-        print(total / dist.get_world_size())
+        print(total)
     if dist.get_rank() == 0 and HABIT == "overwrites_its_log":
         log.write(f"step {model.step}\n")
     is_told = model.collectives.max(len(told)).item()

@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -21,7 +22,7 @@ LONGEST_RUN = 900
 
 def run(kind, seed, settings, keep):
     """Returns the run's verdict. One that gave none has failed."""
-    folder = keep / "-".join([kind, str(seed), *settings]).replace("=", "-").replace('"', "")
+    folder = keep / re.sub(r"\W+", "-", " ".join([kind, str(seed), *settings]))
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     command = [sys.executable, Path(__file__).parent, "run", kind, "--seed", str(seed)]

@@ -6,7 +6,7 @@ PLANTS = [
     ("sum", 3, "forged", "seconds=40 collectives=true rollbacks=0.04 forges=true"),
     ("training", 0, "P74", f"{TRAINING} plant=lost_batches_forgotten"),
     ("training", 0, "P74", f"{TRAINING} data=ranked plant=absent_lane_advances"),
-    ("training", 0, "P62", f"{TRAINING} data=lengths plant=weights_ignored"),
+    ("training", 0, "P62", f'{TRAINING} settings={{"bits":32}} data=lengths plant=weights_ignored'),
     ("training", 0, "P74", f"{TRAINING} plant=resume_loses_place"),
     ("training", 0, "P65", f"{TRAINING} plant=joiner_lacks_momentum"),
     ("saves", 0, "P8", f"{SAVES} plant=torn"),

@@ -33,6 +33,7 @@ class Nemesis:
         self.gate.bind("\0gate")
         self.gate.listen(64)
         self.launch, self.ports, self.is_over = -1, iter(range(20000, 30000)), False
+        self.next_stray_fault = 0
         self.is_spoilt = False  # By a known issue, after which nothing can be judged.
         self.workers, self.deaths, self.full_disks = {}, case.deaths, 4
 
@@ -122,7 +123,8 @@ class Nemesis:
             codes = [process.poll() for process in processes]
             if any(codes) or None not in codes:
                 return self.ended(rank, next(filter(None, codes), 0))
-        if self.step and now > self.next_fault + 1.5 and self.workers:  # Outside any save.
+        if self.step and now > self.next_stray_fault and self.workers:  # Outside any save.
+            self.next_stray_fault = now + self.dice.uniform(0, 5)
             rank = self.dice.choice([min(self.workers), *self.workers])
             if (fault := self.dice.choice(self.case.faults)) != "full":
                 self.strike(rank, self.dice.choice(self.workers[rank]), fault, "no call")

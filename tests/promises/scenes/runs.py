@@ -8,7 +8,7 @@ FORGOTTEN = "newcomers replace a silent run that the store has forgotten"
 
 def silent_ring(stage):
     """All stand still while new processes take their names. Then the old ones wake."""
-    form = stage.choose("waits", "lease ends", "requeue", "store forgets")
+    form = stage.choose("waits", "lease ends", "requeue", "store forgets", "operator")
     both = dict(RINGSUM_REPLACE_AFTER=stage.dice.randint(6, 9)) if form == "lease ends" else {}
     both |= dict(SLURM_JOB_ID=7, SLURM_RESTART_COUNT=0) if form == "requeue" else {}
     options = dict(saves=True, resumes=True)
@@ -17,12 +17,12 @@ def silent_ring(stage):
     stage.hold("P43", stage.reaches(stage.dice.randint(12, 40)), "the job never started")
     time.sleep(stage.dice.uniform(0, 0.04))
     stage.strike(old, SIGSTOP)
-    if form == "store forgets":
+    if form == "store forgets" or stage.plant:
         stage.start_store()
     both |= dict(SLURM_RESTART_COUNT=1) if form == "requeue" else {}
-    both |= dict(RINGSUM_REPLACE_AFTER=0) if stage.plant else {}
+    both |= dict(RINGSUM_REPLACE_AFTER=0) if form == "operator" else {}
     new, last = stage.workers("new", options=options, **both), stage.step(group="old")
-    is_due = form in ("lease ends", "requeue")
+    is_due = form in ("lease ends", "requeue", "operator")
     has_begun = stage.reaches(1, 40 if is_due else stage.dice.uniform(8, 14), group="new")
     if is_due:
         stage.hold("P36", has_begun, f"no new run began after a {form}: {stage.errors()}")
@@ -53,9 +53,7 @@ def whole_restart(stage):
     steps, ends = stage.choose(60, 130), []
     stage.start_store()
     for name in "first", "second":
-        codes = stage.ends(
-            stage.workers(name, options=dict(steps=steps), RINGSUM_JOB=name, **exact)
-        )
+        codes = stage.ends(stage.workers(name, options=dict(steps=steps), **exact))
         stage.hold("P60", codes == [0] * 3, f"a healthy job ended with {codes}")
         ends.append({r.agreed["weights"] for r in stage.of("stepped", group=name, step=steps)})
     stage.hold("P22", ends[0] == ends[1], "two healthy runs differ")

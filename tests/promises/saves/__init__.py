@@ -35,6 +35,7 @@ def draw(seed):
         deaths=pick([0, 2, 4]),
         faults=pick([["kill", "freeze", "full"], ["kill", "freeze"], ["freeze"], ["kill"]]),
         counts_samples=pick([True, True, False]),
+        requeues=pick([True, False, False]),
         plant=None,
     )
 

@@ -47,7 +47,9 @@ def check_steps(case, of, verdict, survival):
         was_full = any(
             f.fault == "full" and f.launch == r.launch and f.t < r.t for f in of["fault"]
         )
-        verdict.hold(survival, was_full, f"a save failed on a good disk: {r.text}")
+        verdict.hold(
+            survival, was_full or is_replaced(of, r), f"a save failed on a good disk: {r.text}"
+        )
 
 
 def follows_an_idle_step(of, launched, steps):
@@ -55,6 +57,11 @@ def follows_an_idle_step(of, launched, steps):
     folder = [r for r in of["folder"] if r.t < launched.t]
     newest = max(folder[-1].steps.values(), default=[]) if folder else []
     return steps[0] - 1 in newest and steps[-1] - steps[0] == len(steps) - 1
+
+
+def is_replaced(of, r):
+    """Whether this is the record of a run that woke after a requeue, and so must fail."""
+    return any(later.launch > r.launch and later.t < r.t for later in of["launched"])
 
 
 def check_samples(case, of, verdict):
@@ -88,6 +95,8 @@ def check_errors(case, of, verdict, survival):
         was_struck = any(
             (f.launch, f.who) == life[:2] and r.t - 10 < f.t < r.t for f in of["fault"]
         )
+        if is_replaced(of, r):
+            continue
         if r.text.startswith("SaveFailed") or ("No space left" in r.text and was_struck):
             continue
         if (
@@ -96,7 +105,7 @@ def check_errors(case, of, verdict, survival):
             and re.match("FileNotFound|.*(No such file|Can't find)", r.text)
         ):
             continue  # The script's own load raced with a rotation.
-        if case.script == "replicas" and was_struck and "gloo" in r.text:
+        if case.script == "replicas" and was_struck and re.search("gloo|ConnectionReset", r.text):
             continue  # The other process of its replica had died.
         known = next(
             (issue for text, issue in KNOWN_ERRORS.items() if re.search(text, r.text)), None

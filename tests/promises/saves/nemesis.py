@@ -33,7 +33,7 @@ class Nemesis:
         self.gate.bind("\0gate")
         self.gate.listen(64)
         self.launch, self.ports, self.is_over = -1, iter(range(20000, 30000)), False
-        self.next_stray_fault = 0
+        self.next_stray_fault, self.requeues, self.sleepers = 0, 0, []
         self.is_spoilt = False  # By a known issue, after which nothing can be judged.
         self.workers, self.deaths, self.full_disks = {}, case.deaths, 4
 
@@ -66,16 +66,22 @@ class Nemesis:
         except Exception:
             return None
 
-    def relaunch(self):
-        """All die at once, and the job is started again among its files."""
+    def relaunch(self, is_requeue=False):
+        """All die at once, or in a requeue only go silent. The job starts again among its files."""
         everyone = [process for processes in self.workers.values() for process in processes]
         for process in everyone:
-            process.send(signal.SIGKILL)
-        for process in everyone:
-            process.kill()
+            process.send(signal.SIGSTOP if is_requeue else signal.SIGKILL)
+        if is_requeue:
+            self.requeues += 1
+            self.sleepers += [(self.step + self.dice.randint(1, 12), everyone)]
+        self.read_records()
+        members = {(r.launch, r.name, r.life) for r in self.crew.records if r.kind == "stepped"}
+        for process in everyone:  # One that had yet to join would wake and join the next run.
+            if not is_requeue or (process.launch, process.name, process.life) not in members:
+                process.kill()
         self.read_records()
         self.look()
-        if self.launch >= 0 and self.dice.random() < 0.6:
+        if self.launch >= 0 and not self.requeues and self.dice.random() < 0.6:
             self.crew.start_store()
         self.launch += 1
         record("launched", launch=self.launch, step=self.folder.newest())
@@ -95,6 +101,8 @@ class Nemesis:
             RINGSUM_JOIN_TIMEOUT=30,
             RINGSUM_THREADS=1,
         )
+        if case.requeues:
+            settings |= dict(SLURM_JOB_ID=7, SLURM_RESTART_COUNT=self.requeues)
         settings |= dict(RINGSUM_BITS=32) if case.counts_samples else {}
         settings |= {} if case.has_history else dict(RINGSUM_HISTORY=0)
         settings |= dict(RINGSUM_START_OVER=1) if case.script == "own_files" else {}
@@ -118,6 +126,9 @@ class Nemesis:
         for rank in [rank for rank, at in self.thaws.items() if at <= now]:
             del self.thaws[rank]
             for process in self.workers.get(rank, ()):
+                process.send(signal.SIGCONT)
+        if self.sleepers and self.step >= self.sleepers[0][0]:
+            for process in self.sleepers.pop(0)[1]:
                 process.send(signal.SIGCONT)
         for rank, processes in list(self.workers.items()):
             codes = [process.poll() for process in processes]
@@ -202,10 +213,10 @@ class Nemesis:
     def strike_in(self, rank, process, call, path):
         where = f"{call} {Path(path).relative_to(self.folder.path)}"
         fault = self.dice.choice(self.case.faults)
-        if self.deaths and self.dice.random() < 0.3:
+        if self.deaths and self.dice.random() < (0.3 if self.launch % 2 else 0.15):
             self.deaths -= 1
-            self.note("death of all", rank, where)
-            self.relaunch()
+            self.note("requeue" if self.case.requeues else "death of all", rank, where)
+            self.relaunch(self.case.requeues)
         elif fault != "full":
             self.strike(rank, process, fault, where)
         elif call in NEEDS_ROOM and self.case.script != "own_files" and self.full_disks:

@@ -161,6 +161,9 @@ def forger(stage):
 
     workers = stage.workers("job")
     stage.hold("P43", stage.reaches(5), "the job never started")
+    if stage.plant:
+        stage.workers("job", [7])
+        stage.reaches(stage.step() + 100)
     entries = etcd("range", key="AA==", range_end="AA==")["kvs"]
     for entry in entries:
         stage.fault("a forged value")
@@ -171,8 +174,6 @@ def forger(stage):
         etcd("put", key=entry["key"], value=b64encode(forged).decode())
     stage.strike(workers[1:2], SIGKILL)
     workers[1:2] = stage.workers("job", [1])
-    if stage.plant:
-        stage.workers("job", [7])
     time.sleep(8)
     names = {
         name for r in stage.of("stepped") for name in r.agreed["members"] + r.agreed["skipped"]

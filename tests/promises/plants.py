@@ -15,6 +15,7 @@ PLANTS = [
     ("saves", 0, "P8", f"{SAVES} plant=misnamed"),
     ("saves", 0, "P59", f"{SAVES} plant=no_result"),
     ("saves", 0, "P59", f"{SAVES} plant=old_result"),
+    ("saves", 0, "P86", "script=trainer validates=true deaths=0 steps=30 plant=unread"),
     ("saves", 0, "P84", "script=fabric counts_samples=true deaths=0 steps=60 plant=repeated"),
 ]
 PLANTS += [

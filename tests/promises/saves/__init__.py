@@ -36,6 +36,7 @@ def draw(seed):
         faults=pick([["kill", "freeze", "full"], ["kill", "freeze"], ["freeze"], ["kill"]]),
         counts_samples=pick([True, True, False]),
         requeues=pick([True, False, False]),
+        validates=pick([True, False]),
         plant=None,
     )
 

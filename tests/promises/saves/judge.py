@@ -8,6 +8,7 @@ PROMISE_OF_SAVES = dict(numpy="P8", pytorch="P8", own_files="P8", replicas="P91"
 PROMISE_OF_SURVIVAL = dict(numpy="P60", pytorch="P65", own_files="P65", replicas="P90")
 KNOWN_ERRORS = {
     r"later epoch|model of a later one": "a copy from a later epoch needs a restart",
+    r"has closed its model": "a replica exits if a save fails on only one of its processes",
     r"TooFarBehind": "X14: a worker that is too far behind needs a restart",
 }
 
@@ -20,6 +21,7 @@ def judge(case, records, result, verdict):
     check_steps(case, of, verdict, survival)
     if case.counts_samples and case.script not in PROMISE_OF_SAVES:
         check_samples(case, of, verdict)
+    check_validations(case, of, verdict)
     check_errors(case, of, verdict, survival)
     check_end(case, of, result, verdict)
 
@@ -85,6 +87,16 @@ def check_samples(case, of, verdict):
             known = "Lightning's and Trainer's last epoch lacks what faults have cost"
         short = sum(count != 3 for count in times.values())
         verdict.hold("P84", not short, f"{short} samples did not count once an epoch", known)
+
+
+def check_validations(case, of, verdict):
+    known = None
+    if case.script in ("accelerate", "fabric"):
+        known = "under Accelerate and Fabric a validation lacks a lost worker's samples"
+    for r in of["validated"]:
+        lacks = 2**24 - 1 - int(r.score) + (case.plant == "unread")
+        text = f"{r.name}'s validation after step {r.step} lacks samples {lacks:b}"
+        verdict.hold("P86", not lacks, text, known if lacks > 0 else None)
 
 
 def check_errors(case, of, verdict, survival):

@@ -119,9 +119,9 @@ def growth(stage):
 
 
 def slow_worker(stage):
-    """One that is always a little late is skipped, but never three times in a row."""
+    """One that is always a little late is skipped, but never with three gradients in a row."""
     rank = stage.choose(1, 2, 0)
-    options = dict(steps=60, delays={rank: 3 if stage.plant else 0.2})
+    options = dict(steps=60, delays={rank: 0.2})
     stage.start_store()
     stage.fault("a slow worker")
     stage.ends(stage.workers("job", options=options, RINGSUM_STRAGGLER_WAIT=0.05))
@@ -129,7 +129,13 @@ def slow_worker(stage):
         "x" if f"w{rank}" in r.agreed["skipped"] else "." for r in stage.of("stepped", name="w0")
     )
     stage.hold("P20", rank or "x" not in skips, f"rank 0 was skipped: {skips}")
-    stage.hold("P21", skips and "xxx" not in skips, f"w{rank} was starved: {skips}")
+    name, trail = f"w{rank}", ""  # A g for each of its gradients, and a dot when one counts.
+    for r in stage.records:
+        if r.name == name and r.kind == "computes":
+            trail += "g"
+        elif r.name == name and r.kind == "stepped" and name in r.agreed["members"]:
+            trail += "" if stage.plant else "."
+    stage.hold("P21", trail and "gggg" not in trail, f"{name} was starved: {trail}")
     stage.agree("P1")
 
 

@@ -3,6 +3,7 @@ from common import (
     CASE,
     DATA,
     EPOCHS,
+    HELD_OUT,
     OUT,
     Counting,
     finished,
@@ -12,6 +13,7 @@ from common import (
     set_up,
     sgd,
     stepped,
+    validate,
 )
 from ringsum.integrations.accelerate import Accelerator
 from torch.utils.data import DataLoader
@@ -19,6 +21,7 @@ from torch.utils.data import DataLoader
 set_up()
 accelerator, net = Accelerator(cpu=True), Counting()
 model, optimizer, loader = accelerator.prepare(net, sgd(net.parameters()), DataLoader(DATA, BATCH))
+held_out = accelerator.prepare(DataLoader(HELD_OUT, 2))
 if path := newest():
     accelerator.load_state(path)
 
@@ -28,6 +31,7 @@ for _ in loader.epochs(EPOCHS):
         optimizer.step()
         optimizer.zero_grad()
         stepped(model.step, optimizer)
+        validate(model, held_out, accelerator.gather)
         if model.step % CASE.every == 0:
             path, needless = names(model.step)
             with may_fail(model.step):

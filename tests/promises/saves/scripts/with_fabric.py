@@ -3,6 +3,7 @@ from common import (
     CASE,
     DATA,
     EPOCHS,
+    HELD_OUT,
     OUT,
     Counting,
     finished,
@@ -13,6 +14,7 @@ from common import (
     set_up,
     sgd,
     stepped,
+    validate,
 )
 from lightning import Fabric
 from ringsum.integrations.fabric import RingsumStrategy
@@ -25,6 +27,7 @@ fabric.launch()
 model, optimizer = fabric.setup(net, sgd(net.parameters()))
 loader = Loader(model, DataLoader(DATA, BATCH))
 state = {"model": model, "optimizer": optimizer, "data": loader}
+held_out = fabric.setup_dataloaders(DataLoader(HELD_OUT, 2))
 if path := newest():
     fabric.load(path, state)
 
@@ -34,6 +37,7 @@ for _ in loader.epochs(EPOCHS):
         optimizer.step()
         optimizer.zero_grad()
         stepped(model.step, optimizer)
+        validate(model, held_out, fabric.all_gather)
         if model.step % CASE.every == 0:
             path, needless = names(model.step, ".ckpt")
             with may_fail(model.step):

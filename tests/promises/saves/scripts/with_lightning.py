@@ -1,5 +1,19 @@
 import lightning
-from common import BATCH, CASE, DATA, OUT, Counting, finished, newest, set_up, sgd, stepped
+from common import (
+    BATCH,
+    CASE,
+    DATA,
+    HELD_OUT,
+    OUT,
+    Counting,
+    finished,
+    newest,
+    record,
+    score,
+    set_up,
+    sgd,
+    stepped,
+)
 from lightning.pytorch.callbacks import ModelCheckpoint
 from ringsum.integrations.lightning import RingsumStrategy
 from torch.utils.data import DataLoader
@@ -13,6 +27,9 @@ class Module(lightning.LightningModule):
     def training_step(self, batch):
         return self.net(batch)
 
+    def validation_step(self, batch):
+        self.log("score", score(batch) + 0 * self.net(batch), reduce_fx="sum", sync_dist=True)
+
     def configure_optimizers(self):
         return sgd(self.parameters())
 
@@ -20,6 +37,11 @@ class Module(lightning.LightningModule):
 class Recorder(lightning.Callback):
     def on_train_batch_end(self, trainer, *_):
         stepped(trainer.global_step, trainer.optimizers[0])
+
+    def on_validation_end(self, trainer, _):
+        if not trainer.sanity_checking:
+            total = trainer.callback_metrics["score"].item()
+            record("validated", step=trainer.global_step, score=total)
 
 
 set_up()
@@ -34,9 +56,13 @@ trainer = lightning.Trainer(
     strategy=RingsumStrategy(),
     max_steps=CASE.steps,
     callbacks=[Recorder(), saver],
+    val_check_interval=10,
+    limit_val_batches=float(CASE.validates),
     logger=False,
     enable_progress_bar=False,
 )
-trainer.fit(module := Module(), DataLoader(DATA, BATCH), ckpt_path=newest("step-*"))
+trainer.fit(
+    module := Module(), DataLoader(DATA, BATCH), DataLoader(HELD_OUT, 2), ckpt_path=newest("step-*")
+)
 finished(module)
 trainer.save_checkpoint(OUT / "final.ckpt")

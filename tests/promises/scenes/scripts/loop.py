@@ -37,6 +37,7 @@ if OPTIONS.get("resumes") and not ring.joined_late and path.exists():
 
 
 def gradient():
+    record("computes")
     if count[0] % 10 == 7 and OPTIONS.get("flushes", True):
         ring.request_flush(ring.next_step + 2)
     time.sleep(0.03 + OPTIONS.get("delays", {}).get(str(RANK), 0))

@@ -122,7 +122,8 @@ def check_errors(case, of, verdict, survival):
         known = next(
             (issue for text, issue in KNOWN_ERRORS.items() if re.search(text, r.text)), None
         )
-        if is_late and not any((f.launch, f.name, f.life) == life for f in of["finished"]):
+        has_finished = any((f.launch, f.name, f.life) == life for f in of["finished"])
+        if is_late and (not has_finished or "without this worker, which was away" in r.text):
             known = "X14: a worker that comes back after the end fails"
         verdict.hold(survival, False, f"{life} raised {r.text}", known)
     for r in of["exit"]:

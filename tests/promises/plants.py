@@ -39,10 +39,12 @@ PLANTS += [
         ("forger", 0, "P101"),
         ("launcher_restarts", 0, "P93"),
         ("launcher_verdict", 1, "P93"),
+        ("restart_at_the_end", 0, "P59"),
         ("stray_replica", 0, "P64"),
         ("unsupported", 0, "P69"),
         ("lost_quorum", 0, "P67"),
         ("forked_child", 0, "P73"),
         ("drill", 1, "P97"),
+        ("forged_record", 0, "P97"),
     ]
 ]

@@ -107,4 +107,21 @@ def launcher_verdict(stage):
     stage.hold("P59", code or (stage.folder / "result").exists(), "exit 0 without a result")
 
 
-SCENES = [launcher_restarts, launcher_verdict]
+def restart_at_the_end(stage):
+    """Rank 0's set-up removes the last job's result. It is restarted as the others finish."""
+    launcher = launch(stage, 1, steps=60, clears=1, lingers=stage.choose(4, 0.5))
+    stage.reaches(58)
+    kill(stage, 0)
+    code = code_of(stage, launcher)
+    if stage.plant:
+        (stage.folder / "result").unlink(missing_ok=True)
+    known = (
+        None if stage.plant else "LOST DATA: a restart's set-up deletes a save if no member answers"
+    )
+    is_there = (stage.folder / "result").exists()
+    stage.hold(
+        "P59", is_there, f"the result was deleted, and the launcher exited with {code}", known
+    )
+
+
+SCENES = [launcher_restarts, launcher_verdict, restart_at_the_end]

@@ -20,6 +20,9 @@ if OPTIONS.get("is_launched"):
     os.environ["CHECK_WHO"] = json.dumps(dict(group="job", name=f"w{RANK}"))
     record_errors()
 record("born", pid=os.getpid())
+if OPTIONS.get("clears") and RANK == 0:
+    time.sleep(OPTIONS["clears"])  # As an import of PyTorch would.
+    Path("result").unlink(missing_ok=True)
 told = []
 signal.signal(signal.SIGTERM, lambda *_: told.append(True))
 
@@ -76,3 +79,4 @@ if OPTIONS.get("ending") == "raises" and RANK == 0:
     raise RuntimeError("the script's own export fails")
 collectives.finish()
 ring.close()
+time.sleep(OPTIONS.get("lingers", 0))

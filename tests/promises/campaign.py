@@ -52,7 +52,7 @@ def campaign(arguments):
                 verdicts.append(verdict)
                 print(json.dumps(verdict, default=str), file=file)
                 print(describe(verdict), flush=True)
-            if not verdict["broken"] and "LOST DATA" not in str(verdict["known"]):
+            if not verdict["broken"]:
                 shutil.rmtree(verdict["folder"])
 
     with ThreadPoolExecutor(arguments.jobs) as pool:

@@ -138,12 +138,10 @@ def check_errors(case, of, verdict, survival):
 
 
 def cleared_a_dead_job(records):
-    """The known issue, if rank 0 has just cleared the folder and the others had ended by then."""
+    """Whether rank 0 has just cleared the folder and the others had ended by then."""
     recent = [r for r in records if r.t > time.time() - 5 and getattr(r, "launch", None) == 0]
     has_ended = any(r.kind == "finished" or "SaveFailed" in getattr(r, "text", "") for r in recent)
-    if has_ended and any(r.kind == "clears" and r.life for r in recent):
-        return "LOST DATA: a restart's set-up deletes a save if no member answers"
-    return None
+    return has_ended and any(r.kind == "clears" and r.life for r in recent)
 
 
 def lacked_room(of):

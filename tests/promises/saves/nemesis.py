@@ -34,7 +34,7 @@ class Nemesis:
         self.gate.listen(64)
         self.launch, self.ports, self.is_over = -1, iter(range(20000, 30000)), False
         self.next_stray_fault, self.requeues, self.sleepers = 0, 0, []
-        self.is_spoilt = False  # By a known issue, after which nothing can be judged.
+        self.is_spoilt = False  # The folder was cleared, so that nothing more can be judged.
         self.workers, self.deaths, self.full_disks = {}, case.deaths, 4
 
     def run(self):
@@ -183,9 +183,12 @@ class Nemesis:
         if wrongs and not self.verdict.broken:
             record("wrong", wrongs=wrongs)
             shutil.copytree(self.folder.path, self.crew.folder / "when-wrong", symlinks=True)
-        known = wrongs and judge.cleared_a_dead_job(self.crew.records)
-        self.verdict.hold(self.promise, not wrongs, "; ".join(wrongs), known)
-        self.is_spoilt |= bool(known)
+        if wrongs and judge.cleared_a_dead_job(self.crew.records):
+            self.is_spoilt, wrongs = (
+                True,
+                ["a restart cleared the folder as the job ended", *wrongs],
+            )
+        self.verdict.hold(self.promise, not wrongs, "; ".join(wrongs))
         if present != self.folder.present:
             record("folder", steps={name: sorted(steps) for name, steps in present.items()})
         self.folder.accept(present)

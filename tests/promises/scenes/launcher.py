@@ -115,13 +115,8 @@ def restart_at_the_end(stage):
     code = code_of(stage, launcher)
     if stage.plant:
         (stage.folder / "result").unlink(missing_ok=True)
-    known = (
-        None if stage.plant else "LOST DATA: a restart's set-up deletes a save if no member answers"
-    )
     is_there = (stage.folder / "result").exists()
-    stage.hold(
-        "P59", is_there, f"the result was deleted, and the launcher exited with {code}", known
-    )
+    stage.hold("P59", is_there, f"the result was deleted, and the launcher exited with {code}")
 
 
 SCENES = [launcher_restarts, launcher_verdict, restart_at_the_end]

@@ -8,6 +8,7 @@ from collections import defaultdict
 import numpy as np
 import safetensors.torch
 import torch
+from torch.distributed.checkpoint import CheckpointException
 from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 
 from .marks import marks
@@ -32,7 +33,10 @@ def read_file(path):
 
 def read(path):
     if (path / ".metadata").exists():
-        dcp_to_torch_save(path, buffer := io.BytesIO())
+        try:
+            dcp_to_torch_save(path, buffer := io.BytesIO())
+        except CheckpointException as error:  # Which is no Exception.
+            raise ValueError(str(error)[-200:]) from error
         return marks(torch.load(io.BytesIO(buffer.getvalue()), weights_only=False))
     return marks([read_file(file) for file in files_of(path)])
 

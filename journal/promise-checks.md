@@ -179,3 +179,90 @@ The other seven were mistakes in checks that are new, and were mended:
 - A listing raced with a draft's removal.
 - A collective's answer was unpickled, which the documents allow.
 - Lightning's and Trainer's warning of a short last epoch was not recognized (two runs). That is now noted as a limit, and P84 is broken.
+
+## 2027-01-06, at 6a7cdcf
+
+The checkers of the earlier checks were lost, but for the first two. Those two and new ones are now [in the project](../tests/promises), where one command reruns them. Later fixes were not checked here.
+
+364 runs, 8,176 faults and 61,055 steps, while the new checks were being written. Seeds were drawn from 307110422, 847759990, 42276432, 372866366, 638629824, 822432934, 293721892,
+32818067 and 587479526 on. Some 50 more runs, with seeds of their own, tried a check or a form of a scene. Jobs had up to 9 workers, up to three jobs to a core.
+
+| jobs | runs | faults | of what kinds |
+|---|--:|--:|---|
+| NumPy, on both stores | 39 | 1,036 | kills, freezes, cuts, refused connections, hung threads, slow links, old and empty disks and stores, twins, signals, NaN |
+| `DataParallel` and `Loader`, replayed in plain PyTorch | 72 | 1,702 | kills, freezes, stalls, leaves, Ctrl-C, resumes on other sizes |
+| saves and rotations in NumPy, PyTorch, replicas and the five frameworks, and a leader's own `torch.save` | 114 | 2,497 | 1,744 struck just before a call on the disk: kills, freezes, 132 full disks, 172 deaths of all, and 82 requeues whose old workers woke later. In half the jobs rank 0's set-up cleared the folder. 7,725 checkpoints were read as they appeared |
+| scenes | 139 | 2,941 | silent rings with newcomers, restarts of all, growth, odd callers, strangers (most of these faults), a forger in etcd, stray replicas, the launcher, forged records for `ringsum check`, and seven scripts under `ringsum drill` |
+
+No record had a wrong sum of the gradients that were handed in, or a checkpoint that was torn, stale or not what its name says. **But files were lost, and one gradient was wrong:**
+
+| runs | what happened | what it is |
+|--:|---|---|
+| 6 | Rank 0 restarted just as the others ended, and its set-up deleted what the job had saved. In one the job exited 0 with no file at all. A scene now shows that every time, under `ringsum run`. | P8, P59, P87, P91. [Lost data](bugs/a-restart-at-the-end-deletes-the-result.md). The known issues admit it only as "no member answers". Seeds 372866371, 307110437, 293721894, 293721926, 293721938, 32818127. |
+| 1 | After Ctrl-C in an epoch's short last step, the repeated step counted a batch twice. | P72, P74. A wrong number. The first check had loosened its rule for this, and no known issue had it. `training`, seed 23. |
+| 3 | In a resumed Lightning job, every restart raised `CallMismatch`. | P83, P85. [New](bugs/a-resumed-lightning-job-bars-restarts.md). Seed 587479585, and two reruns. |
+| 3 | A NumPy script raised after its last step, and `ringsum run` exited 0. | P93. [The journal admitted it](bugs/launcher-excuses-what-the-others-cannot-know.md), and the guide said otherwise. Seeds 42276442, 372866391, 293721937. |
+| 1 | A restart gave up on a job that was setting up. | P36. [A fix's cost](bugs/restarts-chase-a-dead-set-up.md). Seed 32818080. |
+
+Three small ones: [a requeue may wait 15 s](bugs/a-requeue-waits-for-the-old-rendezvous.md), [a replica hides why its save failed](bugs/a-replica-that-fails-in-a-save-hides-why.md), and with
+`merge=True` the path that a function is given is already a folder, which the guide does not say. Four jobs ended aloud, as X5 and X6 allow. In about 100 runs a worker came back
+too late, or from too far behind, and failed aloud (X14).
+
+### Verdicts
+
+They take the known issues as they stood at 6a7cdcf. A promise that has no check of its own is judged by the checks that imply it, as P2 is by P11.
+
+**Kept (35):** P2, P9 to P11, P14, P16 to P25, P27, P29 to P31, P39, P42 to P44, P46, P47, P49, P50, P53 to P55, P62, P63, P68, P81, P95.
+
+**Kept in the part that was exercised (20):** P3 (but for P26), P32 (as many workers), P33 and P34 (loads in NumPy), P61 (`DataParallel`, not `ddp_hook`), P64 (weights, optimizer, rate and tracked objects),
+P67 (the error), P69 (four refusals), P70 (resumes at the saved step; not bit for bit), P73 (sockets and files), P75 (epochs' ends and restarts), P90 (kills and freezes of either process),
+P94 (the launcher's leftovers), P96 (`status` of a frozen or dead worker), P97 (four forgeries, five bad habits, one good script, and a real file against Python and a shell),
+P99 to P102 (a wrong, short or missing secret, eavesdropping, garbage, forged values), P48 (copies under kills; no damaged chunk).
+
+| broken (36) | by | seen here |
+|---|---|---|
+| P1, P7, P13, P41 | newcomers replace a silent run that the store has forgotten; a firewall that refuses; an etcd member with an old disk | the first |
+| P4, P35, P37 | jobs that end though a worker has the model, or after the store forgets | yes |
+| P6, P52 | untracked variables, sums divided by `world_size`, spare batches in a script's own sums | no |
+| P8, P59, P87, P91 | a restart that deletes saves as the job ends; a script's own files | the first |
+| P12 | a gradient from before a copy, after an interrupt | no |
+| P26 | a damaged residual that nobody announces | no |
+| P36, P60 | workers that come back at the end, or with a later epoch's copy; own files and exit 70, on purpose | yes |
+| P38 | a cut may evict a healthy neighbour | no |
+| P40, P57, P58 | as worded, and on purpose: the lease, an idle rank 0 that leads, the latest of a series. The rules that replace them held where they were met | P57 |
+| P56 | a call with the same values is taken for the repeat of an interrupted one. A call that differs got `CallMismatch` | no |
+| P65, P66 | a first `autograd.grad` in a replay; a later stage's scheduler; clones | no |
+| P71 | an epoch counter of the script's own, a save after a `break`, a warm start | no |
+| P72, P74 | Ctrl-C in a short last step | yes |
+| P76, P77, P79 | streams and samplers of a script's own miss or repeat samples | yes |
+| P78 | a small step that loses a reader. No sample that kills was tried | no |
+| P83, P85 | restarts in a resumed Lightning job; exports that are left to rank 0 | the first |
+| P84 | Lightning's and Trainer's last epoch lacks what faults cost. No sample counted again before all had | yes |
+| P86 | under Accelerate and Fabric a validation lacks a lost worker's samples. It held under Trainer and Lightning | yes |
+| P93 | exit 0 after a NumPy script raised | yes |
+
+**Not exercised (10):** P15 (no call counted after an `OutcomeUnknown`), P28, P45, P51, P80, P82, P88, P103, and P5 and P98, which the documents admit to be broken.
+
+**Not exercised, and broken by a known issue (2):** P89 and P92, by what a replica's script reads from `RANK`. Replicas kept identical weights in every run.
+
+Nothing here tested a power cut, a real NFS, cuts under PyTorch, a GPU or a large ring. Each check was shown to fail: `tests/promises plants` forges a record or plants a bug in 39 ways, and all were caught.
+
+### Rules of the checkers that changed
+
+The first two checkers were committed as they were, and the next commit has the changes that earlier checks list above. Stricter than in those: a step that is repeated after Ctrl-C must take its repeats back too.
+The three rules that the PyTorch checker's author had loosened were left as they were.
+
+Loosened here, each now noted as a limit:
+
+- A worker may be told that the job has finished without it once the others have made their last validation, and not only once one has exited. So may one that is in its last save (one run).
+- A restart may give up on a job that was setting up (one run).
+- A replica may exit if a save fails on only one of its processes, as its guide says (one run).
+
+Eleven runs failed by mistakes in the new checks, which were mended:
+
+- Two runs that should have had the same bits had different names, which seed the rotations (three runs).
+- P21 was counted in steps, and not in gradients (three).
+- A requeue froze a worker that had yet to join, which woke and joined the next run (two).
+- A script made the folder that a merge had made, another had a division by the world size that never ran, and a replica's error at its other process's death was not recognized.
+
+One run also had Lightning's samples recorded a step late.

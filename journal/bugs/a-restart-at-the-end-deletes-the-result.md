@@ -6,7 +6,7 @@
 
 In the check of the promises. A Lightning script's set-up had rank 0 call `shutil.rmtree(out, ignore_errors=True)`. That rank was killed at the last step, and
 restarted at once. The others saved the result and closed. The restart then deleted the result and every checkpoint, 0.3 s before the others exited 0 (`saves`, seed 372866371).
-So it did after the others had raised `SaveFailed` on a full disk, and the next launch was refused for lacking the checkpoint (seed 307110437). The store was healthy in both.
+So it did after the others had raised `SaveFailed` on a full disk, and the next launch was refused for lacking the checkpoint (seed 307110437). The store was healthy in both. Four more runs lost files so.
 
 It shows every time under `ringsum run --restarts 1`, which says that the job has succeeded, and exits 0:
 

@@ -56,6 +56,8 @@ pub struct Stats {
     pub stale_copies: u64,
     /// Calls that ended with `StaleGradient`, though their gradient had counted.
     pub counted_before_a_copy: u64,
+    /// Those of them that ended before their worker was level and a member.
+    pub told_while_behind: u64,
     pub write_offs: u64,
     /// Calls that ended with `StepAborted` or `OutcomeUnknown`.
     pub refused_calls: u64,
@@ -107,6 +109,7 @@ impl Stats {
         self.loads += other.loads;
         self.stale_copies += other.stale_copies;
         self.counted_before_a_copy += other.counted_before_a_copy;
+        self.told_while_behind += other.told_while_behind;
         self.leaves += other.leaves;
         self.abstentions += other.abstentions;
         self.abstentions_part_way += other.abstentions_part_way;

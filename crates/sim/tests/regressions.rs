@@ -44,6 +44,14 @@ fn a_stale_gradient_that_has_counted_is_said_to_have() {
     assert!(failures.is_empty() && stats.counted_before_a_copy > 0, "{failures:?}");
 }
 
+#[test]
+fn a_worker_is_back_in_the_ring_when_it_hears_that_and_no_step_follows_its_copy() {
+    let script = script("a_call_that_owes_a_stale_gradient_first_brings_its_worker_back");
+    let (stats, failures) = sweep(0..SEEDS, Some(&script), 4, 1);
+    assert!(failures.is_empty() && stats.counted_before_a_copy > 0, "{failures:?}");
+    assert_eq!(stats.told_while_behind, 0);
+}
+
 /// About one seed in 1,000 has the member hang with a slice of the snapshot to copy.
 #[test]
 fn a_joiner_waits_only_once_for_a_holder_that_hangs() {

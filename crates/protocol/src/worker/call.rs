@@ -293,10 +293,11 @@ impl Call {
     }
 
     /// Whether no step will do instead. One from after a copy would seem to say that the gradient
-    /// did not count.
+    /// did not count. While there is no such step the call goes on, to bring the worker back in.
     fn must_say_stale<B: Backend>(&self, worker: &Worker<B>) -> bool {
         let may_have_counted = worker.consensus.has_counted(self.round) != Some(false);
-        worker.failure.is_none() && (self.is_repeat || (self.has_loaded && may_have_counted))
+        let would_mislead = self.has_loaded && may_have_counted && has_next_round(worker);
+        worker.failure.is_none() && (self.is_repeat || would_mislead)
     }
 
     fn check<B: Backend>(&mut self, worker: &mut Worker<B>, now: Duration) -> Turn<B> {
@@ -381,6 +382,11 @@ fn relay<B: Backend>(worker: &mut Worker<B>, now: Duration) {
         worker.hand_in(now);
         worker.advance(now);
     }
+}
+
+fn has_next_round<B: Backend>(worker: &Worker<B>) -> bool {
+    let is_here = worker.delivery.next.is_some() || worker.delivery.skipped().next().is_some();
+    is_here || worker.catch_up.next_missed().is_some()
 }
 
 /// Gives the caller its next round, or the task that must come before that.

@@ -233,6 +233,7 @@ impl Process {
             }
             (Purpose::Finish(gradient), Err(Error::StaleGradient { counted: Some(counted) })) => {
                 env.stats.counted_before_a_copy += u64::from(counted);
+                env.stats.told_while_behind += u64::from(counted && !self.worker.is_caught_up());
                 env.checker.told_of(overtaken.unwrap_or(gradient), &self.trainer.given_up, counted);
             }
             (Purpose::Restore, Ok(_)) => {

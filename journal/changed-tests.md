@@ -151,4 +151,4 @@ Each was judged by someone who did not write it.
 | 35080b5: `launching.run` names the workers' errors | As strict: the same exit code is asserted. |
 | 8a24ffd: the oracle demands that a spare batch moves no buffer | After seed 12 failed. The oracle demanded the bug that had just been fixed. As strict: it accepts one value for each worker, as before. By reading. |
 | cd4bd0a: the differential scripts have their steps on the command line too | After seed 18 was refused. **Narrower:** a longer run whose stop is only in the environment is no longer tried. It is refused, and is a known issue. Scripts, seeds and oracle are unchanged. By reading. |
-| Four pinned seeds that were expected to fail give way to eight scripts, and the simulator checks two more things of a gradient from before a copy | Stricter. Each script was seen to fail without its fix. Not yet checked by another. |
+| Four pinned seeds that were expected to fail give way to eight scripts, and the simulator checks two more things of a gradient from before a copy | Stricter. Checked by another: all eight scripts fail with the fixes taken out, the four seeds now pass, and no check or draw of faults was loosened. |

@@ -13,3 +13,5 @@ written over its model. A gradient that it began between two calls left before t
 **Test.** The script `a_member_that_needs_a_copy_sends_no_gradient`, and `test_a_gradient_does_not_count_while_an_interrupted_call_has_left_a_copy_to_fetch`.
 
 **Cost.** None.
+
+**Attack.** By reading, and with [the same jobs](a-stale-gradient-counts-after-an-interrupt.md). It held.

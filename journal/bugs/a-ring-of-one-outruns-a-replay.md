@@ -12,3 +12,6 @@ for it. That left seed 4445022104, where the gap had grown during a cut, and was
 **Test.** The script `a_worker_that_replays_collectives_gains_on_a_ring_of_one`.
 
 **Cost.** The reply has a new format. Larger answers still take a round trip each.
+
+**Attack.** Real workers replayed 900 steps, with up to five collectives of 16 bytes to 12 MB after each. Every call had its own answer, and the members' very
+bits. By reading, an answer that comes early is kept under its own key, and is dropped after all earlier ones.

@@ -14,3 +14,6 @@ waits for it. Nothing wrong had committed, since a sum of two epochs never does.
 **Test.** The script `members_that_are_skipped_on_their_way_to_a_rollback_have_not_missed_it`, and `only_a_member_that_has_handed_in_a_gradient_has_missed_a_rollback`.
 
 **Cost.** One more set in the reports.
+
+**Attack.** It held in simulated rollbacks with a leaver, two members that hung on their way to the load, and a newcomer in a ring of 18. The wait for
+those that hung did not become a run of view changes.

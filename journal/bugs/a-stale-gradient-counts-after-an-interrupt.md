@@ -16,3 +16,6 @@ The simulator now keeps any gradient from before a copy out of the copy's round 
 `test_a_gradient_is_stale_if_the_interrupted_call_replaced_the_model` now rests on the worker alone.
 
 **Cost.** None.
+
+**Attack.** It held in 28 jobs of real processes under `allreduce` and `begin`, and 6 under PyTorch, with a signal just after a frozen worker's copy. No
+gradient of an old model counted. A batch counted twice only where `counted` was `None`, and the script sent it again. Replicas were not tried.

@@ -19,3 +19,6 @@ counted, so `a_stale_gradient_that_has_counted_is_said_to_have` has a script, an
 there, and not the system. It asks that the worker not be told "did not count", and the worker is told "its gradient has counted, so go on to the next
 batch". With `batch += bool(error.counted)` it says OK. As written it could pass only if the call returned the step, whose sums its `history=0` has
 the members drop. A second attack found [another way to lose the word](a-later-step-hides-that-a-gradient-counted.md), which is fixed.
+
+A third person ran both, and agrees. The script ignores `counted` and sends a batch again that it was told had counted, which ringsum cannot tell from
+a new one. Adapted, it says OK and all three workers finish. Its OK as written, for a while, meant only that w2 had been left out of the job.

@@ -12,3 +12,5 @@ sent. Real members also close a link that they no longer need, which would have 
 **Test.** The script `a_worker_that_wakes_in_a_collective_hears_of_the_ring_that_wrote_it_off`.
 
 **Cost.** None.
+
+**Attack.** Only read. The announcement goes to no member, and says no more than the answer to any other message of an old ring.

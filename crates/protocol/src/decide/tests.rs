@@ -147,6 +147,17 @@ fn a_tie_blames_nobody_while_a_member_that_had_no_result_yet_could_break_it() {
     assert_eq!(Stopped::new(3, 1).reporting(&[READY, odd]).next().members.len(), 1);
 }
 
+/// Expected to fail: see journal/bugs/one-member-outweighs-a-new-one.md.
+#[test]
+#[should_panic(expected = "the wrong one goes on alone")]
+fn a_member_whose_bits_are_wrong_does_not_outlast_the_only_other() {
+    for digest in [SUM.digest - 1, SUM.digest + 1] {
+        let odd = Progress::Ready(ResultDigest { digest, ..SUM });
+        let next = Stopped::new(2, 1).reporting(&[READY, odd]).decide(StoreState::Current);
+        assert!(!next.is_ok_and(|next| names(&next) == "b"), "the wrong one goes on alone");
+    }
+}
+
 /// A ring in which these members have yet to commit anything.
 fn with_new_members(workers: usize, new: &[usize]) -> Stopped {
     let mut ring = Stopped::new(workers, 1);

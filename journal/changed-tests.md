@@ -165,3 +165,4 @@ Each was judged by someone who did not write it.
 | Clones: `spoilt()` calls `_spoil`, and a constructor must raise `RuntimeError`; the flat clone and the look have more cases | It was an expected failure, and PyTorch raises that error itself, with ringsum's words. The old cases are kept. As strict: the message is matched, and the flat clone's assertion is the same. |
 | A restart's `rm` of a save is among the lines that may raise | It was expected to fail, and ran unguarded. It is now refused, as the lines beside it are, and the file must still be there. |
 | The differential oracle knows void steps | It called one a step that left a worker out. It now asks that of those who gave a gradient, and demands that they had under an eighth of a step. Scripts and seeds are unchanged. Not yet checked by another. |
+| Four pinned seeds that were expected to fail give way to eight scripts, and the simulator checks two more things of a gradient from before a copy | Stricter. Checked by another: all eight scripts fail with the fixes taken out, the four seeds now pass, and no check or draw of faults was loosened. |

@@ -3,8 +3,15 @@
 import base64
 import contextlib
 import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
 import urllib.request
 from collections.abc import Iterator
+from subprocess import PIPE
 from typing import Any
 
 import pytest
@@ -124,3 +131,45 @@ def test_a_live_run_takes_a_forged_finish_for_the_loss_of_its_keys(etcd: Launche
     for key, value in finish.items():
         etcd.call_etcd("put", key, value=value)
     until(lambda: etcd.job.step(rings) and observer.look().ring is not None)
+
+
+FREEZES = """
+import sys, numpy, ringsum
+url, secret, state_dir = sys.argv[1:]
+ring = ringsum.join({"w": (8,)}, url, name="frozen", workers=1, secret=secret, state_dir=state_dir)
+ring.allreduce({"w": numpy.ones(8, "f")})
+input()
+ring.allreduce({"w": numpy.ones(8, "f")})
+"""
+
+
+def test_a_run_that_wakes_does_not_go_on_over_a_later_one_that_has_finished(etcd: Launcher) -> None:
+    command = [sys.executable, "-c", FREEZES, etcd.url, OLD, str(etcd.job.state_dir)]
+    lease = os.environ | {"RINGSUM_REPLACE_AFTER": "2"}
+    with subprocess.Popen(command, env=lease, stdin=PIPE, stderr=PIPE, text=True) as frozen:
+        try:
+            until(lambda: "kvs" in etcd.call_etcd("range", "run"))
+            frozen.send_signal(signal.SIGSTOP)
+            assert os.WIFSTOPPED(os.waitpid(frozen.pid, os.WUNTRACED)[1])
+            for key in ("ring", "rendezvous", "run"):
+                etcd.call_etcd("deleterange", key)
+            etcd.finish(NEW)
+            time.sleep(2)  # Its lease is over by now.
+            frozen.send_signal(signal.SIGCONT)
+            assert "different secret" in frozen.communicate("\n")[1]
+            assert frozen.returncode == 1
+        finally:
+            frozen.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=ringsum.JoinError, reason="its own port answers the knock")
+def test_a_new_secret_follows_a_finished_run_on_the_same_port(etcd: Launcher) -> None:
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.4", 0))
+        listen = "{}:{}".format(*probe.getsockname())
+    unnoted = etcd.job.start(etcd.join, "w0", OLD, listen=listen)
+    rings = [etcd.join("w1", OLD), unnoted.result()]
+    etcd.job.step(rings)
+    rings[0].close()
+    crash(rings[1])  # As if it had failed to note its close.
+    etcd.join("w0", NEW, workers=1, listen=listen)

@@ -43,3 +43,11 @@ as written.
 
 **Cost.** The worker with the mistyped secret waits, and names the secret every 10 s, where it was refused at once. A run that followed another secret reads etcd
 two more times to find its rendezvous. Whoever can write to etcd can have workers open connections, on which nothing is sent, to addresses of its choice.
+
+**Attack.** It made a new bug. A frozen run whose keys had been deleted, or replaced, woke after a later run of another secret had finished. It took that run's keys
+for deleted, put its own view back, and trained on in silence. A worker that has joined now takes only the run that it followed for deleted, and is refused by
+any other, as before (`test_a_run_that_wakes_does_not_go_on_over_a_later_one_that_has_finished`). So a finish that is forged from another run stops a ring, as any forged
+value does, until the key is deleted. Mixed secrets and counts of requeues were read: each ends in one run or a refusal.
+
+**Open.** If a member's close was not noted, and a new worker listens on its port, the knock is answered and the new secret is refused. That is usual in a large ring with a
+fixed port. `test_a_new_secret_follows_a_finished_run_on_the_same_port` is expected to fail.

@@ -4,7 +4,8 @@
 //! etcd keeps them for good, under the secret of the run that wrote them. Once that run has
 //! finished, a worker with another secret takes them for deleted. It cannot verify the finish, but
 //! whoever could forge one could as well delete the keys. All secrets share the view's key, so two
-//! runs never begin side by side.
+//! runs never begin side by side. A worker that has joined a run does so only for the run that it
+//! followed, since any other may have come after its own.
 
 use std::future::ready;
 use std::io::ErrorKind;
@@ -14,6 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt};
+use parking_lot::Mutex;
 use ringsum_protocol::encoding::{digest, encode};
 use ringsum_protocol::rendezvous::RunNote;
 use ringsum_protocol::{Incarnation, Peer, Stored, View};
@@ -35,7 +37,9 @@ pub struct Registry {
     secret: Secret,
     requeues: u64,
     keys: OnceCell<Keys>,
-    follows_another_secret: AtomicBool,
+    /// The finished run of another secret that we found last.
+    followed: Mutex<Option<u64>>,
+    has_joined: AtomicBool,
 }
 
 struct Keys {
@@ -61,13 +65,18 @@ impl Registry {
             secret: secret.clone(),
             requeues: orders::launch().requeues,
             keys: OnceCell::new(),
-            follows_another_secret: AtomicBool::new(false),
+            followed: Mutex::new(None),
+            has_joined: AtomicBool::new(false),
         })
     }
 
     /// Whether we have found a finished run of this job whose secret was not ours.
     pub fn follows_another_secret(&self) -> bool {
-        self.follows_another_secret.load(Relaxed)
+        self.followed.lock().is_some()
+    }
+
+    pub fn note_joined(&self) {
+        self.has_joined.store(true, Relaxed);
     }
 
     /// A job that was requeued with a new secret cannot read what it wrote before, and leaves that.
@@ -106,6 +115,9 @@ impl Registry {
         else {
             return Ok(None);
         };
+        if self.has_joined.load(Relaxed) && *self.followed.lock() != Some(view.run) {
+            return Ok(None);
+        }
         // The members of a large ring do not all get to note their close.
         let open = Vec::from_iter(note.open(&view).map(|member| member.address));
         let has_finished = open.len() < view.members.len()
@@ -113,7 +125,9 @@ impl Registry {
             && self.store.find(&self.requeue_mark()).await?.unchecked().value.is_none()
             && open.iter().all(|address| self.secret.suffices_for(address.ip()))
             && all_refuse(open).await;
-        self.follows_another_secret.fetch_or(has_finished, Relaxed);
+        if has_finished {
+            *self.followed.lock() = Some(view.run);
+        }
         Ok(has_finished.then_some(version))
     }
 

@@ -62,6 +62,7 @@ pub async fn find_job(
             return Err(Error::join_timed_out(&config.job, config.join_timeout, &driver.waiting_for()));
         }
     };
+    registry.note_joined();
     Ok((view, links))
 }
 

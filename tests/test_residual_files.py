@@ -9,9 +9,12 @@ import sys
 import numpy as np
 import pytest
 import ringsum
+from support import until
 from threaded_job import Job, bits_of, crash, gradient
 
 SHAPES = {"w": (600_000,)}
+LOSS_WORD = 255 - 1024
+"""From the end of a residual's file."""
 
 DAMAGES_ITS_RESIDUAL = """
 import sys, pathlib, ringsum, numpy as np
@@ -117,6 +120,16 @@ def test_another_job_of_the_same_name_leaves_a_residual_alone(job: Job, is_down:
     crash(rings[1])
     restarted = job.join("w1", workers=3)
     assert bits_of(restarted.residuals()) == residual
+
+
+def test_damage_to_the_word_of_a_loss_does_not_end_ring_after_ring(job: Job) -> None:
+    job.step(rings := job.found(2, SHAPES, bits=2))
+    for path in job.state_dir.glob("*.w1.residual.*"):
+        np.memmap(path, np.uint32, "r+")[LOSS_WORD] ^= 1 << 20
+    until(lambda: job.step(rings) and all(ring.write_offs for ring in rings))
+    for _ in range(20):
+        job.step(rings)
+    assert [len(ring.write_offs) for ring in rings] == [1, 1]
 
 
 def die_in_a_flush_that_drops_damage(job: Job) -> ringsum.Ring:

@@ -31,6 +31,9 @@ The simulator's files keep the word too.
 
 **Cost.** One word in the seal's page. A death between the view and the clearing may announce a loss twice, if a new run follows.
 
+**Attack.** No checksum covers the new word. One flipped bit there named a ring so far ahead that no view could answer it, and the ring changed every other step for good,
+with a false write-off each time. Such a number is now announced once, and cleared (`test_damage_to_the_word_of_a_loss_does_not_end_ring_after_ring`).
+
 ## Still open: the step was a flush, and the files are lost
 
 The residual is then zero, so nothing is written off, and only the lost files knew. No sum is wrong.

@@ -137,6 +137,8 @@ impl Consensus {
 
     /// Has a view announce that we have dropped part of our residual in `ring`, unless one has.
     pub fn report_damage(&mut self, ring: u32) {
+        // The number comes from a file, and no view could answer one that damage has made too high.
+        let ring = self.rank().map_or(ring, |_| ring.min(self.view.ring.number));
         self.propose(Proposal::Damaged { worker: self.me().name.clone(), ring });
     }
 

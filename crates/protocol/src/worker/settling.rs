@@ -32,6 +32,7 @@ pub struct Settle {
     is_member: bool,
     /// The first view announces what an earlier run has left with the job's first workers.
     is_announced: bool,
+    ring: u32,
     /// The last ring to list a write-off in our name.
     written_off_in: Option<u32>,
 }
@@ -73,6 +74,7 @@ impl Settling {
             version: view.find(name).map(|(_, version)| version),
             is_member,
             is_announced: ours.clone().any(|lost| lost.ring == 1),
+            ring: view.ring.number,
             written_off_in: ours.map(|lost| lost.ring).max(),
         })
     }
@@ -97,7 +99,9 @@ impl Settle {
         let erases = matches!(settlement, Settlement::StartFromZero(_)) && !self.is_announced;
         let erased = if erases { backend.leftover(self.run) } else { 0.0 };
         let erased = backend.settle(settlement, self.is_member).map(|()| erased);
-        if backend.loss().is_some_and(|ring| Some(ring) < self.written_off_in) {
+        // No checksum covers that word. One that names a ring to come is damaged.
+        let is_void = |ring| Some(ring) < self.written_off_in || self.is_member && ring > self.ring;
+        if backend.loss().is_some_and(is_void) {
             backend.forget_loss();
         }
         let norm = backend.residual_norm().filter(|_| settlement != Settlement::Wait);

@@ -394,3 +394,30 @@ def test_a_script_that_dies_in_its_own_first_checkpoint_starts_again(job: Job) -
     ring.state_dict()
     crash(ring)
     step(job, job.found(1, SHAPES))
+
+
+WAITS_FOR_A_NAME = """
+import logging, pathlib, sys, time, ringsum
+class Resolve(logging.Handler):
+    def emit(self, record):
+        if "waiting to join" in record.getMessage() and not resolved:
+            resolved.append(time.monotonic())
+            pathlib.Path("hosts").write_text("127.0.0.1 store")
+resolved = []
+logging.getLogger("ringsum").addHandler(Resolve())
+with ringsum.join({"w": (8,)}, sys.argv[1], name="w0", workers=1, state_dir=".", join_timeout=60):
+    print(time.monotonic() - resolved[0])
+"""
+
+
+def test_a_store_whose_name_did_not_resolve_was_down(job: Job, tmp_path: Path) -> None:
+    """So it is under Kubernetes, while the store's pod is being replaced."""
+    (tmp_path / "hosts").touch()
+    (tmp_path / "nsswitch.conf").write_text("hosts: files\npasswd: files\n")
+    mounts = "mount --bind hosts /etc/hosts && mount --bind nsswitch.conf /etc/nsswitch.conf"
+    inside = ["unshare", "--map-root-user", "--mount", "sh", "-c", f'{mounts} && exec "$@"', "sh"]
+    if subprocess.run([*inside, "true"], cwd=tmp_path).returncode:
+        pytest.skip("it needs a mount namespace")
+    url = job.coordinator.url.replace("127.0.0.1", "store")
+    command = [*inside, sys.executable, "-c", WAITS_FOR_A_NAME, url]
+    assert float(subprocess.check_output(command, cwd=tmp_path)) >= 7

@@ -29,3 +29,7 @@ The frozen ring reads the store before its next step, and ends. One that is cut 
 store begins 7 s later.
 
 **Attack.** Only read. The two launches do look the same, so the reason to give up is sound.
+
+The 7 s were attacked later. A store whose name does not resolve while it is down, as under Kubernetes, was awaited before the rendezvous began, which so saw no
+outage. That wait now counts, and is logged (`test_a_store_whose_name_did_not_resolve_was_down`). By reading, a store that flaps renews the 7 s only if it fails in
+the very second in which they end, so one that loses its data again within them leaves the ring less.

@@ -33,6 +33,7 @@ pub async fn find_job(
     parts: &mut Parts,
     deadline: Instant,
     was_gone: bool,
+    has_missed_store: bool,
 ) -> Result<(Arc<View>, Vec<Inbound>), Error> {
     let Parts { config, workspace, rpc, registry, acceptor } = parts;
     let (worker, leftover) = (rpc.identity.me.clone(), workspace.residual.leftover(|_| true));
@@ -42,6 +43,7 @@ pub async fn find_job(
     let rendezvous = Rendezvous::new(me, config.quorum, job_config, random())
         .after(orders::from_env()?, last_closed(config));
     let rendezvous = if was_gone { rendezvous.again() } else { rendezvous };
+    let rendezvous = if has_missed_store { rendezvous.after_an_outage() } else { rendezvous };
     let driver = Driver {
         config,
         registry,

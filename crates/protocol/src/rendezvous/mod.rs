@@ -119,6 +119,11 @@ impl Rendezvous {
         Self { waiting_for: why.to_owned(), blames_store: false, ..self }
     }
 
+    /// For a worker that has already had to wait for the store.
+    pub fn after_an_outage(self) -> Self {
+        Self { has_missed_store: true, ..self }
+    }
+
     /// Whether all have arrived, and only wait for the last run to be heard or given up.
     pub fn is_waiting_out(&self) -> bool {
         self.is_waiting_out

@@ -1,5 +1,6 @@
 //! Starting a worker: its memory, its threads, its acceptor, and its way into the job.
 
+use std::cell::Cell;
 use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -10,6 +11,7 @@ use ringsum_secure::{BindError, Listener, random};
 
 use super::{Caller, Ring};
 use crate::Error;
+use crate::Level;
 use crate::backend::Workspace;
 use crate::config::Config;
 use crate::descriptors;
@@ -77,8 +79,9 @@ impl Ring {
             .map_err(|error| Error::Join(format!("cannot start a thread: {error}")))?;
 
         let start = async {
-            let mut parts = open(config, workspace, deadline).await?;
-            let (view, inbound_links) = find_job(&mut parts, deadline, was_gone).await?;
+            let (mut parts, has_missed_store) = open(config, workspace, deadline).await?;
+            let (view, inbound_links) =
+                find_job(&mut parts, deadline, was_gone, has_missed_store).await?;
             Ok::<_, Error>(Node::start(parts, view, inbound_links))
         };
         let node = {
@@ -117,14 +120,23 @@ fn no_workspace(config: &Config, error: &io::Error) -> Error {
     })
 }
 
-async fn open(config: &Config, workspace: Workspace, deadline: Instant) -> Result<Parts, Error> {
+/// Also says whether it had to wait for the store.
+async fn open(
+    config: &Config,
+    workspace: Workspace,
+    deadline: Instant,
+) -> Result<(Parts, bool), Error> {
     let refused = |error: &dyn std::fmt::Display| Error::Join(error.to_string());
     let registry = Registry::open(&config.coordinator, &config.job, &config.secret)
         .map_err(|e| refused(&e))?;
     // The coordinator's name may not resolve until it has started.
+    let has_missed_store = Cell::new(false);
     let routed = async || loop {
         match registry.store.local_ip().await {
-            Err(_) if Instant::now() < deadline => {
+            Err(error) if Instant::now() < deadline => {
+                if !has_missed_store.replace(true) {
+                    config.log.say(Level::Warning, format!("waiting to join: {error}"));
+                }
                 tokio::time::sleep(Duration::from_millis(500)).await
             }
             outcome => return outcome.map_err(|e| refused(&e)),
@@ -154,5 +166,6 @@ async fn open(config: &Config, workspace: Workspace, deadline: Instant) -> Resul
         patience: Patience::new(config.dial_timeout()),
     };
     let (acceptor, rpc) = (Acceptor::new(listener, identity.clone()), RpcClient::new(identity));
-    Ok(Parts { config: config.clone(), workspace, rpc, registry, acceptor })
+    let parts = Parts { config: config.clone(), workspace, rpc, registry, acceptor };
+    Ok((parts, has_missed_store.get()))
 }

@@ -151,3 +151,7 @@ Each was judged by someone who did not write it.
 | 35080b5: `launching.run` names the workers' errors | As strict: the same exit code is asserted. |
 | 8a24ffd: the oracle demands that a spare batch moves no buffer | After seed 12 failed. The oracle demanded the bug that had just been fixed. As strict: it accepts one value for each worker, as before. By reading. |
 | cd4bd0a: the differential scripts have their steps on the command line too | After seed 18 was refused. **Narrower:** a longer run whose stop is only in the environment is no longer tried. It is refused, and is a known issue. Scripts, seeds and oracle are unchanged. By reading. |
+| febe373, 356d17a, c6412dd: three marks of expected failure removed | Their assertions and scripts are unchanged. |
+| d7e53fd: the replicas' shards are gathered on the CPU under CUDA | As strict. Only the gather changes, for both sides alike, and only on CUDA. The device's logs show the crash in the reference and without ringsum, and then a pass. By reading. |
+| 6401d97: an upload into a gradient's memory is no copy | As strict: the count of writes must still be exact, and an upload elsewhere that is then copied fails. Without CUDA the assertion is the old one. The log shows one write but not whose, so only a run on a GPU can confirm the cause. By reading. |
+| 2cd92d1: `OddParameters` is expected to fail on CUDA | No limit or seed changes, the logs bear the cause out, and it is a known issue. **Laxer on CUDA** than it need be: the mark also excuses workers that differ, wrong scales and any exception. Being strict, it will fail on a GPU that rounds otherwise. By reading. |

@@ -21,3 +21,7 @@ A script without PyTorch at first told of no exception, which the check of the p
 ## Cost
 
 A worker that raises after the last step, for whatever reason of its own, gives the launcher its exit code.
+
+## Attack on the last fix
+
+Only read. A forked child tells of nothing, since it has no ring. A script without PyTorch that catches its exception and calls `sys.exit(1)` before `finish()` still counts as a lost worker.

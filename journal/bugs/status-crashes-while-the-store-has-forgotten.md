@@ -11,3 +11,5 @@
 **Test.** `test_the_status_tells_of_a_ring_that_the_store_has_lost`.
 
 **Cost.** None.
+
+**Attack.** Read, and its test was run on busy cores. Nothing was found.

@@ -20,3 +20,6 @@ If no closer could write the note, or the store has lost it, nobody who lives kn
 failed before. `test_a_worker_learns_the_last_commit_from_those_that_have_closed` has real sockets and a real store.
 
 **Cost.** The note has a new field. A blocked member that has voted reads the store twice as often.
+
+**Attack.** By reading, no wrong step can be applied. The note is signed, and names the run and the ring. A closer's position moves only by a commit, and the
+reader commits only if its own result, with its digest and restarts, leads to that very position.

@@ -14,7 +14,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use crate::{RUNTIME, SECRET};
 
 /// A chunk's header has this much beyond its kind and length.
-const LABEL_BYTES: usize = 20;
+const LABEL_BYTES: usize = 24;
 const FIRST_CHUNK_KIND: u8 = 4;
 const LINK: u8 = 0;
 

@@ -132,15 +132,17 @@ def test_damage_to_the_word_of_a_loss_does_not_end_ring_after_ring(job: Job) -> 
     assert [len(ring.write_offs) for ring in rings] == [1, 1]
 
 
-def die_in_a_flush_that_drops_damage(job: Job) -> ringsum.Ring:
+def die_in_a_flush_that_drops_damage(job: Job, hits_both: bool = False) -> ringsum.Ring:
     """Returns the survivor. The victim's residual is zero, and so has nothing to write off."""
     command = [sys.executable, "-c", DAMAGES_ITS_RESIDUAL, job.coordinator.url, str(job.state_dir)]
     with subprocess.Popen(command, env=os.environ | {"RINGSUM_FAILPOINT": "committed@1"}) as victim:
         try:
             ring = job.join("w0", SHAPES, workers=2, min_workers=2, bits=2)
             ring.request_flush(1)
-            for _ in range(2):
-                ring.allreduce(gradient(SHAPES))
+            ring.allreduce(gradient(SHAPES))
+            for path in job.state_dir.glob("*.w0.residual.*") if hits_both else ():
+                np.memmap(path, np.uint32, "r+", shape=SHAPES["w"])[::101] ^= 1
+            ring.allreduce(gradient(SHAPES))
             assert victim.wait() == -signal.SIGKILL
         finally:
             victim.kill()
@@ -153,14 +155,24 @@ def test_the_next_run_announces_damage_that_a_last_flush_dropped(job: Job) -> No
         assert [(lost.worker, math.isnan(lost.norm)) for lost in ring.write_offs] == [("w1", True)]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only its disk knew")
-def test_damage_that_a_flush_dropped_is_announced_though_its_machine_is_lost(job: Job) -> None:
-    ring = die_in_a_flush_that_drops_damage(job)
+def write_offs_once_its_machine_is_lost(job: Job, ring: ringsum.Ring) -> list[str]:
     for path in job.state_dir.glob("*.w1.residual.*"):
         path.unlink()
     rings = [ring, job.join("w1", SHAPES, workers=2, min_workers=2, bits=2)]
     list(rings[1].catch_up())
     for _ in range(10):
         job.each(rings, lambda ring: ring.allreduce(gradient(SHAPES)))
-    if not ring.write_offs:
-        pytest.fail("no write-off tells of the damage")
+    return sorted(lost.worker for lost in ring.write_offs if math.isnan(lost.norm))
+
+
+def test_damage_that_a_flush_dropped_is_announced_though_its_machine_is_lost(job: Job) -> None:
+    assert write_offs_once_its_machine_is_lost(job, die_in_a_flush_that_drops_damage(job)) == ["w1"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a frame names one worker")
+def test_damage_to_two_workers_is_announced_for_both_though_one_is_lost(job: Job) -> None:
+    ring = die_in_a_flush_that_drops_damage(job, hits_both=True)
+    names = write_offs_once_its_machine_is_lost(job, ring)
+    assert "w0" in names
+    if "w1" not in names:
+        pytest.fail("no write-off names the lost worker")

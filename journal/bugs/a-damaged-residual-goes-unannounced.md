@@ -1,6 +1,6 @@
 # A damaged residual was dropped, and no view said so
 
-**Fixed**, for a worker that lives or restarts. **Open** for one that drops the part in a flush, and whose files are then lost.
+**Fixed.** If two workers drop parts in one flush, and one's files are then lost, the write-off may name only the other.
 
 **How it showed.** In the simulator, once residuals could rot. Only the worker's own log told of the loss, and `write_offs`
 never did, if the worker was evicted just after that step, or found the damage in the flush that let it leave.
@@ -34,13 +34,21 @@ The simulator's files keep the word too.
 **Attack.** No checksum covers the new word. One flipped bit there named a ring so far ahead that no view could answer it, and the ring changed every other step for good,
 with a false write-off each time. Such a number is now announced once, and cleared (`test_damage_to_the_word_of_a_loss_does_not_end_ring_after_ring`).
 
-## Still open: the step was a flush, and the files are lost
+## The step was a flush, and the files are lost
 
-The residual is then zero, so nothing is written off, and only the lost files knew. No sum is wrong.
-`test_damage_that_a_flush_dropped_is_announced_though_its_machine_is_lost` is expected to fail.
+The residual is then zero, so nothing was written off, and only the lost files knew. No sum was wrong.
 
-The others would have to hear of it before the step can commit. The vote cannot tell them, since a view may commit a step for which the dead
-worker never voted. Nor can the roll, which may leave before the damaged chunk is checked. A write-off for every worker that dies after a flush
-would break the promise that a zero residual is never written off.
+The others must hear of it before the step can commit. The vote cannot tell them, since a view may commit a step for which the dead
+worker never voted. Nor can the roll, which may leave before the damaged chunk is checked.
 
-**Left to try:** a flag in each chunk's frame, which relays pass on as they do a refusal.
+**Fix.** Each chunk's frame names the lowest rank that has dropped anything, and relays pass that on. Every member that commits the step proposes the write-off.
+
+**Test.** `test_damage_that_a_flush_dropped_is_announced_though_its_machine_is_lost`. The others' word now covers for a worker's own in the two scripts above,
+so two more damage two workers at once, and the planted bugs use those.
+
+**Cost.** Two bytes in each frame's header, and one for each chunk in a shard. After a loss every member reads the store, where one did.
+
+## Still open: two workers in one flush
+
+A frame has room for one rank. If a higher one is hidden in every chunk, and is lost with its files, the step's write-off names only the lower.
+`test_damage_to_two_workers_is_announced_for_both_though_one_is_lost` is expected to fail. A set of ranks would need a header whose length varies.

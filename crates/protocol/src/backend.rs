@@ -73,6 +73,10 @@ pub trait Backend {
     fn residual_norm(&self) -> Option<f64>;
     /// A round has been refused since its sum overflowed. Until the next step, the residual may be to blame.
     fn note_overflow(&mut self) {}
+    /// Whether the attempt under way has so far left out any of the residual.
+    fn is_dropping(&self) -> bool {
+        false
+    }
     /// The last ring in which a step has counted that dropped a damaged part of the residual. It is
     /// kept with the residual, and so outlives the process.
     fn loss(&self) -> Option<u32> {

@@ -14,9 +14,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::roll::Roll;
 use crate::view::RingId;
 
-/// A frame starts with its kind and its payload's length, and then its ring, round, number and restarts.
+/// A frame starts with its kind and its payload's length, and then its ring, round, number and restarts,
+/// and last its [`Label::dropper`].
 const HEADER_BYTES: usize = 5 + LABEL_BYTES;
-pub const LABEL_BYTES: usize = 22;
+pub const LABEL_BYTES: usize = 24;
+const DROPPER_AT: usize = HEADER_BYTES - 2;
 
 /// The kind of a frame is this, with flags. Smaller kinds are left to the link.
 const CHUNK: u8 = 4;
@@ -32,6 +34,9 @@ pub struct Label {
     pub pass: Pass,
     /// The payload is a refusal, and not values.
     pub refused: bool,
+    /// The lowest rank, of those whose parts it holds, that has dropped some of its residual. So all
+    /// know of a loss before its step can commit.
+    pub dropper: Option<u16>,
 }
 
 impl Label {
@@ -48,6 +53,7 @@ impl Label {
             chunk: word(4) as usize,
             pass: if kind & GATHER == 0 { Pass::Reduce } else { Pass::Gather },
             refused: kind & REFUSED != 0,
+            dropper: u16::from_le_bytes([bytes[22], bytes[23]]).checked_sub(1),
         }
     }
 }
@@ -72,6 +78,12 @@ impl Frame {
 
     pub fn payload_mut(&mut self) -> &mut [u8] {
         &mut self.wire_mut()[HEADER_BYTES..]
+    }
+
+    pub(crate) fn set_dropper(&mut self, rank: Option<u16>) {
+        self.label.dropper = rank;
+        let word = rank.map_or(0, |rank| rank.wrapping_add(1)).to_le_bytes();
+        self.wire_mut()[DROPPER_AT..HEADER_BYTES].copy_from_slice(&word);
     }
 
     fn wire_mut(&mut self) -> &mut [u8] {
@@ -161,6 +173,7 @@ impl Pool {
         header[13..21].copy_from_slice(&label.round.to_le_bytes());
         header[21..25].copy_from_slice(&(label.chunk as u32).to_le_bytes());
         header[25..27].copy_from_slice(&label.restarts.to_le_bytes());
+        frame.set_dropper(label.dropper);
         frame
     }
 
@@ -181,6 +194,7 @@ mod tests {
         chunk: 0,
         pass: Pass::Gather,
         refused: false,
+        dropper: None,
     };
 
     #[test]

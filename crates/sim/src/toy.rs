@@ -326,6 +326,10 @@ impl Backend for Toy {
         self.damage = self.damage.map(|overflows| overflows.saturating_sub(1));
     }
 
+    fn is_dropping(&self) -> bool {
+        self.contribution.borrow().drops_residual
+    }
+
     fn loss(&self) -> Option<u32> {
         self.file.borrow().current()?.loss
     }

@@ -124,7 +124,7 @@ impl Consensus {
 
     /// Takes on a proposal, to be put in the next view if we are the one to write it.
     pub fn propose(&mut self, proposal: Proposal) {
-        // Nobody else knows of damage, so word of it waits for our return.
+        // Nobody else may know of damage, so word of it waits for our return.
         if (self.rank().is_none() && !matches!(proposal, Proposal::Damaged { .. }))
             || !self.is_current(&proposal)
             || self.proposals.contains(&proposal)

@@ -108,8 +108,10 @@ impl Consensus {
             (None, listed) => listed.map(|(_, version)| version),
         };
         if version.is_none_or(|version| version.is_zero(latest.epoch)) && !self.in_doubt() {
-            // Nobody else knows what we have dropped, so a view must say so before we go.
-            if self.proposals.iter().any(|proposal| matches!(proposal, Proposal::Damaged { .. })) {
+            // Nobody else may know what we have dropped, so a view must say so before we go.
+            let is_our_loss =
+                |it: &_| matches!(it, Proposal::Damaged { worker, .. } if *worker == self.me.name);
+            if self.proposals.iter().any(is_our_loss) {
                 self.stop(now);
                 return;
             }

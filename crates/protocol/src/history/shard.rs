@@ -57,7 +57,8 @@ pub struct Shard {
 pub struct WireShard {
     round: Round,
     first_chunk: usize,
-    payloads: Vec<ByteBuf>,
+    /// Each with its [`Label::dropper`].
+    payloads: Vec<(Option<u16>, ByteBuf)>,
     checksum: u64,
 }
 
@@ -79,7 +80,11 @@ impl Shard {
         WireShard {
             round: self.round.clone(),
             first_chunk: self.frames.first().map_or(0, |frame| frame.label.chunk),
-            payloads: self.frames.iter().map(|frame| ByteBuf::from(frame.payload())).collect(),
+            payloads: self
+                .frames
+                .iter()
+                .map(|it| (it.label.dropper, ByteBuf::from(it.payload())))
+                .collect(),
             checksum: self.checksum,
         }
     }
@@ -87,7 +92,7 @@ impl Shard {
     /// `None` if it does not match its checksum.
     pub fn from_wire(wire: WireShard, pool: &Arc<Pool>) -> Option<Self> {
         let WireShard { round, first_chunk, payloads, checksum: claimed } = wire;
-        let frame = |(index, payload): (usize, ByteBuf)| {
+        let frame = |(index, (dropper, payload)): (usize, (_, ByteBuf))| {
             let (ring, chunk) = (round.ring, first_chunk.wrapping_add(index));
             let label = Label {
                 ring,
@@ -95,6 +100,7 @@ impl Shard {
                 chunk,
                 pass: Pass::Gather,
                 refused: false,
+                dropper,
                 restarts: round.result.restarts,
             };
             let mut frame = pool.frame(label, payload.len());

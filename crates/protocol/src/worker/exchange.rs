@@ -286,7 +286,8 @@ impl<B: Backend> Reduction<B> {
                 Work::Encode { gradients, children, refusal, roll: roll.unwrap_or_default() }
             }
         };
-        Some(ChunkJob { attempt: *attempt, routing, chunk, work })
+        let rank = self.membership.as_ref().expect("only a member runs").rank;
+        Some(ChunkJob { attempt: *attempt, routing, rank, chunk, work })
     }
 
     /// Takes what a job made, unless its attempt has been given up. If that makes us ready, returns

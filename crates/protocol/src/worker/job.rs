@@ -15,6 +15,8 @@ use crate::view::Attempt;
 pub struct ChunkJob<B: Backend> {
     pub(super) attempt: Attempt,
     pub(super) routing: Arc<Routing>,
+    /// Ours.
+    pub(super) rank: usize,
     pub chunk: usize,
     pub(super) work: Work<B>,
 }
@@ -61,7 +63,7 @@ impl<B: Backend> ChunkJob<B> {
     /// The backend must have been locked before the worker was let go, so that no later attempt can
     /// slip in between. `me` is the worker's name.
     pub fn perform(self, backend: &B, pool: &Arc<Pool>, me: &str) -> Done {
-        let Self { attempt, routing, chunk: index, work } = self;
+        let Self { attempt, routing, rank, chunk: index, work } = self;
         let chunk = &routing.chunks[index];
         let made = match work {
             Work::Decode { result, room } => {
@@ -83,6 +85,9 @@ impl<B: Backend> ChunkJob<B> {
                 let mut frame = new_frame(false, chunk.message_bytes);
                 let message = &mut frame.payload_mut()[roll.len()..];
                 let encoded = backend.encode(attempt.step, chunk, &gradients, children, message);
+                let ours = u16::try_from(rank).ok().filter(|_| backend.is_dropping());
+                let droppers = children.iter().filter_map(|child| child.label.dropper);
+                frame.set_dropper(droppers.chain(ours).min());
                 let non_finite = encoded.as_ref().is_err_and(|bad| !bad.is_overflow);
                 let mut checksum = *encoded.as_ref().unwrap_or(&0);
                 let ours = encoded.err().map(|bad| refusal_of(bad, me));
@@ -101,7 +106,7 @@ impl<B: Backend> ChunkJob<B> {
 fn label(attempt: Attempt, index: usize, chunk: &Chunk, refused: bool) -> Label {
     let Attempt { ring, round, restarts, .. } = attempt;
     let pass = if chunk.route.parent.is_none() { Pass::Gather } else { Pass::Reduce };
-    Label { ring, round, restarts, chunk: index, pass, refused }
+    Label { ring, round, restarts, chunk: index, pass, refused, dropper: None }
 }
 
 fn refusal_of(BadValue { tensor, is_overflow }: BadValue, me: &str) -> Refusal {

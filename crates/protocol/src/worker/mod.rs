@@ -59,6 +59,7 @@ use crate::catch_up::{Action, CatchUp, Local};
 use crate::collective::{Collectives, Limits, Progress};
 use crate::commit_tree::{Summary, Vote};
 use crate::consensus::{self, Commit, Consensus, Timing};
+use crate::decide::Proposal;
 use crate::detector::LinkSample;
 use crate::error::Error;
 use crate::history::History;
@@ -482,6 +483,11 @@ impl<B: Backend> Worker<B> {
             self.backend.write().commit(at, &mut sums, &results, !round.skipped.is_empty());
             if let Some(ring) = self.backend.read().loss() {
                 self.consensus.report_damage(ring);
+            }
+            // Their own word may be lost with their machines.
+            let droppers = results.iter().filter_map(|result| result.label.dropper);
+            for worker in droppers.filter_map(|rank| names.get(usize::from(rank))).cloned() {
+                self.consensus.propose(Proposal::Damaged { worker, ring: view.ring.number });
             }
         } else if round.refusal.as_ref().is_some_and(|it| it.grounds == Grounds::Overflow) {
             self.backend.write().note_overflow();

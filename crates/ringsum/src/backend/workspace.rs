@@ -335,6 +335,10 @@ impl Backend for Workspace {
         self.overflows = self.overflows.saturating_add(1);
     }
 
+    fn is_dropping(&self) -> bool {
+        self.residual.is_dropping()
+    }
+
     fn loss(&self) -> Option<u32> {
         self.residual.loss()
     }

@@ -194,6 +194,10 @@ impl Residual {
         self.slots[self.spare()].note_staged(blocks, checksum);
     }
 
+    pub fn is_dropping(&self) -> bool {
+        self.slots[self.spare()].follows_loss()
+    }
+
     /// See [`Backend::loss`](ringsum_protocol::Backend::loss).
     pub fn loss(&self) -> Option<u32> {
         self.slots[self.current?].loss()

@@ -124,7 +124,7 @@ impl Consensus {
 
     /// Takes on a proposal, to be put in the next view if we are the one to write it.
     pub fn propose(&mut self, proposal: Proposal) {
-        // Nobody else knows of damage, so word of it waits for our return.
+        // Nobody else may know of damage, so word of it waits for our return.
         if (self.rank().is_none() && !matches!(proposal, Proposal::Damaged { .. }))
             || !self.is_current(&proposal)
             || self.proposals.contains(&proposal)
@@ -137,6 +137,8 @@ impl Consensus {
 
     /// Has a view announce that we have dropped part of our residual in `ring`, unless one has.
     pub fn report_damage(&mut self, ring: u32) {
+        // The number comes from a file, and no view could answer one that damage has made too high.
+        let ring = self.rank().map_or(ring, |_| ring.min(self.view.ring.number));
         self.propose(Proposal::Damaged { worker: self.me().name.clone(), ring });
     }
 

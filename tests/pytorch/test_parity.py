@@ -33,15 +33,15 @@ def results(request, tmp_path_factory):
 @pytest.mark.parametrize("mode", ["wrapper", "hook"])
 @pytest.mark.parametrize("case", CASES)
 def test_gradients_weights_and_scales_match_ddp(results, case, mode, request):
-    if (request.node.callspec.params["results"], case) == ("cuda", "OddParameters"):
-        reason = "journal/bugs/a-scalar-misses-parity-on-a-gpu.md"
-        request.applymarker(pytest.mark.xfail(reason=reason, strict=True))
     replicas = results(case, mode)
     assert_identical(replicas)
     # Gloo rounds to the gradient's own type after each addition, and we do only at the end.
     rounding = torch.finfo(CASES[case].dtype).eps
     expected = results(case, "ddp")[0]
     assert replicas[0]["scales"] == expected["scales"]
+    if (request.node.callspec.params["results"], case) == ("cuda", "OddParameters"):
+        reason = "journal/bugs/a-scalar-misses-parity-on-a-gpu.md"
+        request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
     for ours, theirs in zip(tensors(replicas[0]), tensors(expected), strict=True):
         largest = 0 if theirs is None or not theirs.numel() else theirs.to_dense().abs().max()
         torch.testing.assert_close(ours, theirs, rtol=0, atol=16 * rounding * float(largest))

@@ -164,4 +164,4 @@ Each was judged by someone who did not write it.
 | A small step that loses a reader: steps without members are left out of the sizes | Such a step must now move no weight and count no sample, and the step after it must have all nine. The workload is the same. Stricter: a step that counted any sample, or moved a weight, is still judged. |
 | Clones: `spoilt()` calls `_spoil`, and a constructor must raise `RuntimeError`; the flat clone and the look have more cases | It was an expected failure, and PyTorch raises that error itself, with ringsum's words. The old cases are kept. As strict: the message is matched, and the flat clone's assertion is the same. |
 | A restart's `rm` of a save is among the lines that may raise | It was expected to fail, and ran unguarded. It is now refused, as the lines beside it are, and the file must still be there. |
-| The differential oracle knows void steps | It called one a step that left a worker out. It now asks that of those who gave a gradient, and demands that they had under an eighth of a step. Scripts and seeds are unchanged. Not yet checked by another. |
+| The differential oracle knows void steps | It called one a step that left a worker out. It now asks that of those who gave a gradient, and demands that they had under an eighth of a step. Scripts and seeds are unchanged. As strict for every step that is not void, where givers and members are the same. A void one must have no member, every live worker among its givers, and the documented size. It does not check that such a step lost a reader. |

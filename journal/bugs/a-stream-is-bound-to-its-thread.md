@@ -19,3 +19,4 @@ Any other error comes again there, and reaches the script.
 **The fix had a bug, fixed.** A stream that returns one generator from every `__iter__` is empty once it has raised, so the second reading took a real error for
 the stream's end, and counted nothing as lost. A second reading that ends before the first did now raises the first's error:
 `test_an_error_is_not_taken_for_the_end_of_a_stream_that_cannot_be_opened_again`.
+That was attacked by reading. The thread starts only after one batch, so a second reading that is empty always falls short. One that goes as far as the first raises nothing.

@@ -58,3 +58,4 @@ on idle ones. It then replays no faster than the job steps, since the script sle
 **Looking inside lists had a bug, fixed.** A broadcast list of data files such as `utt-00001.pt` cost a listing and a `stat` of the folder's files for each: 0.6 s
 in a folder of 20,000 on busy cores, so minutes for 256. And the last of them could be given another file as its successor. More than three files of one folder are
 now taken for data, and only ties are `stat`ed: `test_a_list_of_data_files_is_not_searched_for_checkpoints`.
+That was attacked by reading. Settings that name four checkpoints of one folder now have no successor, and a restart that loads a deleted one fails aloud.

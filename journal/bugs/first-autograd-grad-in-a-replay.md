@@ -27,3 +27,8 @@ pass. From a process's first replay on, `torch.autograd._engine_run_backward` is
 **Attack.** A compiled model works. A compiled loss with donated buffers raised, since the pass to the cut always kept its graph. It now does so only if
 asked. **Open:** with `allow_unused=True` it must be kept for a second pass, so PyTorch raises. Both are cases of
 `test_autograd_grad_goes_beyond_a_cut_through_a_loss_that_cannot_keep_its_graph`.
+
+**Second attack.** `retain_graph=True` gives the right values, and an unused input still raises. **Open:** a call that keeps no graph raises if it has inputs on both
+sides of the cut, since its first pass frees what the second needs: `test_autograd_grad_takes_inputs_from_both_sides_of_a_cut`. Keeping that graph would break every
+compiled loss again. A call that finds all its inputs before the cut, as through a penalty on the weights or in a second derivative, lacks the part beyond it.
+That is a replay's own gradient, which counts in no step.

@@ -50,4 +50,4 @@ under any stop. That falls under what follows.
 **Given up:** a warm start from a checkpoint under the very same stop shows ringsum what `train.py --resume` shows it. One whose command line
 differs only in the stop shows what a longer run shows, and one from the end of the last of several loops shows what the next epoch does.
 Each pair needs opposite answers, and an error would meet the ordinary one. Expected to fail:
-`test_a_warm_start_under_the_same_stop_or_command_makes_all_its_steps`.
+`test_a_warm_start_under_the_same_stop_or_command_makes_all_its_steps` and, for a resume that is refused, `test_a_longer_run_resumes_if_its_stop_is_not_on_the_command_line`.

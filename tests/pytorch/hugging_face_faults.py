@@ -640,6 +640,25 @@ def accelerate_loses_a_worker_with_other_passes_open(habit):
     run(work, 3)
 
 
+def accelerate_loses_a_worker_in_a_zipped_validation():
+    """Each rank has the labels of its own batches, in nothing that was prepared."""
+
+    def work():
+        accelerator, model, steps = accelerated()
+        validation = accelerator.prepare(DataLoader(range(24), 2))
+        labels = torch.arange(24).view(-1, 2)[RANK::3]
+        next(steps)
+        if RANK == 1:
+            fail_once("validation")
+        with torch.no_grad():
+            pairs = [accelerator.gather(pair) for pair in zip(validation, labels, strict=False)]
+        wrong = sum(not batch.equal(label) for batch, label in pairs)
+        Path(f"wrong-{RANK}").write_text(str(wrong))
+        model.collectives.declare_result()
+
+    run(work, 3)
+
+
 def accelerate_reads_a_loader_that_it_holds_an_iterator_of():
     def work():
         accelerator, _, steps = accelerated()

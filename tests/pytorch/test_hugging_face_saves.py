@@ -160,6 +160,13 @@ def test_a_loss_in_a_validation_leaves_other_loaders_and_later_gathers_alone(run
     run("accelerate_loses_a_worker_with_other_passes_open", habit)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing shows the zip")
+def test_a_validation_that_loses_a_worker_keeps_in_step_with_what_it_is_zipped_with(run, tmp_path):
+    run("accelerate_loses_a_worker_in_a_zipped_validation")
+    if wrong := int((tmp_path / "wrong-0").read_text()):
+        pytest.fail(f"{wrong} turns had the labels of other samples")
+
+
 def test_a_healthy_job_reads_a_loader_that_it_holds_an_iterator_of(run):
     run("accelerate_reads_a_loader_that_it_holds_an_iterator_of")
 

@@ -538,6 +538,13 @@ def test_only_a_commands_own_checkpoint_resumes_under_another_stop(
         assert next(model.steps(5)) == 2
 
 
+@pytest.mark.xfail(strict=True, raises=Unsupported, reason="a warm start is the same")
+def test_a_longer_run_resumes_if_its_stop_is_not_on_the_command_line(wrap, monkeypatch):
+    monkeypatch.setattr(sys, "argv", ["train.py", "--config", "job.yaml"])
+    model, _ = wrap(saved=own_optimizer(wrap, 2, is_in_loop=True))
+    assert next(model.steps(5)) == 2
+
+
 @pytest.mark.parametrize("was_resumed", [False, True])
 @pytest.mark.parametrize("at", [2, 4, "end"])
 def test_a_stop_that_the_command_line_does_not_give_may_be_another_jobs(wrap, at, was_resumed):
@@ -641,6 +648,14 @@ def test_autograd_grad_goes_beyond_a_cut_through_a_loss_that_cannot_keep_its_gra
     weight, cutter = torch.ones(2, requires_grad=True), GraphCutter()
     (loss := cutter.cut(3 * weight, (), print).sum()).register_hook(as_if_compiled)
     assert torch.autograd.grad(loss, weight, allow_unused=allow_unused)[0].tolist() == [3, 3]
+
+
+@KEEPS_GRAPH
+def test_autograd_grad_takes_inputs_from_both_sides_of_a_cut():
+    weight, cutter = torch.ones(2, requires_grad=True), GraphCutter()
+    output = cutter.cut(3 * weight, (), print)
+    gradients = torch.autograd.grad(output.square().sum(), [weight, output])
+    assert [each.tolist() for each in gradients] == [[18, 18], [6, 6]]
 
 
 def test_a_copy_of_a_model_that_was_pruned_after_wrapping_says_what_to_change(wrap):

@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 import zipfile
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -142,6 +143,8 @@ for harm in {HARMS}:
     except (ringsum.Error, FileNotFoundError) as error:
         print("refused", file=sys.stderr)
 assert os.system("touch new; mv new out > /dev/null; rm out/log out/new; rm -f out '' || :") == 0
+assert os.system("touch new; mv -t out new; rm out/new") == 0
+subprocess.run(["bash", "-c", "mkdir scratch && pushd scratch && rm -rf *"], check=True)
 assert os.system("echo rm out/best.pt") == 0 != os.system("echo '")
 """
     errors = errors_of(job.coordinator.url, out.parent, lines, OUT="out")
@@ -197,6 +200,29 @@ input("saved\\n")
             member.kill()
     (out / "best.pt").touch()
     assert errors_of(url, out, clear) == "" and not contents(out)
+
+
+def test_a_relaunch_over_silent_machines_gets_past_a_deletion_with_nobody_watching(job, out):
+    lines = "ring = ringsum.join({'w': (1,)}, workers=1, state_dir='../state'); input('in\\n')"
+    url, clear, two = job.coordinator.url, "os.remove('partial.pt')", {"RINGSUM_WORKERS": "2"}
+    with restart(url, out, lines) as member:
+        try:
+            assert member.stdout.readline() == "in\n"
+            member.send_signal(signal.SIGSTOP)
+            os.waitpid(member.pid, os.WUNTRACED)
+            (out / "partial.pt").touch()
+            errors_of(url, out, clear, RINGSUM_JOIN_TIMEOUT="0.01", RINGSUM_REPLACE_AFTER="1")
+            assert not contents(out)
+            (out / "partial.pt").touch()
+            with restart(url, out, "ringsum.Collectives()", RANK="1", **two) as other:
+                with restart(url, out, clear, **two) as first:
+                    with suppress(subprocess.TimeoutExpired):
+                        first.wait(120)
+                    first.kill()
+                other.kill()
+            assert not contents(out)
+        finally:
+            member.kill()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a job's first start")

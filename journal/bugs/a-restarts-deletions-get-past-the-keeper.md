@@ -25,7 +25,7 @@ format is not kept during these waits, or every first start would wait to replac
 **Test.** `tests/test_kept_saves.py`, with `test_a_restart_waits_for_the_job_to_refill_a_store_that_is_empty` and `test_a_restart_deletes_no_save_while_the_jobs_members_are_silent`.
 `test_a_restart_deletes_no_save_while_the_store_has_forgotten_the_job` is expected to fail.
 
-**Cost.** A first start that destroys a checkpoint before it joins waits 6 s, once. After a run whose machines have gone silent it raises, unless it is told that they are gone.
+**Cost.** A first start that destroys a checkpoint before it joins waits 6 s, once. After a run whose machines have gone silent it waits for half of the new workers, or for 600 s.
 A script that deletes old checkpoints and only then starts its own coordinator must swap the two. A restart that writes a file which
 a merge also writes now raises, until the line is guarded. A set-up that replaces other files while the store is silent loses 4 s in every 30.
 A save's report has one more field, and the published names are a list.
@@ -36,3 +36,7 @@ until `current` turns. A restart's `rmtree` took those, and the save was confirm
 down, so of a later save it spares only PyTorch's files, and only from deletion. And the one member that it asks may have missed a save.
 
 That fix was attacked in turn. Before each of the 16 renames of a switch, with and without a merge, a restart ran `rmtree`, or tried to delete, move, `rm` and truncate every entry, hidden ones too. The save was whole each time.
+
+The wait for silent members **had caused a bug**. It raised after `join_timeout`, which is shorter than the silence that ends a run, so a relaunch at new addresses whose set-up removed a stale file never started
+unattended. It now waits the silence out, and goes on at once when half of the workers are at a rendezvous (`test_a_relaunch_over_silent_machines_gets_past_a_deletion_with_nobody_watching`).
+`mv -t` into a folder of saves, and `rm *` after a `pushd`, were falsely refused, and now run.

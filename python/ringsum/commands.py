@@ -35,6 +35,8 @@ def _of_program(words: list[str], folder: Path) -> Iterator[tuple[str, Path]]:
         is_deep = "--recursive" in flags or any(_has(flag.lower(), "r") for flag in flags)
         yield from (("delete", path) for path in paths if is_deep or not path.is_dir())
     elif program == "mv" and len(paths) > 1:
+        if "-t" in words[:-1]:
+            paths.append(paths.pop(operands.index(words[words.index("-t") + 1])))
         *sources, target = paths
         for source in sources:
             yield "move", source
@@ -49,7 +51,7 @@ def _of_line(line: str, folder: Path) -> Iterator[tuple[str, Path]]:
         if not token or token.strip(_PUNCTUATION):
             words.append(token)
             continue
-        if words and words[0] == "cd":
+        if words and words[0] in ("cd", "pushd"):
             folder /= _expand(words[-1])
         elif words and os.path.basename(words[0]) in _SHELLS:
             yield from _of_program(words, folder)

@@ -20,10 +20,13 @@ from typing import Any
 
 from ringsum import _core, commands
 from ringsum.errors import Error, JoinError
-from ringsum.settings import launcher_job, launcher_rank
+from ringsum.settings import launcher_job, launcher_rank, rank_in
 
 logger = logging.getLogger("ringsum")
 
+NOTES_FILE, RESTARTED = "_RINGSUM_NOTES_FILE", "_RINGSUM_RESTARTED"
+"""Set by `ringsum run`. Workers add their `Notes` to that file, which outlasts them."""
+SET_UP_SUFFIX = "-set-up"
 _TRAINER = "_RINGSUM_TRAINER"
 """A process that is past its set-up, and its store. What it starts, as an upload, is no restart."""
 _FRESH_SECONDS, _POLL_SECONDS, _JOIN_SECONDS = 1.0, 0.25, 300.0
@@ -43,6 +46,7 @@ _SUFFIXES = frozenset({".pt", ".pth", ".ckpt", ".safetensors", ".distcp"})
 _DRAFT = re.compile(r"\.ringsum-[\w-]+\.(draft|switch|kept)")
 _IF_NO_STORE = "Start the coordinator before this line"
 _IF_SILENT = "If they are gone for good, RINGSUM_REPLACE_AFTER=0 says so"
+_IF_OVER = "If this is its restart, nothing is left to do. If not, RINGSUM_START_OVER=1 says so"
 _ADVICE = (
     "A restarted worker runs the script's set-up again. Put this line under "
     "`if not ringsum.torch.joined_late():`"
@@ -76,6 +80,8 @@ class _Absence(Enum):
     """The store holds no run. It may have lost one."""
     SILENT = True
     ENDED = False
+    LEFT_BEHIND = "left behind"
+    """The others ended the run without this worker, and none of them has started again."""
 
 
 def is_worker() -> bool:
@@ -94,15 +100,66 @@ def ask_job() -> Notes | None:
     return None
 
 
-def _ask_job(is_thorough: bool) -> Notes | _Absence:
+def leave_with_launcher(notes: Notes) -> None:
+    if path := os.environ.get(NOTES_FILE):
+        with suppress(OSError), open(path, "ab", buffering=0) as file:
+            file.write(notes.pack(b""))
+
+
+def _notes_of_launcher() -> Notes | None:
+    """For a process that it has restarted: all that the job has saved since it was launched."""
+    told: list[Notes] = []
+    if RESTARTED in os.environ:
+        with suppress(KeyError, OSError), open(os.environ[NOTES_FILE], "rb") as file:
+            for line in file:
+                with suppress(ValueError):
+                    told.append(Notes.unpack(line)[0])
+    began = min((each.began for each in told if each.began), default=None)
+    return Notes([path for each in told for path in each.saves], began) if told else None
+
+
+def _observer(suffix: str = "") -> _core.Observer:
     job, secret = (os.environ.get(f"RINGSUM_{key}") or None for key in ("JOB", "SECRET"))
+    job = (job or launcher_job()) + suffix
+    return _core.Observer(os.environ["RINGSUM_COORDINATOR"], job, secret)
+
+
+def _workers() -> int:
+    return int(os.environ.get("RINGSUM_WORKERS") or launcher_rank()[1] or 0)
+
+
+def _newcomers() -> set[str]:
+    """The workers that wait to begin a new run."""
+    found = (json.loads(_observer(suffix).look())["rendezvous"] for suffix in (SET_UP_SUFFIX, ""))
+    return {name for each in found if each for name in each["present"]}
+
+
+def _is_left_behind(observer: _core.Observer) -> bool:
+    """A restart that comes after the end is alone. The next job's worker soon has company."""
+    name = os.environ.get("RINGSUM_NAME") or f"w{launcher_rank()[0]}"
+    if os.environ.get("RINGSUM_START_OVER", "") not in ("", "0") or rank_in(name) is None:
+        return False
+    ended = {each for each in observer.ended_without(name) if rank_in(each) in range(_workers())}
+    return bool(ended) and ended.isdisjoint(_newcomers())
+
+
+def _is_relaunch() -> bool:
+    """Half of the job has started again, and would not wait for this worker as long as it might."""
+    with suppress(OSError, ValueError):
+        return 0 < _workers() <= 2 * len(_newcomers())
+    return False
+
+
+def _ask_job(is_thorough: bool) -> Notes | _Absence:
     try:
-        observer = _core.Observer(os.environ["RINGSUM_COORDINATOR"], job or launcher_job(), secret)
+        observer = _observer()
         if found := observer.set_up_log():
             return Notes.unpack(found[0])[0]
         absence = _Absence(is_thorough and observer.may_be_running())
         if absence is _Absence.UNKNOWN and (log := observer.set_up_log_of_host()):
             return Notes.unpack(log)[0]
+        if absence is _Absence.ENDED and is_thorough and _is_left_behind(observer):
+            return _Absence.LEFT_BEHIND
         return absence
     except ConnectionError:
         raise
@@ -208,6 +265,7 @@ class _Keeper:
             if not self._may_be_news(verb, entry):
                 return
             self._ask(verb, entry)
+            self._ask_launcher()  # The job may have saved and ended meanwhile.
             if not self._is_kept(verb, entry):
                 return
         why = f"this worker has restarted, and may not {verb} what the job has saved"
@@ -232,7 +290,7 @@ class _Keeper:
         """Whether the job may have saved it since it was last asked."""
         with suppress(OSError):
             is_own = entry in self._made
-            if is_own and not (verb == "move" if entry.is_dir() else _is_checkpoint(entry)):
+            if is_own and not (verb == "move" if entry.is_dir() else is_checkpoint(entry)):
                 return False  # A scratch file, as many imports make.
             if self._is_unanswered and not self._is_late:
                 return True
@@ -242,21 +300,27 @@ class _Keeper:
 
     def _ask(self, verb: str, entry: Path) -> None:
         """A worker can no more join without an answer than be told what to spare, so it waits."""
+        self._ask_launcher()
         must_know = not (self._is_late or entry in self._made) and _looks_saved(entry, verb)
         deadline, has_warned = time.monotonic() + _seconds("JOIN_TIMEOUT", _JOIN_SECONDS), False
         while must_know or not self._is_unanswered or time.time() > self._asked_at + _REST_SECONDS:
-            if (doubt := self._ask_once()) is None or not must_know:
+            if (doubt := self._ask_once(must_know)) is None or not must_know:
                 return
             why = f"only the job can tell whether this worker may {verb} {entry}, and {doubt}"
-            if self._is_unanswered and time.monotonic() > deadline:
-                is_silent = self._absence is not None
-                raise JoinError(f"{why}. {_IF_SILENT if is_silent else _IF_NO_STORE}")
+            # As in `join`, silence is waited out, or no relaunch would ever get past this line.
+            is_silent = self._absence is not None and self._absence[0] is _Absence.SILENT
+            if self._is_unanswered and not is_silent and time.monotonic() > deadline:
+                raise JoinError(f"{why}. {_IF_OVER if self._absence else _IF_NO_STORE}")
             if self._is_unanswered and not has_warned:
                 has_warned = True
-                logger.warning("%s. Waiting", why)
+                logger.warning("%s. Waiting%s", why, f". {_IF_SILENT}" * is_silent)
             time.sleep(_POLL_SECONDS)
 
-    def _ask_once(self) -> str | None:
+    def _ask_launcher(self) -> None:
+        if self._pid is not None and (notes := _notes_of_launcher()):
+            self._take(notes)
+
+    def _ask_once(self, must_know: bool) -> str | None:
         """Returns why it is not yet known whether the job is running."""
         self._asked_at, self._is_unanswered = time.time(), True
         try:
@@ -270,8 +334,11 @@ class _Keeper:
             if self._absence is None or self._absence[0] is not answer:
                 self._absence = answer, time.monotonic()
             lasted = time.monotonic() - self._absence[1]
-            if answer is _Absence.SILENT and lasted < _seconds("REPLACE_AFTER", _REPLACE_SECONDS):
+            is_recent = lasted < _seconds("REPLACE_AFTER", _REPLACE_SECONDS)
+            if answer is _Absence.SILENT and is_recent and not (must_know and _is_relaunch()):
                 return "its members are silent"
+            if answer is _Absence.LEFT_BEHIND:
+                return "its last run has ended without this worker"
             if answer is _Absence.UNKNOWN and lasted < _REFILL_SECONDS:
                 self._is_unanswered = False
                 return "the store may have forgotten it"
@@ -284,7 +351,7 @@ class _Keeper:
         if self._began is None or path in self._written or path.is_symlink():
             return False
         with suppress(OSError):
-            return path.stat().st_mtime > self._began - _TICK_SECONDS and _is_checkpoint(path)
+            return path.stat().st_mtime > self._began - _TICK_SECONDS and is_checkpoint(path)
         return False
 
     def _take(self, notes: Notes) -> None:
@@ -301,7 +368,7 @@ def path_given(name: Any, folder: int) -> str:
     return os.path.join(f"/proc/self/fd/{folder}" if folder >= 0 else "", os.fsdecode(name))
 
 
-def _is_checkpoint(path: Path) -> bool:
+def is_checkpoint(path: Path) -> bool:
     """As `torch.save` or safetensors writes it."""
     with suppress(OSError), path.open("rb") as file:
         head = file.read(512)
@@ -314,7 +381,7 @@ def _looks_saved(path: Path, verb: str) -> bool:
     if path.is_dir():
         return any(each.suffix in _SUFFIXES for each in path.rglob("*"))
     is_beside_one = verb in ("delete", "move") and _has_checkpoints(path.parent)
-    return is_beside_one or path.suffix in _SUFFIXES or _is_checkpoint(path)
+    return is_beside_one or path.suffix in _SUFFIXES or is_checkpoint(path)
 
 
 @functools.lru_cache

@@ -5,6 +5,8 @@ and then for a later round's stamp in the file. If there is neither, it takes ea
 and renames its own. So of two leaders one sees the other, however they are paused.
 
 An audit hook stops the leader's other calls, such as a rename, at a file with a later stamp.
+
+Two runs have no order, so a leader also asks the store whether its run has been replaced.
 """
 
 import functools
@@ -23,7 +25,7 @@ from typing import TYPE_CHECKING, Any
 
 from ringsum import drafts
 from ringsum.errors import Error
-from ringsum.keeping import path_given
+from ringsum.keeping import is_checkpoint, path_given
 
 if TYPE_CHECKING:
     from ringsum.collectives import Collectives
@@ -98,12 +100,14 @@ def _spare_later(calls: "Collectives", paths: list[str]) -> None:
             calls.note_overtaken()
             raise Error(
                 f"{calls.name} has stalled while it led, and may not touch {path}, which a later "
-                "step's leader has saved since. Save on every worker with model.save(state, path)"
+                "leader may have saved since. Save on every worker with model.save(state, path)"
             )
 
 
 def _is_hidden(path: str) -> bool:
     """Part of a draft, which has a fence of its own."""
+    if path.startswith("/proc/self/fd/"):
+        path = os.path.join(os.path.realpath(os.path.dirname(path)), os.path.basename(path))
     return "/.ringsum-" in f"/{path}"
 
 
@@ -133,7 +137,7 @@ class _Write:
                     raise
                 is_published = False
             if not is_published:
-                why = "%s: it leaves %s as it is, since a later step's leader has saved it"
+                why = "%s: it leaves %s as it is, since a later leader may have saved it"
                 logger.warning(why, self._calls.name, self._name)
                 self._calls.note_overtaken()
         finally:
@@ -176,12 +180,25 @@ def _round_of(token: str, calls: "Collectives") -> int:
 
 
 def _is_later(path: Path | str, calls: "Collectives") -> bool:
-    return _round_of(_stamp(path), calls) > calls._place.round
+    if _round_of(_stamp(path), calls) > calls._place.round:
+        return True
+    return _may_be_archive(path) and is_checkpoint(Path(path)) and _is_replaced(calls)
+
+
+def _is_replaced(calls: "Collectives") -> bool:
+    ring = getattr(calls._set_up.ring, "_real", calls._set_up.ring)
+    return ring is not None and calls._may_write_as_leader() and ring._core.is_replaced()
+
+
+def _may_be_archive(path: Path | str) -> bool:
+    with suppress(OSError, ValueError):
+        return os.path.isfile(path) and os.path.getsize(path) >= _LEAST_BYTES
+    return False
 
 
 def _stamp(path: Path | str) -> str:
     with suppress(Exception):  # The file may hold anything.
-        if os.path.isfile(path) and os.path.getsize(path) >= _LEAST_BYTES:
+        if _may_be_archive(path):
             with zipfile.ZipFile(path) as archive:
                 for name in archive.namelist():
                     if f"/{_STAMP}" in name:

@@ -19,13 +19,13 @@ from ringsum import _core
 from ringsum.errors import CallMismatch, CollectiveTimeout, JoinError
 from ringsum.exchanges import Answer
 from ringsum.joining import join
-from ringsum.keeping import Notes, is_worker, keeper
+from ringsum.keeping import SET_UP_SUFFIX, Notes, is_worker, keeper, leave_with_launcher
 from ringsum.ring import Ring
 from ringsum.settings import Settings, resolve
 
 logger = logging.getLogger("ringsum")
 
-SUFFIX = "-set-up"
+SUFFIX = SET_UP_SUFFIX
 """After the job's name, it names the small ring."""
 BARRIER = "barrier"
 BUFFERS = "a step's buffers"
@@ -100,6 +100,7 @@ class SetUp:
         """Before they are in place, so that no restart finds a file and not its name."""
         if new := {*map(os.path.abspath, paths)}.difference(self.notes.saves):
             self.notes.saves += new
+            leave_with_launcher(Notes([*new]))
             self._publish()
 
     def note_removal(self, paths: Iterable[str]) -> None:
@@ -199,6 +200,7 @@ class SetUp:
             self.has_ended = True
             keeper.stop(is_training=True)
             self.notes.began = self.notes.began or time.time()
+            leave_with_launcher(Notes(began=self.notes.began))
             self._publish()  # One that restarted before the first step may be the last to have it.
         checkpoint, self.checkpoint = self.checkpoint, None
         if checkpoint is not None and not self.allows_for_restarts:

@@ -127,6 +127,18 @@ def test_a_later_round_of_an_earlier_run_bars_nothing_and_its_draft_goes(job, ri
     assert torch.load(out / "last") == 1 and os.listdir(out) == ["last"]
 
 
+def test_a_leader_of_a_replaced_run_spoils_no_file_of_the_next(job, leader, out, monkeypatch):
+    leader.pin()
+    crash(leader._set_up.ring)
+    monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
+    job.start(lambda: save(lead(job, job.found(1)), 2, out / "last")).result()
+    save(leader, 1, out / "last")
+    save(leader, 1, out / "draft")
+    with pytest.raises(ringsum.Error, match="has stalled"):
+        os.replace(out / "draft", out / "last")
+    assert torch.load(out / "last") == 2 and leader._damage
+
+
 @contextmanager
 def clock_off_by(seconds):
     now, now_ns = time.time, time.time_ns
@@ -275,6 +287,15 @@ def test_a_leader_that_wakes_writes_nothing_by_other_means_over_a_later_file(riv
         if calls.is_leader:
             (out / "last").write_text(step)
     assert (out / "last").read_text() == "2"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a leader's save is fenced")
+def test_a_worker_that_is_behind_and_saves_unasked_spoils_no_later_file(job, rivals, out):
+    """As every replica does under `RANK == 0`."""
+    job.start(save, rivals[1], 2, out / "last").result()
+    (unasked := threading.Thread(target=torch.save, args=(1, out / "last"))).start()
+    unasked.join()
+    assert torch.load(out / "last") == 2
 
 
 def test_with_no_fault_the_file_has_pytorchs_bytes_and_keeps_its_link_and_mode(job, leader, out):

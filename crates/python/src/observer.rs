@@ -46,6 +46,10 @@ impl Observer {
         py.detach(|| self.runtime.block_on(self.observer.may_be_running())).map_err(to_python)
     }
 
+    fn ended_without(&self, py: Python<'_>, name: &str) -> PyResult<Vec<String>> {
+        py.detach(|| self.runtime.block_on(self.observer.ended_without(name))).map_err(to_python)
+    }
+
     /// The status, as JSON.
     fn look(&self, py: Python<'_>) -> PyResult<String> {
         let status = py.detach(|| self.runtime.block_on(self.observer.look()));

@@ -185,6 +185,10 @@ impl Ring {
         py.detach(|| self.ring.run())
     }
 
+    fn is_replaced(&self, py: Python<'_>) -> bool {
+        py.detach(|| self.ring.is_replaced())
+    }
+
     fn must_resume(&self, py: Python<'_>) -> bool {
         py.detach(|| self.ring.must_resume())
     }

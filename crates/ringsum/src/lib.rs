@@ -26,6 +26,7 @@ mod observer;
 mod orders;
 mod registry;
 mod rendezvous;
+mod replaced;
 mod report;
 mod residual;
 mod ring;

@@ -20,6 +20,8 @@ use crate::status::{
 };
 
 const MEMBERS_TRIED: usize = 8;
+/// In a larger ring, members that close together do not all get into the run's note.
+const ALL_ARE_NOTED: usize = 16;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A member that is silent is not worth waiting for, just to hear of its joiners.
 const TRANSFERS_TIMEOUT: Duration = Duration::from_millis(300);
@@ -82,6 +84,22 @@ impl Observer {
             matches!(answer, Ok(Response::SetUpLog(_)) | Err(DialError::Silent)).then_some(())
         });
         Ok(Some(found.await.is_some()))
+    }
+
+    /// The members that have closed the stored run, if it is known that `name` has not.
+    pub async fn ended_without(&self, name: &str) -> Result<Vec<String>, StoreError> {
+        let Some(view) = self.registry.peek_view().await? else { return Ok(Vec::new()) };
+        let note = self.registry.note().await?;
+        let ended = |member: &&Peer| {
+            note.closed.contains(&member.incarnation) || note.failed.contains(&member.incarnation)
+        };
+        let members = view.members.iter().map(|member| &member.worker);
+        let names = Vec::from_iter(members.filter(ended).map(|member| member.name.clone()));
+        let may_have_closed = names.iter().any(|each| each == name)
+            || (view.members.len() > ALL_ARE_NOTED && view.find(name).is_some());
+        let is_next_job = is_closed_for_good(view.run) || orders::launch().follows(view.launch);
+        let is_known = note.run == view.run && note.round > 0 && !may_have_closed && !is_next_job;
+        Ok(if is_known { names } else { Vec::new() })
     }
 
     pub async fn look(&self) -> Result<Status, StoreError> {

@@ -14,6 +14,7 @@ from typing import Any
 
 from ringsum import _core, set_up
 from ringsum.ending import UNFINISHED, VERDICT_FILE, find_finishers
+from ringsum.keeping import NOTES_FILE, RESTARTED
 from ringsum.lab import replica
 from ringsum.lab.errors import LabError
 from ringsum.lab.network import Network
@@ -116,7 +117,7 @@ class Fleet:
                 may_restart &= self._deadline is None
                 if may_restart and not is_stranded and not self._is_over():
                     self._announce(worker, code, f"restart {worker.starts} of {restarts}")
-                    worker.start()
+                    worker.start({RESTARTED: "1"})
                     if self._deadline is not None:  # The signal came in between.
                         worker.ask_to_stop()
                     continue
@@ -203,6 +204,7 @@ class Fleet:
             "RINGSUM_COORDINATOR": self.store.url,
             "RINGSUM_SECRET": self.secret,
             VERDICT_FILE: str(self.directory / "verdict"),
+            NOTES_FILE: str(self.directory / "notes"),
             "RINGSUM_WORKERS": str(len(names)),
             # As torchrun sets them, so that a DistributedDataParallel script runs unchanged.
             "WORLD_SIZE": str(len(names)),

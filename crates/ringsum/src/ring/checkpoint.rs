@@ -32,6 +32,11 @@ impl Ring {
         self.node.state.lock().worker.consensus().view().run
     }
 
+    /// Whether the store says, within a moment, that another run has taken this one's place.
+    pub fn is_replaced(&self) -> bool {
+        crate::replaced::is_replaced(&self.node.config, self.run())
+    }
+
     /// Whether this run has taken the place of an unfinished one that had a checkpoint.
     pub fn must_resume(&self) -> bool {
         self.node.state.lock().worker.consensus().view().must_resume

@@ -1,0 +1,115 @@
+"""A restart that comes once the others have closed finds no member to name the job's saves."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import ringsum
+from support import until
+from test_kept_saves import errors_of, restart
+from test_saving import contents, file_of, start
+from threaded_job import crash
+
+SCRIPT = """
+import os, shutil, sys, time, numpy, ringsum
+from pathlib import Path
+
+def wait_for(*names):
+    while not all(map(os.path.exists, names)):
+        time.sleep(0.02)
+
+rank, ending = os.environ["RANK"], sys.argv[1]
+if os.path.exists(f"started-{rank}"):
+    wait_for("closed-1", "closed-2")
+    shutil.rmtree("out", ignore_errors=True)
+    Path(f"cleared-{rank}").touch()
+    sys.exit(3)
+Path(f"started-{rank}").touch()
+ring = ringsum.join({"w": (1,)}, min_workers=2)
+calls = ringsum.Collectives(ring)
+ring.allreduce({"w": numpy.ones(1, "f")})
+calls.barrier()
+if rank == "0":
+    os._exit(3)
+ring.allreduce({"w": numpy.ones(1, "f")})
+calls.save(lambda to: Path(to).write_text("1"), "out/result", is_result=True)
+calls.finish()
+ring.close()
+Path(f"closed-{rank}").touch()
+wait_for("cleared-0")
+sys.exit(int(ending))
+"""
+
+
+@pytest.mark.parametrize("ending", ["0", "3"])
+def test_a_launchers_restart_deletes_no_save_of_a_run_that_has_ended(tmp_path, ending):
+    (out := tmp_path / "out").mkdir()
+    (out / "log").touch()
+    launcher = [sys.executable, "-m", "ringsum", "run", "-n3", "--restarts=1", "--"]
+    command = [*launcher, sys.executable, "-c", SCRIPT, ending]
+    code = subprocess.run(command, cwd=tmp_path, timeout=120, check=False).returncode
+    assert contents(out) == {"result": "1"} and code == int(ending)
+
+
+def end_without_rank_0(job, out: Path, has_failed: bool = False) -> None:
+    (first, *others), (_, *groups) = start(job, 3, min_workers=2)
+    crash(first)
+    job.step(others)
+    job.each(groups, lambda group: group.save(file_of("1"), out / "best.pt"))
+
+    def close(ring):
+        try:
+            if has_failed:
+                raise OSError("the disk is full")
+        except OSError:
+            ring.close()
+        ring.close()
+
+    job.each(others, close)
+
+
+@pytest.fixture
+def out(tmp_path):
+    (out := tmp_path / "out").mkdir()
+    return out
+
+
+CLEAR = "open('../log', 'w'); shutil.rmtree('.', ignore_errors=True)"
+
+
+@pytest.mark.parametrize("has_failed", [False, True])
+def test_a_lone_restart_deletes_no_checkpoint_once_the_others_have_closed(job, out, has_failed):
+    end_without_rank_0(job, out, has_failed)
+    (out.parent / "log").touch()
+    url, env = job.coordinator.url, {"RINGSUM_WORKERS": "3", "RINGSUM_JOIN_TIMEOUT": "0.01"}
+    assert "RINGSUM_START_OVER=1" in errors_of(url, out, CLEAR, **env)
+    assert contents(out) == {"best.pt": "1"}
+    others = {"RANK": "1"}, {"RINGSUM_WORKERS": "1"}
+    for is_next_job in ({"RINGSUM_START_OVER": "1"}, {"SLURM_RESTART_COUNT": "1"}, *others):
+        (out / "best.pt").touch()
+        assert errors_of(url, out, CLEAR, **env | is_next_job) == "" and not contents(out)
+
+
+@pytest.mark.parametrize("first_call", ["ringsum.join({'w': (1,)})", "ringsum.Collectives()"])
+def test_the_next_jobs_rank_0_clears_its_folder_once_another_worker_has_come(job, out, first_call):
+    end_without_rank_0(job, out)
+    url, env = job.coordinator.url, {"RINGSUM_WORKERS": "3", "RINGSUM_STATE_DIR": str(out.parent)}
+    with restart(url, out, CLEAR, **env) as first:
+        assert "has ended without this worker" in first.stderr.readline()
+        with restart(url, out, first_call, RANK="1", **env) as second:
+            try:
+                until(lambda: first.poll() is not None or second.poll() is not None)
+            finally:
+                first.kill()
+                second.kill()
+    assert first.returncode == 0 and not contents(out)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the next job's start")
+def test_another_launchers_restart_deletes_no_save_of_a_run_that_it_had_closed(job, out):
+    rings, groups = start(job, 2)
+    job.each(groups, lambda group: group.save(file_of("1"), out / "best.pt"))
+    job.each(rings, ringsum.Ring.close)
+    errors_of(job.coordinator.url, out, CLEAR, RINGSUM_WORKERS="2", RINGSUM_JOIN_TIMEOUT="0.01")
+    assert contents(out) == {"best.pt": "1"}

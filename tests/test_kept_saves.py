@@ -191,7 +191,9 @@ input("saved\\n")
             assert member.stdout.readline() == "saved\n"
             member.send_signal(signal.SIGSTOP)
             os.waitpid(member.pid, os.WUNTRACED)
-            errors = errors_of(url, out, clear, RINGSUM_JOIN_TIMEOUT="0.01")
+            with restart(url, out, clear, RINGSUM_JOIN_TIMEOUT="0.01") as waiting:
+                errors = waiting.stderr.readline()
+                waiting.kill()
             assert "RINGSUM_REPLACE_AFTER=0" in errors and contents(out) == {"best.pt": "1"}
             for says_it_is_gone in ({"RINGSUM_REPLACE_AFTER": "0"}, {"SLURM_RESTART_COUNT": "1"}):
                 (out / "best.pt").touch()

@@ -56,7 +56,7 @@ def end_without_rank_0(job, out: Path, has_failed: bool = False) -> None:
     (first, *others), (_, *groups) = start(job, 3, min_workers=2)
     crash(first)
     job.step(others)
-    job.each(groups, lambda group: group.save(file_of("1"), out / "best.pt"))
+    job.each(groups, lambda group: group.save(file_of("1"), out / "best"))
 
     def close(ring):
         try:
@@ -79,15 +79,15 @@ CLEAR = "open('../log', 'w'); shutil.rmtree('.', ignore_errors=True)"
 
 
 @pytest.mark.parametrize("has_failed", [False, True])
-def test_a_lone_restart_deletes_no_checkpoint_once_the_others_have_closed(job, out, has_failed):
+def test_a_lone_restart_deletes_no_save_once_the_others_have_closed(job, out, has_failed):
     end_without_rank_0(job, out, has_failed)
     (out.parent / "log").touch()
     url, env = job.coordinator.url, {"RINGSUM_WORKERS": "3", "RINGSUM_JOIN_TIMEOUT": "0.01"}
     assert "RINGSUM_START_OVER=1" in errors_of(url, out, CLEAR, **env)
-    assert contents(out) == {"best.pt": "1"}
+    assert contents(out) == {"best": "1"}
     others = {"RANK": "1"}, {"RINGSUM_WORKERS": "1"}
     for is_next_job in ({"RINGSUM_START_OVER": "1"}, {"SLURM_RESTART_COUNT": "1"}, *others):
-        (out / "best.pt").touch()
+        (out / "best").touch()
         assert errors_of(url, out, CLEAR, **env | is_next_job) == "" and not contents(out)
 
 

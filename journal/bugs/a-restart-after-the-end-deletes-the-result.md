@@ -1,6 +1,6 @@
 # A restart after the job's end deleted its result, and the launcher exited 0
 
-**Fixed** under `ringsum run`. Under other launchers, **fixed** for checkpoints if the others closed without this worker, and otherwise **open**.
+**Fixed** under `ringsum run`. Under other launchers, **fixed** if the others closed without this worker, and otherwise **open**.
 
 **How it showed.** In the check of promises. Rank 0 died two steps before the end, and was restarted. The others saved the result and closed. Its set-up's `rmtree(out, ignore_errors=True)` then took the
 result and every checkpoint. It did so too when the others had closed after `SaveFailed`.
@@ -8,13 +8,13 @@ result and every checkpoint. It did so too when the others had closed after `Sav
 **Cause.** Only live members could name the job's saves. A run that had ended was taken for the last job's, whose files a first start may clear.
 
 **Fix.** Under `ringsum run`, workers add the name of each save to a file of the launcher's before it is in place, and a process that the launcher has restarted spares those, whoever is alive.
-Elsewhere the run's note says who closed. If others did and this worker did not, a line that would destroy a checkpoint waits until one of those is at a rendezvous, as in a next job it soon is. A lone
+Elsewhere the run's note says who closed. If others did and this worker did not, a line that would destroy a checkpoint, or delete or move any file, waits until one of those is at a rendezvous, as in a next job it soon is. A lone
 restart raises `JoinError` there, when its `join` would have.
 
 **Open**, under other launchers. A worker that had itself closed, or whose run nobody closed, sees just what the next job's worker sees. In a ring of more than 16 the note omits members that closed, so
-only a worker that the view has dropped knows. Files of other formats are not waited for, or a next job that meets over Gloo first would hang at its log.
+only a worker that the view has dropped knows. Files of other formats may be overwritten, or a next job that meets over Gloo first would hang at its log.
 
 **Test.** `tests/test_restarts_after_the_end.py`, in which `test_another_launchers_restart_deletes_no_save_of_a_run_that_it_had_closed` is expected to fail.
 
-**Cost.** When `ringsum run` restarts all the workers, a line before they join cannot destroy that launch's saves either. After a job that lost rank 0, a next one of that name that deletes checkpoints
+**Cost.** When `ringsum run` restarts all the workers, a line before they join cannot destroy that launch's saves either. After a job that lost rank 0, a next one of that name that deletes files
 while its other workers wait for rank 0 outside ringsum needs `RINGSUM_START_OVER=1`.

@@ -31,3 +31,5 @@ Left to try, for the barrier: have a replica undo nothing at a forward pass, now
 ## Cost
 
 Such a restart checksums its copy at each save before its first backward pass, and at each forward pass that follows a change. A save's offer has one more field.
+
+The fix for the save was read by another, and its tests were run on a busy machine. Nothing was found.

@@ -134,7 +134,7 @@ def _newcomers() -> set[str]:
     return {name for each in found if each for name in each["present"]}
 
 
-def _is_left_behind(observer: _core.Observer) -> bool:
+def _is_alone_after_the_end(observer: _core.Observer) -> bool:
     """A restart that comes after the end is alone. The next job's worker soon has company."""
     name = os.environ.get("RINGSUM_NAME") or f"w{launcher_rank()[0]}"
     if os.environ.get("RINGSUM_START_OVER", "") not in ("", "0") or rank_in(name) is None:
@@ -158,7 +158,7 @@ def _ask_job(is_thorough: bool) -> Notes | _Absence:
         absence = _Absence(is_thorough and observer.may_be_running())
         if absence is _Absence.UNKNOWN and (log := observer.set_up_log_of_host()):
             return Notes.unpack(log)[0]
-        if absence is _Absence.ENDED and is_thorough and _is_left_behind(observer):
+        if absence is _Absence.ENDED and is_thorough and _is_alone_after_the_end(observer):
             return _Absence.LEFT_BEHIND
         return absence
     except ConnectionError:
@@ -301,10 +301,15 @@ class _Keeper:
     def _ask(self, verb: str, entry: Path) -> None:
         """A worker can no more join without an answer than be told what to spare, so it waits."""
         self._ask_launcher()
-        must_know = not (self._is_late or entry in self._made) and _looks_saved(entry, verb)
+        may_be_lost = not (self._is_late or entry in self._made)
+        is_removed = may_be_lost and verb in ("delete", "move")
+        must_know = may_be_lost and _looks_saved(entry, verb)
+        must_know |= is_removed and self._is_left_behind()
         deadline, has_warned = time.monotonic() + _seconds("JOIN_TIMEOUT", _JOIN_SECONDS), False
         while must_know or not self._is_unanswered or time.time() > self._asked_at + _REST_SECONDS:
-            if (doubt := self._ask_once(must_know)) is None or not must_know:
+            doubt = self._ask_once(must_know)
+            must_know |= is_removed and self._is_left_behind()
+            if doubt is None or not must_know:
                 return
             why = f"only the job can tell whether this worker may {verb} {entry}, and {doubt}"
             # As in `join`, silence is waited out, or no relaunch would ever get past this line.
@@ -315,6 +320,9 @@ class _Keeper:
                 has_warned = True
                 logger.warning("%s. Waiting%s", why, f". {_IF_SILENT}" * is_silent)
             time.sleep(_POLL_SECONDS)
+
+    def _is_left_behind(self) -> bool:
+        return self._absence is not None and self._absence[0] is _Absence.LEFT_BEHIND
 
     def _ask_launcher(self) -> None:
         if self._pid is not None and (notes := _notes_of_launcher()):

@@ -172,3 +172,6 @@ Each was judged by someone who did not write it.
 | 2cd92d1: `OddParameters` is expected to fail on CUDA | No limit or seed changes, the logs bear the cause out, and it is a known issue. **Laxer on CUDA** than it need be: the mark also excuses workers that differ, wrong scales and any exception. Being strict, it will fail on a GPU that rounds otherwise. By reading. The mark has since been narrowed to the tolerance, as that reader asked. |
 | the planted bug "word of a damaged residual is lost with an eviction" is gone, and two others are planted anew | It escaped. By reading it is no bug since 356d17a: the worker's file tells of the loss again in every view. The other two are caught. **Yet to be checked by another.** |
 | The differential oracle knows void steps | It called one a step that left a worker out. It now asks that of those who gave a gradient, and demands that they had under an eighth of a step. Scripts and seeds are unchanged. As strict for every step that is not void, where givers and members are the same. A void one must have no member, every live worker among its givers, and the documented size. It does not check that such a step lost a reader. |
+| A restart's `rm` of a save is among the lines that may raise | It was expected to fail, and ran unguarded. It is now refused, as the lines beside it are, and the file must still be there. Checked by another: as strict. |
+| db743b5: a dead draft's name holds its run, and no time | As strict: the same draft of an earlier run and a later round, in the new format. By reading. |
+| A deletion while the members are silent is seen to wait, where it was seen to raise | The test demanded the error that kept a relaunch from starting. The same advice must be given, and the file must still be there. |

@@ -32,3 +32,5 @@ Until then the replica only listens in collectives. If it is left alone in one w
 ## Cost
 
 Such a restart checksums its copy at each save before its first backward pass, and at each forward pass that follows a change. A save's offer has one more field.
+
+The fix for the save was read by another, and its tests were run on a busy machine. Nothing was found.

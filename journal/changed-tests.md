@@ -156,6 +156,7 @@ Each was judged by someone who did not write it.
 | Clones: `spoilt()` calls `_spoil`, and a constructor must raise `RuntimeError`; the flat clone and the look have more cases | It was an expected failure, and PyTorch raises that error itself, with ringsum's words. The old cases are kept. Not yet checked by another. |
 | A restart's `rm` of a save is among the lines that may raise | It was expected to fail, and ran unguarded. It is now refused, as the lines beside it are, and the file must still be there. |
 | Four pinned seeds that were expected to fail give way to eight scripts, and the simulator checks two more things of a gradient from before a copy | Stricter. Each script was seen to fail without its fix. Not yet checked by another. |
-| Count the documented wait for a starved trainer in the simulator's bound after a hang | Five schedules in 1.4 million failed on a wait that docs/late-workers.md promises. See [the bug's file](bugs/late-recoveries.md). It is granted only if a hung trainer was seen to insist on the step under way, and only for as long as that step took. Not yet checked by another. |
-| Catch the planted bug of equal probes with deaths | Calls to the missing now hide that bug from the script that pauses members, which stays as it was. A twin that kills them, under the same limit, catches it at seed 6. Not yet checked by another. |
-| Catch the planted bug of a count that is never repeated with a script | It escaped 20,000 schedules, at 6a7cdcf too. The script catches it in 56 of 200 seeds. Not yet checked by another. |
+| Count the documented wait for a starved trainer in the simulator's bound after a hang | Five schedules in 1.4 million failed on a wait that docs/late-workers.md promises. See [the bug's file](bugs/late-recoveries.md). It is granted only if a hung trainer was seen to insist on the step under way, and only for as long as that step took. Checked by another: the wait is in docs/late-workers.md at 84b0d38, in the same words. It excuses only the step before the later trainers hang, so their eviction has the old bound. The test at seed 8660217859 shows that this check was wrong, and no change to the system. |
+| Catch the planted bug of equal probes with deaths | Calls to the missing now hide that bug from the script that pauses members, which stays as it was. A twin that kills them, under the same limit, catches it at seed 6. Checked by another, by reading: as strict, since it only adds a script. |
+| Catch the planted bug of a count that is never repeated with a script | It escaped 20,000 schedules, at 6a7cdcf too. The script catches it in 56 of 200 seeds. Checked by another, by reading: stricter, since it only adds a script, and no schedule is dropped. |
+| f7bde1d: the deaf member of a new test accuses every 0.3 s, and its limit is 0.25 s longer | Checked by another, by reading. As strict: the first late accusation, which starts the one wait, moves from 0.4 s to 0.6 s, and a second wait would add 3 s. |

@@ -1,6 +1,6 @@
 # A cut can evict a healthy neighbour
 
-**Fixed**, for two causes. Either cost the neighbour a step or a few, and nothing was lost.
+**Fixed**, for two causes, and **open** for a rare third, under Attack. Each costs the neighbour a step or a few, and nothing is lost.
 
 ## How it showed
 
@@ -28,3 +28,10 @@ If one member wakes while another stays silent, the view change may take up to `
 ## Attack
 
 The first fix was only read. The added wait is bounded by `heartbeat_timeout`.
+
+The second met 66 drawn scripts of cuts, one-way cuts and staggered heals in rings of 5 to 24, with 30 seeds each. A healthy member was evicted
+in 118 schedules before it and in 88 after, 76 of those in staggered heals. No other promise was broken.
+
+**Still open.** A root that hears but is not heard is the first writer. It may write out a member whose report is a millisecond late, or the few whose links to it broke first.
+With nine members that was 160 of 1,000 schedules, and is now 3. `a_member_that_nobody_hears_does_not_write_out_a_healthy_one` is expected to fail.
+Not yet tried: a writer that is itself a suspect could wait for reports that still come in, though all the missing are suspects.

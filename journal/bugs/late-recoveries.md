@@ -16,3 +16,7 @@ A change to the messages shifts a seed's story. So each seed was run again with 
 
 **Cost.** If links come back over more than `heartbeat_timeout`, the ring goes on without the last of them, which then return as after any cut.
 A member that stands in for silent ones tells up to 32 more of each piece of news. A ring of 97 that is split three ways sends about 30% more bytes of gossip.
+
+**Attack.** Rings of 300 with ranks 0 and 1 paused, heals with the first two or nine writers cut from the store, and deaf members all recovered in time.
+The cost is real: when five members of seven came back over 1.1 times `heartbeat_timeout`, with the first two writers cut from the store, an early one
+was evicted in 7 of 300 schedules, and in none before. Over 17 drawn scripts of staggered heals, such evictions fell, from 87 to 76 of 510.

@@ -57,6 +57,14 @@ fn a_member_whose_only_neighbour_is_cut_off_is_found_in_time() {
     assert_eq!(sweep(0..1000, Some(&script.parse().unwrap()), 4, 1).1, []);
 }
 
+/// Expected to fail, in about one seed in 300: see journal/bugs/a-cut-evicts-a-healthy-neighbour.md.
+#[test]
+#[should_panic(expected = "for 1s w1-w8 member")]
+fn a_member_that_nobody_hears_does_not_write_out_a_healthy_one() {
+    let script = "ring 9 min 5\nawait all counts\nmute w0 to w1-w8 for 850ms\nfor 1s w1-w8 member";
+    assert_eq!(sweep(0..10_000, Some(&script.parse().unwrap()), 4, 1).1, []);
+}
+
 #[test]
 fn workers_that_miss_the_last_commit_end_though_the_others_have_closed() {
     let script = "ring 5 min 3\nawait all counts\nawait w2 votes\nawait w4 votes\nclose w1-w4\n\

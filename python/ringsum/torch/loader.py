@@ -531,7 +531,7 @@ class Loader:
         if self.flush_epochs and dealer.has_steps_left(2):
             model.flush_at(model.step + 2)
         is_real = model._weight > 0
-        model._repeats.begin_step(count)
+        model._repeats.begin_step(count, repeats)
         unused = [p for p in model._summed if p.grad is None] if repeats else []
         for index in range(count):
             if dealer.plan is plan and dealer.steps != steps:
@@ -540,6 +540,7 @@ class Loader:
             is_real = is_real and dealer.plan is plan and not model._is_behind()
             loaded = load(index) if is_real else None
             self.samples, batch = loaded or ([], self._spare())
+            model._repeats.note_batch()
             if index < repeats:
                 self.samples = []
             elif loaded and 0 < index == repeats:
@@ -666,6 +667,7 @@ class Loader:
 
     def _note(self, outcome: Step | BadInput) -> None:
         """Steps before the first batch, such as a warm-up's, are none of the loader's."""
+        self._model._repeats.end_step()
         was_dealt = self._has_dealt_this_step
         self._has_dealt_this_step = self._is_look = False
         if outcome is self._last_outcome or not (self._has_dealt or self._joined_late):

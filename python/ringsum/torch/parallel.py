@@ -155,7 +155,7 @@ class DataParallel(nn.Module):
         """A Loader's, which is told of each outcome."""
         self._on_refusal: Callable[[BadInput], None] | None = None
         """It is told of a refusal here instead, where it may make a collective."""
-        self._repeats = Repeats()
+        self._repeats = Repeats(self._summed)
         self._refusal: str | None = None
         """Why a Loader's batch may be looked at, and not trained on."""
         self._is_idle = False
@@ -595,9 +595,10 @@ class DataParallel(nn.Module):
 
     @torch.compiler.disable
     def _on_gradient(self, leaf: Tensor) -> None:
-        if not (self._forward_syncs and self.require_backward_grad_sync):
+        only_accumulates = not (self._forward_syncs and self.require_backward_grad_sync)
+        self._repeats.note_gradient(leaf, only_accumulates)
+        if only_accumulates:
             self._guard.objection = NOT_SYNCHRONIZED
-            self._repeats.note_gradient()
             return
         # The last backward pass may have raised half way.
         if not (self._pass and self._pass.is_current()):

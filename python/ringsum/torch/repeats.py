@@ -2,35 +2,98 @@
 
 They come first. Usually their passes are over when the script takes the first real batch. If it
 takes its batches ahead, its passes are counted instead, once it is seen to make one for each batch.
+So they are if it clears `.grad` and makes the step's passes again, as it does after Ctrl-C.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+
+import torch
+from torch import Tensor
+
+from ringsum.torch import private
+
+
+class _Witness:
+    """A parameter's gradient as we last saw it, which shows whether the script clears them."""
+
+    def __init__(self, leaf: Tensor) -> None:
+        self.leaf, self._is_ours = leaf, leaf.grad is None
+        if leaf.grad is None:
+            leaf.grad = torch.zeros_like(leaf)
+        self._grad, self._version = leaf.grad, private.version(leaf.grad)
+
+    def dismiss(self) -> None:
+        """A parameter that no pass has used must have no gradient."""
+        if self._is_ours and self.is_untouched() and _is_clear(self.leaf):
+            self.leaf.grad = None
+
+    def is_untouched(self) -> bool:
+        return self.leaf.grad is self._grad and private.version(self._grad) == self._version
 
 
 class Repeats:
-    def __init__(self) -> None:
+    def __init__(self, summed: Sequence[Tensor]) -> None:
+        self._summed = summed
         self._batches = self._passes = 0
         """Of this step, and its backward passes that a forward pass has followed."""
-        self._has_gradient = self._makes_one_each = False
-        self._due: tuple[int, Callable[[], None]] | None = None
+        self._has_gradient = self._makes_one_each = self._is_short = self._is_due = False
+        self._taking_back: tuple[int, Callable[[], None]] | None = None
+        """After how many passes, and how."""
+        self._witness: _Witness | None = None
 
-    def begin_step(self, batches: int) -> None:
+    def begin_step(self, batches: int, repeats: int) -> None:
         self._makes_one_each |= self._passes + 1 == self._batches > 1
-        self._batches, self._passes, self._has_gradient, self._due = batches, 0, False, None
+        self._watch(None)
+        self.end_step()
+        self._batches, self._passes, self._has_gradient = batches, 0, False
+        self._is_short = repeats > 0
+
+    def end_step(self) -> None:
+        self._is_short, self._is_due, self._taking_back, self._witness = False, False, None, None
+
+    def note_batch(self) -> None:
+        """A script that has cleared its gradients, and takes another batch, repeats no pass."""
+        if self._has_cleared():
+            self._watch(None)
 
     def take_back(self, repeats: int, forget: Callable[[], None]) -> None:
         """The script has had so many, and now takes a real batch."""
-        if self._makes_one_each and self._passes + self._has_gradient < repeats:
-            self._due = repeats, forget
-        else:
-            forget()
+        passes = self._passes + self._has_gradient
+        self._is_due = self._makes_one_each and passes < repeats
+        self._taking_back = repeats if self._is_due else passes, forget
+        if not self._is_due:
+            self._forget(forget)
 
-    def note_gradient(self) -> None:
-        """Of a pass that only accumulates."""
-        self._has_gradient = True
+    def note_gradient(self, leaf: Tensor, only_accumulates: bool) -> None:
+        self._has_gradient |= only_accumulates
+        if self._is_short and leaf.grad is not None and private.is_plain(leaf.grad):
+            self._watch(leaf)
 
     def note_forward(self) -> None:
         self._passes, self._has_gradient = self._passes + self._has_gradient, False
-        if self._due is not None and self._passes == self._due[0]:
-            (_, forget), self._due = self._due, None
-            forget()
+        if self._has_cleared():
+            self._watch(None)
+            self._passes, self._is_due = 0, self._taking_back is not None
+        if self._is_due and self._taking_back and self._passes == self._taking_back[0]:
+            self._is_due = False
+            self._forget(self._taking_back[1])
+
+    def _has_cleared(self) -> bool:
+        if self._witness is None or self._witness.is_untouched():
+            return False
+        return all(map(_is_clear, self._summed))
+
+    def _forget(self, forget: Callable[[], None]) -> None:
+        leaf = self._witness.leaf if self._witness else None
+        self._watch(None)
+        forget()
+        self._watch(leaf)
+
+    def _watch(self, leaf: Tensor | None) -> None:
+        if self._witness is not None:
+            self._witness.dismiss()
+        self._witness = None if leaf is None else _Witness(leaf)
+
+
+def _is_clear(leaf: Tensor) -> bool:
+    return leaf.grad is None or not private.local(leaf.grad).any()

@@ -1,0 +1,18 @@
+# A short last step that was repeated after Ctrl-C counted a batch twice
+
+**Fixed.**
+
+**How it showed.** Seed 23 of the training audit had a step whose gradient was not the average of its members' batches. It was an epoch's
+last, short of batches, and one worker had been interrupted in it, cleared `.grad` and repeated its passes, as the guide says.
+
+**Cause.** The [repeats that fill such a step](short-last-step-counts-batches-twice.md) were taken back once, when the script took its first real
+batch. Their second passes stayed. In a script that takes its batches ahead, passes from before the interrupt were counted too, and a repeat stayed.
+
+**Fix.** In such a step, ringsum watches one parameter's gradient. If that has changed between passes, and every gradient is gone or zero, the
+script has cleared them. Unless it takes another batch first, its passes are then counted afresh, and the repeats are taken back again.
+
+**Test.** `tests/pytorch/test_interrupted_short_step.py`, which interrupts each pass at three places.
+
+**Cost.** Between the repeats and the first real gradient, that one `.grad` is zeros and not `None`, or clearing it would not show.
+A script that takes its batches ahead, and throws away a part of a short step's gradient without making those passes again, loses as many more
+batches of that step as it has repeats. The gradients of a sharded model are not watched.

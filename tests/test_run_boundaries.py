@@ -339,6 +339,20 @@ def test_a_restart_that_comes_after_the_end_is_told_that_the_job_has_finished(jo
     assert "finished" in str(error)
 
 
+@pytest.mark.parametrize("name", ["w2", "w0"], ids=["the lost one", "one that finished"])
+def test_a_restart_that_begins_with_a_collective_is_told_so_too(job: Job, name: str) -> None:
+    *others, lost = rings = job.found(3, SHAPES)
+    step(job, rings)
+    crash(lost)
+    step(job, others)
+    for ring in others:
+        ring.close()
+    settings = {"coordinator": job.coordinator.url, "state_dir": job.state_dir, "workers": 3}
+    with pytest.raises(ringsum.JoinError) as error:
+        ringsum.Collectives(name=name, join_timeout=1, **settings)
+    assert ("has finished without this worker" in str(error.value)) == (name == "w2")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the next job's worker")
 def test_a_restart_that_comes_after_the_end_does_not_wait_out_join_timeout(job: Job) -> None:
     *others, lost = rings = job.found(3, SHAPES)

@@ -39,6 +39,10 @@ _AT_TOP = (
     "kept. Derive the value from the epoch, or make the call at the epoch's end"
 )
 _IF_ONCE = ". If it is made only once, make it before asking for loader.epoch"
+_IS_OVER = (
+    "the job's last run has finished without this worker, so if this is its restart, there is "
+    "nothing left to do"
+)
 _LOG_BYTES = 1 << 26
 _POLL_SECONDS = 0.25
 _MOST_SILENCE_SECONDS = 60.0
@@ -282,7 +286,7 @@ class SetUp:
             if isinstance(late := joined.get(), Ring):
                 late.close()
 
-        found = None
+        found, is_over = None, False
         _thread.start_new_thread(join_small_ring, ())
         try:
             # The store may have forgotten a running job for a moment, so we go on looking for one.
@@ -292,9 +296,13 @@ class SetUp:
                 except queue.Empty:
                     if self._has_begun():
                         return None
+                    if not is_over and (is_over := self._has_missed_the_end()):
+                        logger.warning("%s: %s", self.name, _IS_OVER)
         finally:
             if found is None:
                 _thread.start_new_thread(close_small_ring, ())
+        if isinstance(found, JoinError) and self._has_missed_the_end():
+            raise JoinError(f"{found}; {_IS_OVER}")
         if isinstance(found, Exception):
             raise found
         if found._core.collective_place()[1] is None:
@@ -303,6 +311,13 @@ class SetUp:
         # and take in their restarts as latecomers too.
         found.close()
         return None
+
+    def _has_missed_the_end(self) -> bool:
+        """The small ring's own last run ended with the set-up, and says nothing of the job's."""
+        try:
+            return self._observers[0].has_finished_without(self.name)
+        except ConnectionError:
+            return False
 
     def _has_begun(self) -> bool:
         return self._fetch() or self.is_complete

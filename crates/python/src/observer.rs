@@ -37,6 +37,11 @@ impl Observer {
         Ok(log.map_err(to_python)?.map(|log| (log.bytes, log.is_complete)))
     }
 
+    fn has_finished_without(&self, py: Python<'_>, name: &str) -> PyResult<bool> {
+        py.detach(|| self.runtime.block_on(self.observer.has_finished_without(name)))
+            .map_err(to_python)
+    }
+
     /// The status, as JSON.
     fn look(&self, py: Python<'_>) -> PyResult<String> {
         let status = py.detach(|| self.runtime.block_on(self.observer.look()));

@@ -57,6 +57,12 @@ impl Observer {
         Ok(fetch_set_up_log(&self.rpc, &view, orders::launch()).await)
     }
 
+    /// Whether the job's last run has been closed by its members, and not by a worker of this name.
+    pub async fn has_finished_without(&self, name: &str) -> Result<bool, StoreError> {
+        let Some(view) = self.registry.peek_view().await? else { return Ok(false) };
+        Ok(self.registry.note().await?.has_finished_without(&view, name))
+    }
+
     pub async fn look(&self) -> Result<Status, StoreError> {
         let mut status = Status::default();
         let Stored { view, may_be_rolled_back, .. } = self.registry.inspect_view().await?;

@@ -61,6 +61,11 @@ impl RunNote {
         }
     }
 
+    pub fn has_finished_without(&self, view: &View, name: &str) -> bool {
+        let closer = view.find(name).filter(|(it, _)| self.closed.contains(&it.incarnation));
+        self.is_closing(view) && closer.is_none()
+    }
+
     /// It changes nothing in the note of a run that has gone on, or in a new one.
     pub fn exit_with_error(&mut self, round: u64) {
         self.has_error |= round == self.round && round > 0;
@@ -219,9 +224,7 @@ impl LastRun {
     }
 
     pub fn has_finished_without(&self, name: &str) -> bool {
-        let closer =
-            self.view.find(name).filter(|(it, _)| self.note.closed.contains(&it.incarnation));
-        self.note.is_closing(&self.view) && closer.is_none()
+        self.note.has_finished_without(&self.view, name)
     }
 
     /// Whether it leaves a checkpoint that a run from step 0 would overwrite.

@@ -12,6 +12,6 @@ arrival counted as progress, so it waited as long again for the next.
 
 **Test.** `a_joiner_waits_only_once_for_a_holder_that_hangs`.
 
-**Cost.** None. The first 30 s remain.
+**Cost.** None. The first 30 s remain, in 13 seeds of 2,500. A small model meets them too, if a stuck ring offers it in place.
 
 **Attack.** With the fix taken out, the script fails at its limit of 42 s too. `hung_donor_stops_job` still says OK.

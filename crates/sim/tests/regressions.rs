@@ -50,6 +50,16 @@ fn a_joiner_waits_only_once_for_a_holder_that_hangs() {
     assert_eq!(sweep(0..2500, Some(&script("a_donor_that_hangs_is_given_up")), 4, 1).1, []);
 }
 
+/// About one seed in 200 has the joiner wait 30 s for a holder that hangs. No other may take long.
+#[test]
+fn a_joiner_seldom_waits_for_a_holder_that_hangs() {
+    let text = include_str!("scripts/a_donor_that_hangs_is_given_up.txt");
+    assert!(text.contains("within 42s"));
+    let script: Script = text.replace("within 42s", "within 12s").parse().unwrap();
+    let (_, failures) = sweep(0..1000, Some(&script), 4, 20);
+    assert!(failures.len() < 20, "{failures:?}");
+}
+
 /// Expected to fail: see journal/bugs/a-cut-evicts-a-healthy-neighbour.md.
 #[test]
 #[should_panic(expected = "for 1s w1-w4 member")]

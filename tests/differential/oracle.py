@@ -246,10 +246,10 @@ class Oracle:
         ended = [o for o in others if (o.finish or o.error) and (o.finish or o.error).t < life.end]
         is_over = ended and all(step.t < life.end for step in self.steps.values())
         if is_over and life.is_away(life.end):
-            if re.search(r"has (finished|failed) without this worker", text):
-                return TOLD_OF_THE_END, set()
             if life.is_restart and text.startswith("JoinError"):
                 return MISSED_THE_END, set()
+            if re.search(r"has (finished|failed) without this worker", text):
+                return TOLD_OF_THE_END, set()
         if life.error and life.seen and (call := life.seen[-1]).kind == "call":
             calls = self._calls(call.step, call.line)
             gone = self._gone(calls[0].t, max(calls[0].t, life.end - 1e-6))

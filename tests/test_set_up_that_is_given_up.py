@@ -1,5 +1,7 @@
 """A worker that restarts while the others set up does not wait for them once they have gone."""
 
+from contextlib import closing
+
 import pytest
 import ringsum
 from ringsum import set_up
@@ -27,6 +29,26 @@ def test_a_latecomer_gives_up_on_a_set_up_whose_workers_are_gone(job: Job) -> No
 def settings_of(job: Job, name: str) -> dict[str, object]:
     place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
     return {"name": name, "workers": 2, "job": "job", **place}
+
+
+@pytest.mark.xfail(strict=True, raises=ringsum.JoinError, reason="it is bound to the dead set-up")
+def test_a_latecomer_to_a_set_up_that_dies_joins_the_next_one(job: Job) -> None:
+    def start(name: str, **settings: float) -> ringsum.Collectives:
+        return ringsum.Collectives(timeout=30, **settings_of(job, name), **settings)
+
+    def begin(collectives: ringsum.Collectives) -> int:
+        with closing(collectives):
+            return collectives.broadcast(1, "w0")
+
+    first, other = job.each(["w0", "w1"], start)
+    first._set_up.ring._detach()
+    again = start("w0", join_timeout=4)
+    other._set_up.ring._detach()
+    restart = job.start(lambda: begin(start("w1", join_timeout=4)))
+    try:
+        assert begin(again) == 1
+    finally:
+        restart.exception()
 
 
 def restart_before_the_first_barrier(job: Job) -> tuple[set_up.SetUp, ringsum.Ring]:

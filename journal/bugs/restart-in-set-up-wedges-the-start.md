@@ -19,7 +19,8 @@ the others.
 
 ## Cost
 
-One more restart.
+One more restart, which is **open**: `test_a_latecomer_to_a_set_up_that_dies_joins_the_next_one` is expected to fail. The script may already have
+used answers of the dead set-up, which the next would not give it.
 
 ## Attack
 

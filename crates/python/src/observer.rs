@@ -27,6 +27,11 @@ impl Observer {
         })
     }
 
+    fn has_finished_without(&self, py: Python<'_>, name: &str) -> PyResult<bool> {
+        py.detach(|| self.runtime.block_on(self.observer.has_finished_without(name)))
+            .map_err(to_python)
+    }
+
     fn local_ip(&self, py: Python<'_>) -> PyResult<String> {
         let ip = py.detach(|| self.runtime.block_on(self.observer.local_ip()));
         Ok(ip.map_err(to_python)?.to_string())
@@ -35,11 +40,6 @@ impl Observer {
     fn set_up_log(&self, py: Python<'_>) -> PyResult<Option<(Vec<u8>, bool)>> {
         let log = py.detach(|| self.runtime.block_on(self.observer.set_up_log()));
         Ok(log.map_err(to_python)?.map(|log| (log.bytes, log.is_complete)))
-    }
-
-    fn has_finished_without(&self, py: Python<'_>, name: &str) -> PyResult<bool> {
-        py.detach(|| self.runtime.block_on(self.observer.has_finished_without(name)))
-            .map_err(to_python)
     }
 
     /// The status, as JSON.

@@ -45,6 +45,12 @@ impl Observer {
         Ok(Self { registry, rpc: RpcClient::new(identity), contact: Mutex::default() })
     }
 
+    /// Whether the job's last run has been closed by its members, and not by a worker of this name.
+    pub async fn has_finished_without(&self, name: &str) -> Result<bool, StoreError> {
+        let Some(view) = self.registry.peek_view().await? else { return Ok(false) };
+        Ok(self.registry.note().await?.has_finished_without(&view, name))
+    }
+
     /// The address that a worker on this machine would choose.
     pub async fn local_ip(&self) -> Result<IpAddr, StoreError> {
         self.registry.store.local_ip().await
@@ -55,12 +61,6 @@ impl Observer {
         let view = self.registry.peek_view().await?.filter(|view| !is_closed_for_good(view.run));
         let Some(view) = view else { return Ok(None) };
         Ok(fetch_set_up_log(&self.rpc, &view, orders::launch()).await)
-    }
-
-    /// Whether the job's last run has been closed by its members, and not by a worker of this name.
-    pub async fn has_finished_without(&self, name: &str) -> Result<bool, StoreError> {
-        let Some(view) = self.registry.peek_view().await? else { return Ok(false) };
-        Ok(self.registry.note().await?.has_finished_without(&view, name))
     }
 
     pub async fn look(&self) -> Result<Status, StoreError> {

@@ -3,6 +3,7 @@
 import threading
 from concurrent.futures import wait
 from contextlib import contextmanager
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -85,6 +86,18 @@ def test_a_call_that_most_workers_do_not_make_raises(job):
         groups[0].sum(1)
     rings[0].allreduce(gradient(SHAPES, 0))
     assert all(future.result() for future in stepping)
+
+
+@pytest.mark.parametrize("call", ["sum", "save"])
+def test_a_worker_that_is_behind_does_not_answer_alone_a_call_that_the_job_never_made(
+    job, tmp_path, call
+):
+    rings, groups = start(job, 2, min_workers=1, straggler_wait=0.05, step_timeout=2)
+    rings[0].allreduce(gradient(SHAPES, 0))
+    until(lambda: rings[1].behind)
+    with pytest.raises(ringsum.CallMismatch, match="w0 made no call"):
+        groups[1].sum(1) if call == "sum" else groups[1].save(Path.touch, tmp_path / "old")
+    assert not (tmp_path / "old").exists()
 
 
 def test_workers_that_are_leaving_are_gone_even_if_they_are_the_most(job):

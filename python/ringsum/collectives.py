@@ -561,7 +561,8 @@ class Collectives:
                 raise
             self._set_up.cursor = cursor
             return None
-        if len(passed := answer.that_are("passed")) > len(answer.parts):
+        if self._is_passed_over(answer):
+            passed = answer.that_are("passed")
             raise CallMismatch(
                 f"{self.name} called a {kind} where {some_of(passed)} made no call. Call it on "
                 f"every worker, and not under `rank == 0` or is_leader. {_WHICH_CALLS}"
@@ -729,13 +730,20 @@ class Collectives:
 
     def _check_kind(self, kind: str, answer: Answer, wait: Wait) -> None:
         passed = answer.that_are("passed")
-        if not answer.parts or (wait.for_behind and len(passed) > len(answer.parts)):
+        if not answer.parts or (wait.for_behind and self._is_passed_over(answer)):
             theirs = f"{some_of(passed) or 'the others'} made no call"
         elif answer.kind != kind:
             theirs = f"{next(iter(answer.parts))} and most others called a {answer.kind}"
         else:
             return
         raise CallMismatch(f"{self.name} called a {kind} where {theirs}. {_WHICH_CALLS}")
+
+    def _is_passed_over(self, answer: Answer) -> bool:
+        """Most made no such call. One against one, the job is the worker that has gone on."""
+        passed, ring = answer.that_are("passed"), self._set_up.ring
+        if passed and ring is not None and answer.parts.keys() == {self._worker}:
+            return len(passed) > 1 or not self._is_current(ring, self._place.round)
+        return len(passed) > len(answer.parts)
 
     def _log_missing(self, answer: Answer, wait: Wait) -> None:
         """Once, for as long as the same workers are missing."""

@@ -27,6 +27,11 @@ impl Observer {
         })
     }
 
+    fn has_finished_without(&self, py: Python<'_>, name: &str) -> PyResult<bool> {
+        py.detach(|| self.runtime.block_on(self.observer.has_finished_without(name)))
+            .map_err(to_python)
+    }
+
     fn local_ip(&self, py: Python<'_>) -> PyResult<String> {
         let ip = py.detach(|| self.runtime.block_on(self.observer.local_ip()));
         Ok(ip.map_err(to_python)?.to_string())

@@ -58,6 +58,16 @@ fn a_joiner_waits_only_once_for_a_holder_that_hangs() {
     assert_eq!(sweep(0..2500, Some(&script("a_donor_that_hangs_is_given_up")), 4, 1).1, []);
 }
 
+/// About one seed in 200 has the joiner wait 30 s for a holder that hangs. No other may take long.
+#[test]
+fn a_joiner_seldom_waits_for_a_holder_that_hangs() {
+    let text = include_str!("scripts/a_donor_that_hangs_is_given_up.txt");
+    assert!(text.contains("within 42s"));
+    let script: Script = text.replace("within 42s", "within 12s").parse().unwrap();
+    let (_, failures) = sweep(0..1000, Some(&script), 4, 20);
+    assert!(failures.len() < 20, "{failures:?}");
+}
+
 /// About one seed in 35 has a member linked only to w0, and the rest notice the cut first.
 #[test]
 fn a_member_whose_only_neighbour_is_cut_off_is_found_in_time() {

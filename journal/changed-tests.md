@@ -151,3 +151,12 @@ Each was judged by someone who did not write it.
 | 35080b5: `launching.run` names the workers' errors | As strict: the same exit code is asserted. |
 | 8a24ffd: the oracle demands that a spare batch moves no buffer | After seed 12 failed. The oracle demanded the bug that had just been fixed. As strict: it accepts one value for each worker, as before. By reading. |
 | cd4bd0a: the differential scripts have their steps on the command line too | After seed 18 was refused. **Narrower:** a longer run whose stop is only in the environment is no longer tried. It is refused, and is a known issue. Scripts, seeds and oracle are unchanged. By reading. |
+
+## A second look at six that became laxer
+
+Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8a24ffd, 59eaf32 and 032d05c.
+
+| Change | Verdict |
+|---|---|
+| 2675567: the hung donor's 12 s became 42 s | Laxer than it had to be, since only 13 seeds of 2,500 need more than 12 s. `a_joiner_seldom_waits_for_a_holder_that_hangs` now holds 98% of them to that. |
+| 558726c: the oracle counts a restart that waits out its join as the known issue, even if its error tells of the end | **Not checked by anyone else.** It accepts the same runs. Such a script is not counted as passed, and no longer among the refusals. |

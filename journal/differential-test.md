@@ -119,6 +119,40 @@ Two of those causes were put down to the oracle, and not to ringsum:
 
 At `44ffa58`, at load averages of 50 to 125, 889 passed, **111** were refused and none failed. Seed 102 passed with no fix, so that stays open. In 83 of the 889 a worker came back to a job that was over.
 
+### In the last round
+
+Seeds 11000 to 11999 at `6a7cdcf`, 12 at a time on 4 cores that audits and builds shared, at 6.7 core-seconds a script. **Not all pass.**
+
+| passed | a restart after the end, a known issue | refused | failed | took |
+|--:|--:|--:|--:|--:|
+| 790 | 82 | **122** | **6** | 2,805 s |
+
+No failure was a wrong number, sample or file. Of the refusals, 70 were a lost rank 0 or leader, 27 a worker that was told that the job was over, 12 a broadcast and 10 a gather without a dead
+worker, and 3 a timeout of 1.5 s. So the limit of 100 is still missed. A worker that fails on its return no longer counts as passed, and about 6% of scripts loop over `range(loader.epoch, n)`.
+
+| seeds | what happened |
+|---|---|
+| 11572, 11721, 11881 | A restart missed 14 to 16 steps, where 12 are allowed. In the two that were traced, its set-up took 3 to 5 s on starved cores. Two failed again under load, and none on idle cores. |
+| 11876, 11969 | In a job of two, with the other frozen or dead, a collective with a timeout of 1.5 s gave a right answer after 2.6 to 3.1 s. A lone member cannot agree on a timeout, for which the guide allows 20 s. The oracle allows 1 s. 11969 failed again. |
+| 11953 | A worker froze after it had recorded its call, and before it had sent it. The others rightly timed out, but the oracle takes the record for its arrival. It failed again, on the wording of that worker's own error. |
+
+The oracle was left as it is. The sweep also showed that [a late restart was not told of the end](bugs/a-restart-in-its-set-up-is-not-told-of-the-end.md).
+Forty more scripts with a loader and faults, from seed 20000 on, had no failure on a trial merge of `9f0c45c` and `1073bf8`.
+
+The training audit made **294 runs, and not 300**, on the same cores, with 6,132 faults, at about 30 core-seconds a run. The first 100 were at `c54bbc3`, and the rest on trial merges with `1073bf8`. **Ten failed:**
+
+| seeds | what happened |
+|---|---|
+| 6108 | [A worker that was behind answered a collective alone.](bugs/a-worker-that-is-behind-answers-alone.md) Fixed, and not seen in the 135 runs after that. |
+| 6000, 6102 | The same slow first worker, with an error in place of the answer. A known issue. |
+| 5103, 7132, 7206 | A restart into a set-up that died needed a second restart. A known issue. |
+| 7122 | Void steps kept BatchNorm's statistics of batches that were dealt again. **Open**, as a cost of void steps. |
+| 7308 | `lost` was 89 for a worker that was gone for a whole epoch, and had 90 batches. It is documented as an estimate. |
+| 5207, 6118 | The judge's race: a straggler was rightly told of the job's end, some 30 ms before the first exit. |
+
+Its `limit` lines were a return after the end, a copy from a later epoch, a set-up's broadcast from a dead rank 0, and samples of a stream or a sampler
+of the script's own. One worker that failed after a job's end said only "no member of the job answers any more".
+
 ## Why the limit on refusals is missed
 
 The 107 refusals at `4ee1997`, by what befell the worker that they name:

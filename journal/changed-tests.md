@@ -179,3 +179,12 @@ Each was judged by someone who did not write it.
 | Catch the planted bug of equal probes with deaths | Calls to the missing now hide that bug from the script that pauses members, which stays as it was. A twin that kills them, under the same limit, catches it at seed 6. Checked by another, by reading: as strict, since it only adds a script. |
 | Catch the planted bug of a count that is never repeated with a script | It escaped 20,000 schedules, at 6a7cdcf too. The script catches it in 56 of 200 seeds. Checked by another, by reading: stricter, since it only adds a script, and no schedule is dropped. |
 | f7bde1d: the deaf member of a new test accuses every 0.3 s, and its limit is 0.25 s longer | Checked by another, by reading. As strict: the first late accusation, which starts the one wait, moves from 0.4 s to 0.6 s, and a second wait would add 3 s. |
+
+## A second look at six that became laxer
+
+Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8a24ffd, 59eaf32 and 032d05c.
+
+| Change | Verdict |
+|---|---|
+| 2675567: the hung donor's 12 s became 42 s | Laxer than it had to be, since only 13 seeds of 2,500 need more than 12 s. `a_joiner_seldom_waits_for_a_holder_that_hangs` now holds 98% of them to that. |
+| 558726c: the oracle counts a restart that waits out its join as the known issue, even if its error tells of the end | **Not checked by anyone else.** It accepts the same runs. Such a script is not counted as passed, and no longer among the refusals. |

@@ -21,6 +21,7 @@ import torch._dynamo
 import transformers.trainer
 from safetensors.torch import load_file
 from torch.utils.data import DataLoader, IterableDataset
+from tqdm import tqdm
 from transformers import EarlyStoppingCallback, TrainerCallback
 
 SAMPLES = [{"x": torch.ones(4), "labels": index} for index in range(840)]
@@ -473,6 +474,34 @@ def a_worker_is_lost_in_a_step_of_two_batches(kind):
     run(work, 3)
 
 
+def a_worker_is_lost_in_a_step_with_smoothed_labels():
+    """All tokens are alike, so every step has the same loss and norm, whoever is in it."""
+
+    class Counting(Model):
+        def forward(self, x, **kwargs):
+            Path(f"counted-{RANK}").touch()
+            if RANK == 1:
+                wait_for("counted-0")
+                fail_once("forward")
+            return {"logits": (self.weight - self.weight.detach()).expand(*x.shape, 4)}
+
+    def collate(samples):
+        return dict.fromkeys(("x", "labels"), torch.ones(1, 100 + 200 * RANK).long())
+
+    def work():
+        from ringsum.integrations.transformers import Trainer
+
+        options = {"label_smoothing_factor": 0.1, "max_steps": 2, "logging_steps": 1}
+        options |= {"max_grad_norm": 100, "save_strategy": "no", "use_cpu": True}
+        arguments = transformers.TrainingArguments("out", label_names=["labels"], **options)
+        (trainer := Trainer(Counting(), arguments, collate, SAMPLES)).train()
+        for key in "loss", "grad_norm":
+            first, second = (log[key] for log in trainer.state.log_history[:2])
+            assert first == pytest.approx(second, rel=1e-4)
+
+    run(work, 2)
+
+
 def accelerate_validates_without_a_worker(when):
     def work():
         accelerator, _, steps = accelerated()
@@ -489,6 +518,139 @@ def accelerate_validates_without_a_worker(when):
         Path(f"seen-{RANK}").write_text(json.dumps([seen.tolist(), len(validation)]))
 
     run(work, 3)
+
+
+def accelerate_loses_workers_in_validations(deaths, habit="", processes=0):
+    """`deaths` has each victim's turn in the first of two validations, of 45 samples."""
+
+    def validate(accelerator, validation, deaths):
+        seen, labels, own, turns = [], [], 0, 0
+        length = len(validation) if habit == "len" else None
+        for batch in tqdm(validation, disable=RANK > 0):
+            if deaths.get(str(RANK)) == turns:
+                wait_for(*(f"turn-{rank}-{turns}" for rank in others(deaths, turns)))
+                fail_once(f"validation {RANK}")
+            Path(f"turn-{RANK}-{turns}").touch()
+            turns, own = turns + 1, own + len(batch)
+            if habit != "sum":
+                seen += accelerator.gather_for_metrics(accelerator.pad_across_processes(batch))
+                labels += accelerator.gather_for_metrics(batch.tolist(), use_gather_object=True)
+        if habit in ("sum", "both"):
+            return int(accelerator.reduce(torch.tensor(own)))
+        assert seen == labels and turns == (length or len(validation))
+        return labels
+
+    def others(deaths, turn):
+        return [rank for rank in range(4) if deaths.get(str(rank), 99) > turn]
+
+    def work():
+        accelerator, model, steps = accelerated()
+        loading = {"num_workers": processes, "persistent_workers": bool(processes)}
+        validation = accelerator.prepare(DataLoader(range(45), 2, **loading))
+        results = []
+        for each in deaths, {}:
+            next(steps)
+            with torch.no_grad():
+                results.append(validate(accelerator, validation, each))
+        Path(f"results-{RANK}").write_text(json.dumps(results))
+        model.collectives.declare_result()
+
+    run(work, 4)
+
+
+def accelerate_validates_as_a_worker_returns():
+    """Rank 1 has missed the last step, and has replayed it by the time of the sum."""
+
+    def work():
+        accelerator, model, steps = accelerated()
+        validation = accelerator.prepare(DataLoader(range(24), 2))
+        for count in steps:
+            if (RANK, count) == (1, 1):
+                fail_once("frozen", "SIGSTOP")
+            if count == 3:
+                break
+        if RANK == 0:
+            wake_all()
+        Path(f"replayed-{RANK}").touch()
+        wait_for("replayed-1")
+        while "w1" not in model.ring.members:
+            time.sleep(0.02)
+        with torch.no_grad():
+            counts = accelerator.reduce(torch.cat([*validation]).bincount(minlength=24))
+        assert counts.tolist() == [1] * 24
+        next(steps), next(steps)
+
+    run(work, 3)
+
+
+def accelerate_goes_on_with_rank_0_after_a_validation():
+    """That rank has missed the last step, and is back before the validation's end."""
+
+    def work():
+        accelerator, model, steps = accelerated()
+        validation = accelerator.prepare(DataLoader(range(24), 2))
+        for count in steps:
+            if (RANK, count) == (0, 1):
+                fail_once("frozen", "SIGSTOP")
+            if count == 3:
+                break
+        if RANK == 1:
+            wake_all()
+        Path(f"replayed-{RANK}").touch()
+        wait_for("replayed-0")
+        while "w0" not in model.ring.members:
+            time.sleep(0.02)
+        with torch.no_grad():
+            assert accelerator.reduce(torch.tensor(len(torch.cat([*validation])))) == 24
+        accelerator.save_state("saved")
+        assert_is_whole("saved", 3)
+        torch.distributed.broadcast_object_list(verdict := [RANK], 0)
+        assert verdict == [0]
+        workers = []
+        model.register_forward_pre_hook(
+            lambda *_: workers.append(accelerator.reduce(torch.ones(())))
+        )
+        next(steps)
+        assert workers == [3]
+        next(steps)
+        model.collectives.declare_result()
+
+    run(work, 3)
+
+
+def accelerate_loses_a_worker_with_other_passes_open(habit):
+    def work():
+        accelerator, model, steps = accelerated()
+        first, second = (accelerator.prepare(DataLoader(range(24), 2)) for _ in range(2))
+        next(steps)
+        if RANK == 1:
+            fail_once("validation")
+        with torch.no_grad():
+            if habit == "pairs":
+                for one, other in zip(first, second, strict=False):
+                    assert accelerator.gather(one).equal(accelerator.gather(other))
+            else:
+                accelerator.gather(next(held := iter(first)))
+        next(steps)
+        assert accelerator.gather(torch.tensor(RANK)).tolist() == [0, 2]
+        if habit == "held":
+            assert len(accelerator.gather(next(held))) == 4
+        model.collectives.declare_result()
+
+    run(work, 3)
+
+
+def accelerate_reads_a_loader_that_it_holds_an_iterator_of():
+    def work():
+        accelerator, _, steps = accelerated()
+        loader = accelerator.prepare(DataLoader(range(8), 2))
+        with torch.no_grad():
+            next(held := iter(loader))
+        next(steps)
+        assert torch.cat([*map(accelerator.gather, loader)]).tolist() == [*range(8)]
+        held.close()
+
+    run(work, 2)
 
 
 class Stream(IterableDataset):
@@ -523,7 +685,44 @@ def accelerate_validates_from_a_stream(processes):
     run(work, 3)
 
 
-def fabric_validates_from_a_stream(processes):
+def accelerate_looks_at_a_stream_before_it_validates(is_stateful=False):
+    """With no fault. A loader's process counts the passes that it has begun."""
+
+    class Counting(IterableDataset):
+        passes = 0
+
+        def __iter__(self):
+            self.passes += 1
+            return iter([self.passes] * 2)
+
+    def work():
+        accelerator, _, steps = accelerated()
+        accelerator.dataloader_config.dispatch_batches = False
+        accelerator.dataloader_config.use_stateful_dataloader = is_stateful
+        loader = DataLoader(Counting(), num_workers=1, persistent_workers=True)
+        validation = accelerator.prepare(loader)
+        with torch.set_grad_enabled(not is_stateful):
+            first = int(next(iter(validation)))
+        next(steps)
+        with torch.no_grad():
+            assert [*map(int, validation)] == [first + 1]
+
+    run(work, 2)
+
+
+class StreamByRank(IterableDataset):
+    def __iter__(self):
+        return iter(range(int(os.environ["RANK"]), 24, 3))
+
+
+class ShuffledByRank(Stream):
+    def __iter__(self):
+        order = torch.Generator().manual_seed(int(os.environ["RANK"]))
+        return (self.samples[at] for at in torch.randperm(len(self.samples), generator=order))
+
+
+def fabric_validates_from_a_stream(processes, habit="fixed"):
+    """With the habits "fixed" and "gather" there are calls inside the loop."""
     import lightning
 
     def work():
@@ -532,8 +731,18 @@ def fabric_validates_from_a_stream(processes):
         (fabric := lightning.Fabric(accelerator="cpu", strategy=RingsumStrategy())).launch()
         module = torch.nn.Linear(1, 1)
         model, optimizer = fabric.setup(module, torch.optim.SGD(module.parameters(), 1.0))
-        own = DataLoader(Stream(RANK, None, 3), 2, num_workers=processes)
-        validation = fabric.setup_dataloaders(own)
+        kind = {"fixed": Stream, "shuffled": ShuffledByRank}.get(habit)
+        stream = kind(RANK, None, 3) if kind else StreamByRank()
+        loading = {"num_workers": processes, "persistent_workers": bool(processes)}
+        validation = fabric.setup_dataloaders(DataLoader(stream, 2, **loading))
+
+        def batches():
+            if habit in ("fixed", "gather"):
+                return map(fabric.all_gather, validation)
+            if habit == "after":
+                return [fabric.all_gather(torch.cat([*validation]))]
+            counts = torch.cat([*validation]).bincount(minlength=24)
+            return [torch.arange(24).repeat_interleave(fabric.all_reduce(counts, reduce_op="sum"))]
 
         def steps():
             for _ in model.steps(3):
@@ -542,7 +751,7 @@ def fabric_validates_from_a_stream(processes):
                 optimizer.zero_grad()
                 yield
 
-        validate_around_a_loss(steps(), lambda: map(fabric.all_gather, validation))
+        validate_around_a_loss(steps(), batches)
 
     run(work, 3)
 

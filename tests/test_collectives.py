@@ -100,6 +100,14 @@ def test_a_worker_that_is_behind_does_not_answer_alone_a_call_that_the_job_never
     assert not (tmp_path / "old").exists()
 
 
+@pytest.mark.parametrize("verb", ["sum", "bxor"])
+def test_a_worker_that_repeats_anothers_share_adds_nothing_to_a_reduction(job, verb):
+    rings, groups = start(job, 2)
+    job.step(rings)
+    groups[1].note_repeat()
+    assert job.each(groups, lambda it: it.gather_bytes(b"1", f"{verb} of it")) == [{"w0": b"1"}] * 2
+
+
 def test_workers_that_are_leaving_are_gone_even_if_they_are_the_most(job):
     rings, groups = start(job, 3, min_workers=1)
     job.step(rings)

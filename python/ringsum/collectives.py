@@ -52,7 +52,7 @@ _OVERTAKEN = (
     "lost its place in the ring while it led, so a file that it wrote then may have replaced a "
     "later step's. Look at the step in that file"
 )
-_COMBINING = ("sum", "mean", "max", "min", "product", "gather")
+_COMBINING = ("sum", "mean", "max", "min", "product", "bxor", "gather")
 """The first words of the calls that may carry a metric."""
 ROLL_CALL = "shares read"
 """What a validation's workers gather, to learn who is there."""

@@ -92,3 +92,33 @@ def test_a_weight_that_only_the_repeats_used_has_no_gradient(start, monkeypatch)
                 assert model.module.rare.grad is None
                 optimizer_of(model).step()
                 optimizer_of(model).zero_grad()
+
+
+class SparseMarks(torch.nn.Embedding):
+    def __init__(self):
+        super().__init__(200, 1, sparse=True, _weight=torch.zeros(200, 1))
+
+    def forward(self, samples):
+        return super().forward(samples).mul(1).sum()
+
+
+@pytest.mark.parametrize("set_to_none", [True, False])
+@pytest.mark.parametrize("stop", [None, "forward"])
+def test_the_repeats_of_a_sparse_gradient_are_taken_back(start, monkeypatch, set_to_none, stop):
+    monkeypatch.setattr(test_right_data, "Marks", SparseMarks)
+    with start(1) as (model,):
+        optimizer = optimizer_of(model)
+        batches = iter(Loader(model, DataLoader(Stream(range(3))), accumulation=2))
+        for first in batches:
+            make_pass(model, first, False)
+            last = next(batches)
+            try:
+                make_pass(model, last, True, stop)
+            except Interrupt:
+                optimizer.zero_grad(set_to_none)
+                make_pass(model, first, False)
+                make_pass(model, last, True)
+            assert model.module.weight.grad.is_sparse
+            optimizer.step()
+            optimizer.zero_grad(set_to_none)
+        assert model.module.weight[:3].tolist() == [[-1]] * 3

@@ -470,9 +470,10 @@ class DataParallel(nn.Module):
             return  # The script has made none, and may make one of all of a step's batches.
         for parameter in unused:
             parameter.grad = None
-        for parameter in self._summed:
-            if parameter.grad is not None:
-                parameter.grad.detach().zero_()
+        with torch.no_grad():  # Zeroing a sparse tensor's `detach()` would leave it as it is.
+            for parameter in self._summed:
+                if parameter.grad is not None:
+                    parameter.grad.zero_()
         self._weight = self._weight if self._is_weighed else 1.0
 
     def _note_top(self) -> None:

@@ -16,10 +16,10 @@ from ringsum.torch import private
 class _Witness:
     """A parameter's gradient as we last saw it, which shows whether the script clears them."""
 
-    def __init__(self, leaf: Tensor) -> None:
+    def __init__(self, leaf: Tensor, layout: torch.layout) -> None:
         self.leaf, self._is_ours = leaf, leaf.grad is None
         if leaf.grad is None:
-            leaf.grad = torch.zeros_like(leaf)
+            leaf.grad = torch.zeros_like(leaf, layout=layout)
         self._grad, self._version = leaf.grad, private.version(leaf.grad)
 
     def dismiss(self) -> None:
@@ -40,6 +40,8 @@ class Repeats:
         self._taking_back: tuple[int, Callable[[], None]] | None = None
         """After how many passes, and how."""
         self._witness: _Witness | None = None
+        self._layout = torch.strided
+        """Of the witness's gradient. A sparse one would turn dense if added to dense zeros."""
 
     def begin_step(self, batches: int, repeats: int) -> None:
         self._makes_one_each |= self._passes + 1 == self._batches > 1
@@ -66,7 +68,8 @@ class Repeats:
 
     def note_gradient(self, leaf: Tensor, only_accumulates: bool) -> None:
         self._has_gradient |= only_accumulates
-        if self._is_short and leaf.grad is not None and private.is_plain(leaf.grad):
+        if self._is_short and leaf.grad is not None and private.is_plain(leaf):
+            self._layout = leaf.grad.layout
             self._watch(leaf)
 
     def note_forward(self) -> None:
@@ -92,7 +95,7 @@ class Repeats:
     def _watch(self, leaf: Tensor | None) -> None:
         if self._witness is not None:
             self._witness.dismiss()
-        self._witness = None if leaf is None else _Witness(leaf)
+        self._witness = None if leaf is None else _Witness(leaf, self._layout)
 
 
 def _is_clear(leaf: Tensor) -> bool:

@@ -122,3 +122,14 @@ def test_the_repeats_of_a_sparse_gradient_are_taken_back(start, monkeypatch, set
             optimizer.step()
             optimizer.zero_grad(set_to_none)
         assert model.module.weight[:3].tolist() == [[-1]] * 3
+
+
+def test_a_script_that_makes_no_pass_of_a_repeat_loses_no_real_batch(start):
+    with start(1) as (model,):
+        for index, batch in enumerate(Loader(model, DataLoader(Stream(range(7))), accumulation=4)):
+            if index != 4:
+                make_pass(model, batch, index % 4 == 3)
+            if index % 4 == 3:
+                optimizer_of(model).step()
+                optimizer_of(model).zero_grad()
+        assert model.module.weight[:7].tolist() == [-1] * 7

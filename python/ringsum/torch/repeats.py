@@ -37,6 +37,8 @@ class Repeats:
         self._batches = self._passes = 0
         """Of this step, and its backward passes that a forward pass has followed."""
         self._has_gradient = self._makes_one_each = self._is_short = self._is_due = False
+        self._taken, self._is_ahead = 0, False
+        """This step's batches so far, and whether it took one before the last one's pass."""
         self._taking_back: tuple[int, Callable[[], None]] | None = None
         """After how many passes, and how."""
         self._witness: _Witness | None = None
@@ -44,17 +46,19 @@ class Repeats:
         """Of the witness's gradient. A sparse one would turn dense if added to dense zeros."""
 
     def begin_step(self, batches: int, repeats: int) -> None:
-        self._makes_one_each |= self._passes + 1 == self._batches > 1
+        self._makes_one_each |= self._is_ahead and self._passes + 1 == self._batches > 1
         self._watch(None)
         self.end_step()
         self._batches, self._passes, self._has_gradient = batches, 0, False
-        self._is_short = repeats > 0
+        self._is_short, self._taken, self._is_ahead = repeats > 0, 0, False
 
     def end_step(self) -> None:
         self._is_short, self._is_due, self._taking_back, self._witness = False, False, None, None
 
     def note_batch(self) -> None:
         """A script that has cleared its gradients, and takes another batch, repeats no pass."""
+        self._is_ahead |= self._passes + self._has_gradient < self._taken
+        self._taken += 1
         if self._has_cleared():
             self._watch(None)
 

@@ -152,4 +152,6 @@ Each was judged by someone who did not write it.
 | 8a24ffd: the oracle demands that a spare batch moves no buffer | After seed 12 failed. The oracle demanded the bug that had just been fixed. As strict: it accepts one value for each worker, as before. By reading. |
 | cd4bd0a: the differential scripts have their steps on the command line too | After seed 18 was refused. **Narrower:** a longer run whose stop is only in the environment is no longer tried. It is refused, and is a known issue. Scripts, seeds and oracle are unchanged. By reading. |
 | After 71e2ed8: a validation that loses a worker has 7 turns | The case was expected to fail before it came to that line, which asked for 6. Its first turn now keeps one batch, and two workers need six more for 21 samples. The check of the samples is unchanged. Checked: as strict. 1 + ceil(21 / 4) is 7, and the case with no loss in the pass still asks for 6. |
-| A Fabric stream's case `sum` is expected to fail again | Its fix was undone, since it ended ordinary jobs. What it asserts is unchanged. |
+| A Fabric stream's case `sum` is expected to fail again | Its fix was undone, since it ended ordinary jobs. What it asserts is unchanged. Checked: as strict. The mark excuses only missing samples, and a repeated one or a job that ends still fails. |
+| 558726c: the oracle counts a restart's `JoinError` as the known issue, though it is told why | As strict: the same ends are accepted, and only the label moves. Such runs stay out of the sweep's limit on refusals, as before they were told. By reading. |
+| c54bbc3: the hung donor's script is also run with a limit of 12 s | Stricter: it adds a test, and changes none. Its seeds are fixed. By reading. |

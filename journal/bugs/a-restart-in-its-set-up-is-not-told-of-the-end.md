@@ -12,3 +12,6 @@
 **Test.** `test_a_restart_that_begins_with_a_collective_is_told_so_too`.
 
 **Cost.** Two more reads of the store every 2 s, for each worker that waits for the others in its set-up.
+
+**Attack.** A new job under the old name logs the same on a worker that the last run lacked, if that one waits 2 s for the others. It is only a warning,
+which says "if this is its restart", and the job starts as usual.

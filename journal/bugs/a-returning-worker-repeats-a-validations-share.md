@@ -27,3 +27,6 @@ Until then `dist.all_gather` raises, as it did while the worker was gone.
 
 At first it listened to every call until the step was made. So a broadcast from a rank 0 that had come back during the validation ended the job, and the next step's sum of tokens lacked a
 worker whose gradient counted. Test: `test_rank_0_broadcasts_and_counts_again_after_a_validation_that_it_listened_to`, which also saves.
+
+Once it listened only to sums and gathers, a bitwise xor had the repeat again. That is fixed: `test_a_worker_that_repeats_anothers_share_adds_nothing_to_a_reduction`.
+Six jobs had rank 0 or 2 return, gather a validation, and then save the model, train on, or lose another worker. All were right.

@@ -22,4 +22,6 @@ batches left. An error would come only at an epoch's end, or after a fault, and 
 5.27 counts its own batches, and keeps the repeats with a warning. Test:
 `test_a_short_last_step_counts_each_batch_once_if_the_script_makes_one_pass_of_them_all`.
 
-**Attack.** Only read, and its tests run. Nothing was found.
+**Attack.** Two holes were found later, both in healthy jobs, and fixed. A sparse gradient kept its repeats after `zero_grad(set_to_none=False)`, since
+zeroing its `detach()` changes nothing (`test_the_repeats_of_a_sparse_gradient_are_taken_back`). A script that made no pass of a repeat was thought to take
+its batches ahead, and lost a real one. It must now have been seen to (`test_a_script_that_makes_no_pass_of_a_repeat_loses_no_real_batch`).

@@ -188,3 +188,6 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 |---|---|
 | 2675567: the hung donor's 12 s became 42 s | Laxer than it had to be, since only 13 seeds of 2,500 need more than 12 s. `a_joiner_seldom_waits_for_a_holder_that_hangs` now holds 98% of them to that. |
 | 558726c: the oracle counts a restart that waits out its join as the known issue, even if its error tells of the end | **Not checked by anyone else.** It accepts the same runs. Such a script is not counted as passed, and no longer among the refusals. |
+| A Fabric stream's case `sum` is expected to fail again | Its fix was undone, since it ended ordinary jobs. What it asserts is unchanged. Checked: as strict. The mark excuses only missing samples, and a repeated one or a job that ends still fails. |
+| 558726c: the oracle counts a restart's `JoinError` as the known issue, though it is told why | As strict: the same ends are accepted, and only the label moves. Such runs stay out of the sweep's limit on refusals, as before they were told. By reading. |
+| c54bbc3: the hung donor's script is also run with a limit of 12 s | Stricter: it adds a test, and changes none. Its seeds are fixed. By reading. |

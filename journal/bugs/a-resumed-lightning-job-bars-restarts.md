@@ -1,6 +1,6 @@
-# No worker can restart in a resumed Lightning job that validates
+# No worker could restart in a resumed Lightning job that validates
 
-**Open.** Nothing is lost, but the job goes on without each worker that dies, until too few are left.
+Nothing was lost, but the job went on without each worker that died, until too few were left.
 
 ## How it showed
 
@@ -16,10 +16,16 @@ restarts raised `CallMismatch`, which blamed the script, and none got back. Two 
 
 Lightning skips its sanity check after a resume, so the first workers made no call there. A restarted worker restores no checkpoint, and so runs the check. The log of the set-up has no answer for its gather.
 
-## Left to try
+## Fix
 
-A restart could run the sanity check only if the first workers did.
+The length of the first workers' check, which is 0 if they skipped it, is an answer of the set-up, and a restart makes a check of that length. Lightning does not skip it after every resume, so
+`ckpt_path` would not have told. The mirror case, a fresh job's restart that finds a checkpoint, already ran the check, since it restores nothing. It now does so even if the script turns the check off
+where it finds a checkpoint.
 
-## Way round
+## Test
 
-`Trainer(num_sanity_val_steps=0)`.
+`test_a_restart_runs_the_sanity_check_only_if_the_first_workers_did` in `tests/pytorch/test_lightning_faults.py`. Both resumed cases raised `CallMismatch` without the fix.
+
+## Cost
+
+One more small collective in the set-up.

@@ -337,6 +337,41 @@ def restart_after_a_resize():
     restart_after_a_resume(2)
 
 
+def restart_with_a_sanity_check(start):
+    """A restart finds a newer checkpoint than the first workers did, and checks as they did."""
+
+    class Watching(lightning.Callback):
+        def on_sanity_check_start(self, trainer, _):
+            if trainer.max_epochs < 0:
+                note("checked")
+
+    class Scoring(Module):
+        def on_train_batch_end(self, *_):
+            if self.trainer.max_epochs < 0:
+                if self.global_rank == 0 and self.global_step > 13 and once("killed"):
+                    die()
+                members = self.trainer.strategy.model.last_step.members
+                self.trainer.should_stop = self.global_step > 16 and len(members) == 3
+                time.sleep(0.02)
+
+        def validation_step(self, batch):
+            self.log("error", batch.mean(), sync_dist=True)
+
+    def work(**options):
+        path = next(iter(sorted(Path("saved").glob("*.ckpt"), reverse=True)), None)
+        if path and start == "fresh, and the script asks":
+            options["num_sanity_val_steps"] = 0
+        every = {"every_n_train_steps": 3} if start != "at a validation" else {}
+        latest = ModelCheckpoint("saved", "{step:05}", save_top_k=-1, **every)
+        trainer = trainer_of(latest, Watching(), val_check_interval=2, **options)
+        trainer.fit(Scoring(), rows(15), rows(9), ckpt_path=path)
+
+    if is_resumed := not start.startswith("fresh"):
+        assert run(lambda _: work(max_steps=4, max_epochs=1), 3) == [0, 0, 0]
+    assert run(lambda _: work(max_epochs=-1), 3, restarts=True, min_workers=2) == [0, 0, 0]
+    assert len(notes("checked")) == (0 if is_resumed else 4)
+
+
 def resume_from_inside_a_step():
     class Saving(Module):
         def on_train_batch_end(self, _, batch, index):

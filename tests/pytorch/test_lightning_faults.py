@@ -22,6 +22,13 @@ def test_a_job_of_lightnings_has_the_right_outcome(tmp_path, case):
     check("lightning_faults.py", tmp_path, case)
 
 
+@pytest.mark.parametrize(
+    "start", ["inside an epoch", "at a validation", "fresh", "fresh, and the script asks"]
+)
+def test_a_restart_runs_the_sanity_check_only_if_the_first_workers_did(tmp_path, start):
+    check("lightning_faults.py", tmp_path, "restart_with_a_sanity_check", start)
+
+
 class Partial(Exception):
     pass
 

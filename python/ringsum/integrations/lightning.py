@@ -161,6 +161,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             signals: Any = trainer._signal_connector
             signals._sigterm_notifier_fn = lambda *_: setattr(signals, "received_sigterm", True)
             trainer.fit_loop.on_run_end = partial(self._end, trainer.fit_loop.on_run_end)
+            vars(trainer)["_run_sanity_check"] = self._check_sanity
             loop.advance = partial(self._advance, loop.advance)
             loop._should_check_val_fx = partial(self._should_validate, loop._should_check_val_fx)
 
@@ -294,6 +295,16 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             self._trainer()._checkpoint_connector._ckpt_path = jobs
         else:
             usual(path, **options)
+
+    def _check_sanity(self) -> None:
+        """Most resumes skip it. A restarted worker, which has resumed nothing, does as they did."""
+        trainer = self._trainer()
+        steps = (
+            0 if trainer.fit_loop.epoch_loop.val_loop.restarting else trainer.num_sanity_val_steps
+        )
+        jobs = self._job.collectives.broadcast_object(steps, what="the sanity check's length")
+        with overriding(trainer, num_sanity_val_steps=jobs if self._job.joined_late else steps):
+            type(trainer)._run_sanity_check(trainer)
 
     def _rewind_to_step(self) -> None:
         """A checkpoint from inside a step has none of its gradients, so the step begins again."""

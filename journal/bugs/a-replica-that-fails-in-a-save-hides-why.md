@@ -1,6 +1,6 @@
-# A replica whose save fails on one process does not say why
+# A replica whose save fails on one process did not say why
 
-**Open.** Nothing is lost.
+Nothing was lost.
 
 ## How it showed
 
@@ -11,3 +11,15 @@ replica exited and the next one wrote, as the guide says. But both raised only "
 ## Cause
 
 `writing.together` keeps the failure until the processes have gathered their files. By then they have fallen out, so that gather raises in its place.
+
+## Fix
+
+The process logs its error before it falls out. Raising it would not do, since the replica may exit without an exception.
+
+## Test
+
+`a_replica_that_exits_in_a_save_says_what_failed` in `tests/pytorch/test_replica_saves.py`.
+
+## Cost
+
+One more line in the log of each process whose function fails.

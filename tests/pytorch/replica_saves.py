@@ -5,7 +5,7 @@ import os
 import signal
 from pathlib import Path
 
-from forked_replicas import PATIENT, build, is_back, main, once, run, thaw, train, until, wrap
+from forked_replicas import PATIENT, build, is_back, log, main, once, run, thaw, train, until, wrap
 
 # isort: split
 import pytest
@@ -128,6 +128,22 @@ def a_process_that_fails_in_a_save_keeps_no_other_waiting_in_gloo():
         assert model.save(fill, "result", is_result=True).writer == "w1"
 
     assert run(script, 3, **PATIENT) == [1, 0, 0]
+
+
+def a_replica_that_exits_in_a_save_says_what_failed():
+    def script(rank):
+        model, optimizer = wrap("sharded")
+        train(model, optimizer)
+
+        def fill(draft):
+            if rank == 1:
+                raise OSError(errno.ENOSPC, "No space left on device")
+            checkpoints.save(model.state_dict(), checkpoint_id=draft)
+
+        model.save(fill, "result", is_result=True)
+
+    assert run(script, 3, **PATIENT) == [1, 0, 0]
+    assert "No space left on device" in log()
 
 
 def a_restart_finds_no_unfinished_save_and_all_its_processes_end_well():

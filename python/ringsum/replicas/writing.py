@@ -2,6 +2,7 @@
 
 import copy
 import copyreg
+import logging
 import os
 import threading
 from collections.abc import Callable, Sequence
@@ -14,6 +15,8 @@ from ringsum.replicas.processes import Processes
 from ringsum.replicas.scope import locally
 from ringsum.torch import private
 from ringsum.torch.support import Unsupported
+
+logger = logging.getLogger("ringsum")
 
 _FOLDER = (
     "every process of a replica calls a save's function, which so gets a folder to fill. For one "
@@ -59,6 +62,11 @@ def together(write: Callable[[str], object], processes: Processes) -> Callable[[
             if not isinstance(error, Exception) and type(error).__name__ != "CheckpointException":
                 raise
             failure = error
+            # If another waits for it in a collective, the replica ends before this is raised.
+            logger.error(
+                "%s: process %d failed in a save: %s: %s",
+                *(processes.name, processes.rank, type(error).__name__, str(error)[-900:]),
+            )
             processes.fall_out()
         files = processes.gather("a save's files", take_files())
         _files.update(earlier)

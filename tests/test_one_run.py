@@ -4,6 +4,7 @@ import contextlib
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -93,6 +94,22 @@ def test_a_requeued_job_does_not_wait_for_its_silent_machines(
         until(lambda: founding.done() or "may only be paused" in caplog.text)
         assert founding.done()
         step(job, founding.result())
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=TimeoutError,
+    reason="the store still names the last run's host, which is called three times",
+)
+def test_a_requeued_job_does_not_wait_for_the_silent_host_of_its_last_rendezvous(
+    job: Job, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with silent_run(job):
+        monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
+        began = time.monotonic()
+        job.found(2, SHAPES)
+        if (waited := time.monotonic() - began) > 8:
+            raise TimeoutError(waited)
 
 
 def test_a_requeued_job_starts_on_etcd_with_a_new_secret(

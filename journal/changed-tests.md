@@ -153,4 +153,4 @@ Each was judged by someone who did not write it.
 | cd4bd0a: the differential scripts have their steps on the command line too | After seed 18 was refused. **Narrower:** a longer run whose stop is only in the environment is no longer tried. It is refused, and is a known issue. Scripts, seeds and oracle are unchanged. By reading. |
 | A restart's `rm` of a save is among the lines that may raise | It was expected to fail, and ran unguarded. It is now refused, as the lines beside it are, and the file must still be there. Checked by another: as strict. |
 | db743b5: a dead draft's name holds its run, and no time | As strict: the same draft of an earlier run and a later round, in the new format. By reading. |
-| A deletion while the members are silent is seen to wait, where it was seen to raise | The test demanded the error that kept a relaunch from starting. The same advice must be given, and the file must still be there. |
+| A deletion while the members are silent is seen to wait, where it was seen to raise | The test demanded the error that kept a relaunch from starting. The same advice must be given, and the file must still be there. Checked by another: as strict. Both forms see the first refusal, and the same two ways past it. |

@@ -1,5 +1,7 @@
 """A restart that comes once the others have closed finds no member to name the job's saves."""
 
+import os
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -104,6 +106,78 @@ def test_the_next_jobs_rank_0_clears_its_folder_once_another_worker_has_come(job
                 first.kill()
                 second.kill()
     assert first.returncode == 0 and not contents(out)
+
+
+def test_the_next_job_clears_its_folder_though_its_ports_are_the_last_ones(job, out):
+    """A socket that is bound, and does not listen, keeps the port from others meanwhile."""
+    url, env = job.coordinator.url, {"RINGSUM_WORKERS": "2", "RINGSUM_STATE_DIR": str(out.parent)}
+    step = "ring.allreduce({'w': numpy.ones(1, 'f')}); "
+    join = "import numpy; ring = ringsum.join({'w': (1,)}, min_workers=1); "
+    with socket.socket() as held:
+        held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        held.bind(("127.0.0.1", 0))
+        fixed = env | {"RANK": "1", "RINGSUM_LISTEN": f"127.0.0.1:{held.getsockname()[1]}"}
+        both = f"{join}{step}print(flush=True); input(); "
+        closes = f"{both}{step}ring.close()"
+        with restart(url, out, both, **env) as first, restart(url, out, closes, **fixed) as second:
+            assert first.stdout.readline() == second.stdout.readline() == "\n"
+            first.kill()
+            first.wait()
+            second.communicate("\n")
+        assert second.returncode == 0
+        (out / "log").touch()
+        with restart(url, out, CLEAR, RINGSUM_JOIN_TIMEOUT="60", **env) as first:
+            assert "has ended without this worker" in first.stderr.readline()
+            with restart(url, out, join, **fixed) as second:
+                first.wait()
+                second.kill()
+    assert first.returncode == 0 and not contents(out)
+
+
+def test_the_next_job_clears_its_folder_once_it_has_met_over_gloo(job, out):
+    pytest.importorskip("torch")
+    end_without_rank_0(job, out)
+    lines = f"""
+import torch.distributed as dist
+rank = int(os.environ["RANK"])
+dist.init_process_group("gloo", "file://{out.parent}/gloo", rank=rank, world_size=3)
+if rank == 0:
+    {CLEAR}
+dist.barrier()
+"""
+    env = {"RINGSUM_WORKERS": "3", "RINGSUM_JOIN_TIMEOUT": "0.01", "GLOO_SOCKET_IFNAME": "lo"}
+    workers = [restart(job.coordinator.url, out, lines, RANK=rank, **env) for rank in "012"]
+    errors = [worker.communicate()[1] for worker in workers]
+    assert not contents(out), errors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a lone restart")
+def test_the_next_job_deletes_a_file_while_the_others_wait_outside_ringsum(job, out):
+    end_without_rank_0(job, out)
+    (out / "log").touch()
+    url, env = job.coordinator.url, {"RINGSUM_WORKERS": "3", "RINGSUM_JOIN_TIMEOUT": "0.01"}
+    with restart(url, out, "input()", RANK="1", **env) as waiting:
+        errors = errors_of(url, out, "os.remove('log')", **env)
+        waiting.kill()
+    assert errors == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a restart after the end")
+def test_a_job_that_its_launcher_restarts_whole_may_prune_its_saves_before_it_joins(tmp_path):
+    script = """
+import os, ringsum
+from pathlib import Path
+if os.path.exists("new"):
+    os.remove("old")
+else:
+    calls = ringsum.Collectives(ringsum.join({"w": (1,)}))
+    for name in ("old", "new"):
+        calls.save(lambda to: Path(to).write_text("1"), name)
+    os._exit(3)
+"""
+    launcher = [sys.executable, "-m", "ringsum", "run", "-n1", "--restarts=1", "--"]
+    subprocess.run([*launcher, sys.executable, "-c", script], cwd=tmp_path, check=False)
+    assert os.listdir(tmp_path) == ["new"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the next job's start")

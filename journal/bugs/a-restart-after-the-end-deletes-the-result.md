@@ -18,3 +18,7 @@ only a worker that the view has dropped knows. Files of other formats may be ove
 
 **Cost.** When `ringsum run` restarts all the workers, a line before they join cannot destroy that launch's saves either. After a job that lost rank 0, a next one of that name that deletes files
 while its other workers wait for rank 0 outside ringsum needs `RINGSUM_START_OVER=1`.
+
+**Attacked** with next jobs, in real processes. **Found and fixed:** two ordinary ones raised at a deletion on every launch. With fixed ports the new host was taken for the old member and never asked, so a new
+listener at a closed member's address now counts as company. So does a whole Gloo group, whose other workers may be at its barrier (`test_the_next_job_clears_its_folder_...`).
+**Open**, and loud: a deletion before that group is made, or under NCCL, and pruning before the join when `ringsum run` restarts all. Each is a known issue with a test. On etcd, next jobs got past their deletions, with fixed ports too.

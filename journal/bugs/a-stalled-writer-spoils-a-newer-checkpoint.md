@@ -92,3 +92,6 @@ Two runs have no order, so **a leader of a replaced run was not fenced**. Once i
 
 `frozen_leader_corrupts_the_guides_checkpoint` freezes the leader when `draft.pt` is half written. That name now appears whole, and for microseconds, so as written it mostly freezes nobody.
 It was rerun with the freeze in the hidden draft, and with it before `torch.save`, each until the successor had saved.
+
+The read of the store dropped no save in three jobs in turn on etcd, one of which lost its leader. The rest is by reading. While the store is silent, it costs the leader 1 s for each checkpoint file that it prunes or replaces.
+A leader that stalls inside that read may take it for unanswered, and write.

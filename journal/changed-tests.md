@@ -191,3 +191,4 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | A Fabric stream's case `sum` is expected to fail again | Its fix was undone, since it ended ordinary jobs. What it asserts is unchanged. Checked: as strict. The mark excuses only missing samples, and a repeated one or a job that ends still fails. |
 | 558726c: the oracle counts a restart's `JoinError` as the known issue, though it is told why | As strict: the same ends are accepted, and only the label moves. Such runs stay out of the sweep's limit on refusals, as before they were told. By reading. |
 | c54bbc3: the hung donor's script is also run with a limit of 12 s | Stricter: it adds a test, and changes none. Its seeds are fixed. By reading. |
+| A deletion while the members are silent is seen to wait, where it was seen to raise | The test demanded the error that kept a relaunch from starting. The same advice must be given, and the file must still be there. Checked by another: as strict. Both forms see the first refusal, and the same two ways past it. |

@@ -155,4 +155,5 @@ Each was judged by someone who did not write it.
 | d7e53fd: the replicas' shards are gathered on the CPU under CUDA | As strict. Only the gather changes, for both sides alike, and only on CUDA. The device's logs show the crash in the reference and without ringsum, and then a pass. By reading. |
 | 6401d97: an upload into a gradient's memory is no copy | As strict: the count of writes must still be exact, and an upload elsewhere that is then copied fails. Without CUDA the assertion is the old one. The log shows one write but not whose, so only a run on a GPU can confirm the cause. By reading. |
 | 2cd92d1: `OddParameters` is expected to fail on CUDA | No limit or seed changes, the logs bear the cause out, and it is a known issue. **Laxer on CUDA** than it need be: the mark also excuses workers that differ, wrong scales and any exception. Being strict, it will fail on a GPU that rounds otherwise. By reading. |
-| the planted bug "word of a damaged residual is lost with an eviction" is gone, and two others are planted anew | It escaped. By reading it is no bug since 356d17a: the worker's file tells of the loss again in every view. The other two are caught. **Yet to be checked by another.** |
+| the planted bug "word of a damaged residual is lost with an eviction" is gone, and two others are planted anew | **Laxer, and undone.** It is still a bug: a leaver that is evicted in its flush goes before it reads its file again. It is planted again, and a new script catches it in 198 seeds of 200. The other two are caught. |
+| d421f9f: a damaged word may be told of twice | Laxer, and rightly. A step that commits in the new view swaps in a copy of the word, which that view then clears, so two is the most. The old bug gave one every other step, of 20. By reading. |

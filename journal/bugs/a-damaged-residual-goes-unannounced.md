@@ -44,9 +44,12 @@ worker never voted. Nor can the roll, which may leave before the damaged chunk i
 **Fix.** Each chunk's frame names the lowest rank that has dropped anything, and relays pass that on. Every member that commits the step proposes the write-off.
 
 **Test.** `test_damage_that_a_flush_dropped_is_announced_though_its_machine_is_lost`. The others' word now covers for a worker's own in the two scripts above,
-so two more damage two workers at once, and a planted bug uses the leaver's.
+so three more damage two workers at once, and planted bugs use the leavers'.
 
 **Cost.** Two bytes in each frame's header, and one for each chunk in a shard. After a loss every member reads the store, where one did.
+
+**Attack.** It held. In rings of 3 to 12, three losses each, some in flushes, were listed once and under the right names, and a hung worker replayed those steps
+bit for bit. The rank is in the digest that members vote on, and in no sum. 6,000 fresh schedules with rot passed.
 
 ## Still open: two workers in one flush
 

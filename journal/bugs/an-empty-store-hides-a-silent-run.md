@@ -33,3 +33,4 @@ store begins 7 s later.
 The 7 s were attacked later. A store whose name does not resolve while it is down, as under Kubernetes, was awaited before the rendezvous began, which so saw no
 outage. That wait now counts, and is logged (`test_a_store_whose_name_did_not_resolve_was_down`). By reading, a store that flaps renews the 7 s only if it fails in
 the very second in which they end, so one that loses its data again within them leaves the ring less.
+A second reader took the fix out, and saw that test fail: the job began after 0.5 s.

@@ -192,3 +192,6 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | 558726c: the oracle counts a restart's `JoinError` as the known issue, though it is told why | As strict: the same ends are accepted, and only the label moves. Such runs stay out of the sweep's limit on refusals, as before they were told. By reading. |
 | c54bbc3: the hung donor's script is also run with a limit of 12 s | Stricter: it adds a test, and changes none. Its seeds are fixed. By reading. |
 | A deletion while the members are silent is seen to wait, where it was seen to raise | The test demanded the error that kept a relaunch from starting. The same advice must be given, and the file must still be there. Checked by another: as strict. Both forms see the first refusal, and the same two ways past it. |
+| 2cd92d1: `OddParameters` is expected to fail on CUDA | No limit or seed changes, the logs bear the cause out, and it is a known issue. **Laxer on CUDA** than it need be: the mark also excuses workers that differ, wrong scales and any exception. Being strict, it will fail on a GPU that rounds otherwise. By reading. |
+| the planted bug "word of a damaged residual is lost with an eviction" is gone, and two others are planted anew | **Laxer, and undone.** It is still a bug: a leaver that is evicted in its flush goes before it reads its file again. It is planted again, and a new script catches it in 198 seeds of 200. The other two are caught. |
+| d421f9f: a damaged word may be told of twice | Laxer, and rightly. A step that commits in the new view swaps in a copy of the word, which that view then clears, so two is the most. The old bug gave one every other step, of 20. By reading. |

@@ -154,3 +154,4 @@ Each was judged by someone who did not write it.
 | A restart's `rm` of a save is among the lines that may raise | It was expected to fail, and ran unguarded. It is now refused, as the lines beside it are, and the file must still be there. Checked by another: as strict. |
 | db743b5: a dead draft's name holds its run, and no time | As strict: the same draft of an earlier run and a later round, in the new format. By reading. |
 | A deletion while the members are silent is seen to wait, where it was seen to raise | The test demanded the error that kept a relaunch from starting. The same advice must be given, and the file must still be there. |
+| The recipe's fault test demands an update for each step that had a member, where it demanded one for each step | [A frozen worker may have the only batch of an epoch's last step](bugs/the-recipes-test-counts-an-empty-step.md). The count is still exact, and at most three steps may be empty. The resumes run under the same wrapper, to report theirs. Yet to be checked by another. |

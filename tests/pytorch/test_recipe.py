@@ -75,7 +75,7 @@ def test_a_validation_sampler_that_ignores_its_rank_is_refused(job):
 
 
 def test_it_survives_a_kill_of_rank_0_a_freeze_and_a_resume_on_fewer_workers(data, tmp_path):
-    exp_dir, away, sizes = tmp_path / "exp", tmp_path / "away", set()
+    exp_dir, away, sizes, empty = tmp_path / "exp", tmp_path / "away", set(), set()
     arguments = [RECIPE / "train.py", *options(data, exp_dir, 7), "--average-period=10"]
     env = ONE_THREAD | {"AWAY": str(away), "RINGSUM_MIN_WORKERS": "2"}
     due = [
@@ -89,6 +89,7 @@ def test_it_survives_a_kill_of_rank_0_a_freeze_and_a_resume_on_fewer_workers(dat
     def watch(worker, line, _):
         print(worker, line)
         sizes.update(re.findall(r"validated on (\d+)", line))
+        empty.update(map(int, re.findall(r"nobody counted in batch (\d+)", line)))
         if "Traceback" in line:
             fleet.workers["w1"].resume()  # Or a job that has failed would wait for it.
         if worker == "w2" and due and due[0][0] in line:
@@ -99,20 +100,21 @@ def test_it_survives_a_kill_of_rank_0_a_freeze_and_a_resume_on_fewer_workers(dat
         assert fleet.wait(restarts=3) == 0
     assert not due
     assert len(sizes) == 1, "every validation has the whole set, whoever is away"
-    ends = check_files(exp_dir, epochs=7)
+    ends = check_files(exp_dir, 7, empty)
     assert load(exp_dir / "best-valid-loss.pt")["counters"] == ends[ends[-1]["best_valid_epoch"]]
 
     def resume(epochs):
-        words = [sys.executable, *map(str, arguments), f"--num-epochs={epochs}"]
-        with Fleet(words, 2, env=ONE_THREAD) as fleet:
+        words = command("recipe_faults.py", *arguments, f"--num-epochs={epochs}")
+        with Fleet(words, 2, env=ONE_THREAD | {"AWAY": str(away)}, output=watch) as fleet:
             fleet.start()
             assert fleet.wait() == 0
-        return check_files(exp_dir, epochs, is_short=True)
+        return check_files(exp_dir, epochs, empty, is_short=True)
 
     cut = (ends[5]["batches"] - 1) // 10 * 10
     for path in exp_dir.iterdir():
         if path.suffix != ".pt" or load(path)["counters"]["batches"] > cut:
             path.unlink()
+    empty.intersection_update(range(cut + 1))
     from_the_middle = resume(epochs=6)
     assert re.search(r"batch (\d+)", (exp_dir / "log-0.txt").read_text())[1] == str(cut + 1)
     assert from_the_middle[5]["batches"] - cut <= 16, "at most 10 steps of 3 workers were left"
@@ -132,15 +134,21 @@ def test_it_validates_again_if_a_worker_is_lost_just_before_the_sum(data, tmp_pa
     assert len(set(sizes)) == 1
 
 
-def check_files(exp_dir, epochs, *, is_short=False):
-    """Against what the script's text says, since faults change the weights."""
+def check_files(exp_dir, epochs, empty, *, is_short=False):
+    """Against what the script's text says, since faults change the weights.
+
+    The batches in `empty` made no update: at an epoch's end, a lost worker may have the only one.
+    """
+    assert len(empty) <= 3, "only a fault or a resume makes one"
     ends = [load(exp_dir / f"epoch-{epoch}.pt")["counters"] for epoch in range(epochs)]
     assert [counters["epoch"] for counters in ends] == [*range(epochs)]
 
     weights = []
     for batches in range(10, ends[-1]["batches"] + 1, 10):
         saved = load(exp_dir / f"checkpoint-{batches:07}.pt")
-        assert saved["counters"]["batches"] == saved["optimizer"]["state"][0]["step"] == batches
+        assert saved["counters"]["batches"] == batches
+        updates = batches - sum(batch <= batches for batch in empty)
+        assert saved["optimizer"]["state"][0]["step"] == updates
         weights.append(saved["model"])
         mean = {key: torch.stack([w[key] for w in weights]).double().mean(0) for key in weights[0]}
         torch.testing.assert_close(saved["model_avg"], mean)

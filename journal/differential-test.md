@@ -146,7 +146,7 @@ The training audit made **294 runs, and not 300**, on the same cores, with 6,132
 | 6108 | [A worker that was behind answered a collective alone.](bugs/a-worker-that-is-behind-answers-alone.md) Fixed, and not seen in the 135 runs after that. |
 | 6000, 6102 | The same slow first worker, with an error in place of the answer. A known issue. |
 | 5103, 7132, 7206 | A restart into a set-up that died needed a second restart. A known issue. |
-| 7122 | Void steps kept BatchNorm's statistics of batches that were dealt again. **Open**, as a cost of void steps. |
+| 7122 | Void steps kept BatchNorm's statistics of batches that were dealt again. [Fixed](bugs/a-void-step-moves-the-buffers.md). |
 | 7308 | `lost` was 89 for a worker that was gone for a whole epoch, and had 90 batches. It is documented as an estimate. |
 | 5207, 6118 | The judge's race: a straggler was rightly told of the job's end, some 30 ms before the first exit. |
 

@@ -15,8 +15,8 @@ gradient. It commits as a step without members does, and the dealer deals all it
 
 **Test.** `tests/pytorch/test_small_steps.py`.
 
-**Cost.** One float in each step, and a step without an update where there was a noisy one. Its forward passes still reach
-BatchNorm's statistics. A flush that falls in it is written off aloud, as in any step without weight. So that an epoch ends, no
+**Cost.** One float in each step, and a step without an update where there was a noisy one.
+A flush that falls in it is written off aloud, as in any step without weight. So that an epoch ends, no
 step is void after five in a row, or while a sample is on trial. A framework's steps are DDP's, and have no least size.
 
 In 1,500 simulated runs of the dealer with random deaths and bad samples, 32 had such a step without the fix, and none with it. Every

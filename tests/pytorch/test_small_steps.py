@@ -34,6 +34,36 @@ def test_a_small_step_that_loses_a_reader_still_has_an_eighth_of_a_full_one(job,
     assert sizes[1:] == [9]
 
 
+class Counting(Marks):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("passes", torch.zeros((), dtype=torch.int64))
+
+    def forward(self, samples):
+        self.passes += 1
+        return super().forward(samples)
+
+
+@pytest.mark.parametrize("lost", [0, 1])
+def test_a_void_step_moves_no_buffer(job, start, monkeypatch, lost):
+    monkeypatch.setattr(test_right_data, "Marks", Counting)
+
+    def run(rank):
+        loader, counted = Loader(model := models[rank], DataLoader(range(57), 8)), []
+        for _ in loader.epochs(1):
+            for batch in loader:
+                if rank == lost and model.step == 1:
+                    return vanish(model)
+                train(model, batch)
+                counted.append(bool(model.last_step.members))
+                assert model.module.passes == sum(counted)
+            model.collectives.barrier()
+        assert counted == [True, False, True]
+
+    with start(6, min_workers=4, straggler_wait=float("inf")) as models:
+        job.each(range(6), run)
+
+
 @pytest.mark.parametrize("is_flush", [False, True])
 def test_a_void_step_leaves_nothing_in_the_residuals_and_drops_none_in_silence(job, is_flush):
     def run(name):

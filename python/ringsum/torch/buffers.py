@@ -21,6 +21,7 @@ from ringsum.ring import Ring
 from ringsum.set_up import BUFFERS
 from ringsum.step import Array, Step
 from ringsum.torch import private
+from ringsum.torch.exchange import is_void
 from ringsum.torch.packing import bytes_of, checksum
 from ringsum.torch.support import Unsupported
 
@@ -60,11 +61,15 @@ class Buffers:
         self._at_forward: list[torch.Tensor] | None = None
         self._before_spare: Array | None = None
         """The buffers of the last step, if this one's forward passes are on a spare batch."""
+        self._before_void: dict[str, torch.Tensor] = {}
+        """The same, if this step may turn out void. They stay on their device."""
 
-    def note_batch(self, *, is_spare: bool) -> None:
+    def note_batch(self, *, is_spare: bool, may_be_void: bool = False) -> None:
         """A step's first. A worker with a spare one may be a member, to send a Loader's note."""
         is_kept = is_spare and self._shared
         self._before_spare = self._encode() if is_kept else None
+        tensors = self.shared() if may_be_void and not is_spare else {}
+        self._before_void = {name: buffer.detach().clone() for name, buffer in tensors.items()}
 
     def note_forward(self) -> None:
         """DDP broadcasts them before a step's first forward pass. They must be alike already."""
@@ -135,7 +140,12 @@ class Buffers:
             return
         digest, self._at_forward = self._digest(), None
         kept, self._before_spare = self._before_spare, None
-        if isinstance(outcome, Step) and outcome.sums["(buffers)"][0] == 1:
+        before, self._before_void = self._before_void, {}
+        is_undone = isinstance(outcome, Step) and is_void(outcome)
+        if is_undone and before and not is_stale:
+            self._write(before)
+            kept = self._encode()
+        if isinstance(outcome, Step) and outcome.sums["(buffers)"][0] == 1 and not is_undone:
             sums = outcome.sums["(buffers)"]
             if collectives._worker in members and digest and sums[1] not in (0, digest):
                 raise Unsupported(
@@ -163,11 +173,15 @@ class Buffers:
         sizes = dict(compress(self._sizes.items(), raw))
         joined = torch.from_numpy(raw[len(self._sizes) :][: sum(sizes.values())])
         parts = joined.to(next(iter(tensors.values())).device).split([*sizes.values()])
-        for name, part in zip(sizes, parts, strict=False):
-            if (buffer := tensors.get(name)) is not None:
+        pairs = ((name, part) for name, part in zip(sizes, parts, strict=False) if name in tensors)
+        self._write({name: part.clone().view(tensors[name].dtype) for name, part in pairs})
+
+    def _write(self, values: dict[str, torch.Tensor]) -> None:
+        for name, buffer in self.shared().items():
+            if name in values:
                 # Through `data`, so that a graph that is kept for a second pass stays valid.
                 with torch.inference_mode(buffer.is_inference()):
-                    buffer.data.copy_(part.clone().view(buffer.dtype).view(buffer.shape))
+                    buffer.data.copy_(values[name].reshape(buffer.shape))
 
     def shared(self) -> dict[str, torch.Tensor]:
         """Those that have their first size."""

@@ -549,7 +549,8 @@ class Loader:
             is_real, self._batches_left = loaded is not None, count - 1 - index
             model._is_idle = not (is_real or model._is_empty)
             if not index:
-                model._buffer_sync.note_batch(is_spare=not is_real)
+                may_be_void = 0 < model._exchange.part < 1
+                model._buffer_sync.note_batch(is_spare=not is_real, may_be_void=may_be_void)
             yield batch if self._transform is None else self._transform(batch)
         if self._has_dealt_this_step:
             raise self._out_of_step(f"made no step after {count}")

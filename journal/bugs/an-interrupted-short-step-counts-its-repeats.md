@@ -20,3 +20,6 @@ batches of that step as it has repeats. The gradients of a sharded model are not
 **Attack.** 48 random scripts of one worker, with several interrupts in a step, clipping between passes, extra forward passes and sparse gradients. A model with only
 sparse gradients was not watched, and now is: `test_the_repeats_of_a_sparse_gradient_are_taken_back`. By reading, the cost above also falls on a script that
 clears `.grad` and retries only the pass that failed. Such a script throws away earlier batches in any step.
+
+A second attack had three workers with unequal last steps, each interrupted at another pass, with dense and sparse gradients, and with batches taken ahead.
+Every sample counted once. The audit's seed 23 passes.

@@ -151,6 +151,46 @@ dist.barrier()
     assert not contents(out), errors
 
 
+def test_a_lone_replicas_own_gloo_group_is_no_company(job, out):
+    """It has as many processes as the job has replicas."""
+    pytest.importorskip("torch")
+    end_without_rank_0(job, out)
+    (out.parent / "log").touch()
+    lines = f"""
+import torch.distributed as dist
+rank = int(os.environ["RANK"])
+dist.init_process_group("gloo", "file://{out.parent}/gloo", rank=rank, world_size=3)
+try:
+    if rank == 0:
+        {CLEAR}
+finally:
+    dist.barrier()
+"""
+    env = {"RINGSUM_WORKERS": "3", "RINGSUM_JOIN_TIMEOUT": "0.01", "GLOO_SOCKET_IFNAME": "lo"}
+    env["RINGSUM_REPLICA"] = "0"
+    processes = [restart(job.coordinator.url, out, lines, RANK=rank, **env) for rank in "012"]
+    errors = [process.communicate()[1] for process in processes]
+    assert contents(out) == {"best": "1"} and "RINGSUM_START_OVER=1" in errors[0], errors
+
+
+def test_a_replicas_process_goes_by_its_replicas_number_and_not_its_rank(job, out):
+    end_without_rank_0(job, out)
+    (out.parent / "log").touch()
+    url, env = job.coordinator.url, {"RINGSUM_WORKERS": "3", "RINGSUM_JOIN_TIMEOUT": "0.01"}
+    errors = errors_of(url, out, CLEAR, RINGSUM_REPLICA="0", RANK="1", **env)
+    assert contents(out) == {"best": "1"} and "RINGSUM_START_OVER=1" in errors
+    assert errors_of(url, out, CLEAR, RINGSUM_REPLICA="1", RANK="0", **env) == ""
+    assert not contents(out)
+
+
+def test_a_replica_asks_its_own_job_whatever_its_torchrun_calls_the_run(job, out):
+    _, (group,) = start(job, 1)
+    group.save(file_of("1"), out / "best")
+    env = {"RINGSUM_WORKERS": "2", "RINGSUM_REPLICA": "1", "TORCHELASTIC_RUN_ID": "this-servers"}
+    errors_of(job.coordinator.url, out, CLEAR, **env)
+    assert contents(out) == {"best": "1"}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a lone restart")
 def test_the_next_job_deletes_a_file_while_the_others_wait_outside_ringsum(job, out):
     end_without_rank_0(job, out)

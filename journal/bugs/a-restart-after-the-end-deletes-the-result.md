@@ -22,3 +22,6 @@ while its other workers wait for rank 0 outside ringsum needs `RINGSUM_START_OVE
 **Attacked** with next jobs, in real processes. **Found and fixed:** two ordinary ones raised at a deletion on every launch. With fixed ports the new host was taken for the old member and never asked, so a new
 listener at a closed member's address now counts as company. So does a whole Gloo group, whose other workers may be at its barrier (`test_the_next_job_clears_its_folder_...`).
 **Open**, and loud: a deletion before that group is made, or under NCCL, and pruning before the join when `ringsum run` restarts all. Each is a known issue with a test. On etcd, next jobs got past their deletions, with fixed ports too.
+
+**Attacked again,** for false company. A closed member that lives on, with a child that it forked, does not pass for a listener. A replica's own Gloo group did pass, [which is fixed](a-restarted-replica-clears-the-jobs-saves.md).
+By reading, another program that listens at a closed member's very address would pass too.

@@ -29,3 +29,7 @@ where it finds a checkpoint.
 ## Cost
 
 One more small collective in the set-up.
+
+## Attacked
+
+With a resume from an epoch's end, a kill of rank 0 inside the check, and `num_sanity_val_steps=-1` on two and three workers. Each restart got back, and all ended with the same weights. A second `fit()` is refused, as before.

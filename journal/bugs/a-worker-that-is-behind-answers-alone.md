@@ -18,3 +18,6 @@ against one. That is let through, so that a worker which has gone on to its step
 **What is open.** Such a worker cannot tell the checkpoint that the others began from, whose epoch's end it must run with them, from one that they
 have written since. Its weights are put right, by a copy. But if that checkpoint is from an epoch's last step, a collective at that end raises, and the error blames the
 script. Test: `test_a_first_worker_may_load_what_the_others_have_saved_since`.
+
+**Attacked** in jobs of two with `min_workers=1`: a kill and a restart, with a sum, a mean or a save in every step, and with a dry run before the loop. None was refused. A lone `mean` still
+answers with the caller's own value, and `members` says so: it goes on over those that contributed.

@@ -137,7 +137,8 @@ def _newcomers() -> set[str]:
 
 def _is_alone_after_the_end(observer: _core.Observer) -> bool:
     """A restart that comes after the end is alone. The next job's worker soon has company."""
-    name = os.environ.get("RINGSUM_NAME") or f"w{launcher_rank()[0]}"
+    number = os.environ.get("RINGSUM_REPLICA") or launcher_rank()[0]
+    name = os.environ.get("RINGSUM_NAME") or f"w{number}"
     if os.environ.get("RINGSUM_START_OVER", "") not in ("", "0") or rank_in(name) is None:
         return False
     ended = {each for each in observer.ended_without(name) if rank_in(each) in range(_workers())}
@@ -149,7 +150,9 @@ def _is_alone_after_the_end(observer: _core.Observer) -> bool:
 
 
 def _has_met_over_gloo() -> bool:
-    """Such a group is made only once all its workers have come."""
+    """Such a group is made only once all its workers have come. A replica's is its own."""
+    if os.environ.get("RINGSUM_REPLICA"):
+        return False
     dist: Any = sys.modules.get("torch.distributed")
     with suppress(AttributeError, RuntimeError, ValueError):
         return "gloo" in dist.get_backend_config() and dist.get_world_size() == _workers()

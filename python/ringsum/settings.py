@@ -196,6 +196,8 @@ def rank_in(name: str) -> int | None:
 
 def launcher_job() -> str:
     run_id = os.environ.get("TORCHELASTIC_RUN_ID", "none")
+    if os.environ.get("RINGSUM_REPLICA"):
+        run_id = "none"  # Each replica has a torchrun of its own.
     return os.environ.get("SLURM_JOB_ID") or (run_id if run_id != "none" else "default")
 
 

@@ -11,11 +11,12 @@ those of one such worker.
 
 **Test.** `test_a_void_step_moves_no_buffer`.
 
-**Cost.** With a `Loader`, a clone of the shared buffers in each step, on their own device. A void step has one more gather and one more broadcast.
+**Cost.** With a `Loader`, two clones of the shared buffers in each step, on their own device. A void step has one more gather and one more broadcast.
 
 **Attack.** BatchNorm, with and without accumulation, while a reader is gone, is skipped, replays the void step or takes a copy: all had the buffers of before it.
 The audit's seed 7122 passes. So do three void steps that were forced into a differential script: one there has a worker with a spare batch, whose buffers the oracle accepts.
 
-**Open.** The clone is made before the script has its batch, so the script's own write to a buffer in that step is undone too:
-`test_a_void_step_keeps_what_the_script_wrote_to_a_buffer`. By reading, a spare batch already did so in a step without members. Cloning at the first
-forward pass would mend it, but would miss a pass that goes round the wrapper. That was not tried.
+The attack also found that the script's own write to a buffer in that step was undone. So the clone is now made again at the wrapper's first forward pass,
+and a worker that has one is preferred to one with a spare batch: `test_a_void_step_keeps_what_the_script_wrote_to_a_buffer[before]`. Nobody has attacked that yet.
+
+**Open.** A write after that pass is still undone, as the form `[after]` shows. By reading, a spare batch already undid any write in a step without members.

@@ -64,8 +64,11 @@ def test_a_void_step_moves_no_buffer(job, start, monkeypatch, lost):
         job.each(range(6), run)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is undone with the passes' own")
-def test_a_void_step_keeps_what_the_script_wrote_to_a_buffer(job, start, monkeypatch):
+UNDONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for a pass's")
+
+
+@pytest.mark.parametrize("when", ["before", pytest.param("after", marks=UNDONE)])
+def test_a_void_step_keeps_what_the_script_wrote_to_a_buffer(job, start, monkeypatch, when):
     monkeypatch.setattr(test_right_data, "Marks", Counting)
 
     def run(rank):
@@ -75,6 +78,9 @@ def test_a_void_step_keeps_what_the_script_wrote_to_a_buffer(job, start, monkeyp
                 if model.step == 1:
                     if rank == 0:
                         return vanish(model)
+                    if when == "after":
+                        with torch.no_grad():
+                            model(batch)
                     model.module.passes.fill_(100)
                 train(model, batch)
             model.collectives.barrier()

@@ -63,13 +63,19 @@ class Buffers:
         """The buffers of the last step, if this one's forward passes are on a spare batch."""
         self._before_void: dict[str, torch.Tensor] = {}
         """The same, if this step may turn out void. They stay on their device."""
+        self._has_passed = False
 
     def note_batch(self, *, is_spare: bool, may_be_void: bool = False) -> None:
         """A step's first. A worker with a spare one may be a member, to send a Loader's note."""
         is_kept = is_spare and self._shared
         self._before_spare = self._encode() if is_kept else None
         tensors = self.shared() if may_be_void and not is_spare else {}
-        self._before_void = {name: buffer.detach().clone() for name, buffer in tensors.items()}
+        self._before_void, self._has_passed = _clones(tensors), False
+
+    def note_pass(self) -> None:
+        """What the script has written since it took its batch outlasts a void step."""
+        if self._before_void and not self._has_passed:
+            self._before_void, self._has_passed = _clones(self.shared()), True
 
     def note_forward(self) -> None:
         """DDP broadcasts them before a step's first forward pass. They must be alike already."""
@@ -142,7 +148,7 @@ class Buffers:
         kept, self._before_spare = self._before_spare, None
         before, self._before_void = self._before_void, {}
         is_undone = isinstance(outcome, Step) and is_void(outcome)
-        if is_undone and before and not is_stale:
+        if is_restored := bool(is_undone and before and not is_stale):
             self._write(before)
             kept = self._encode()
         if isinstance(outcome, Step) and outcome.sums["(buffers)"][0] == 1 and not is_undone:
@@ -157,7 +163,7 @@ class Buffers:
         else:
             # A copy has the buffers of after a forward pass, which its worker may have made again.
             has_counted = collectives._worker in members if isinstance(outcome, Step) else True
-            fitness = (not is_stale, has_counted and kept is None, kept is not None)
+            fitness = (not is_stale, is_restored, has_counted and kept is None, kept is not None)
 
             def own() -> bytes:
                 return (self._encode() if kept is None or is_stale else kept).tobytes()
@@ -186,6 +192,10 @@ class Buffers:
     def shared(self) -> dict[str, torch.Tensor]:
         """Those that have their first size."""
         return {k: v for k, v in _tensors(self._shared).items() if v.nbytes == self._sizes[k]}
+
+
+def _clones(tensors: dict[str, torch.Tensor]) -> dict[str, torch.Tensor]:
+    return {name: tensor.detach().clone() for name, tensor in tensors.items()}
 
 
 def _has_statistics(layer: nn.Module) -> bool:

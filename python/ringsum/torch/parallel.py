@@ -579,8 +579,10 @@ class DataParallel(nn.Module):
             self._signals.release()
             if self._replica.is_half_loaded:
                 self.ring._reload()
-            if self._replica.is_checked and (torch.is_grad_enabled() or self.module.training):
-                self._buffer_sync.note_forward()
+            if torch.is_grad_enabled() or self.module.training:
+                self._buffer_sync.note_pass()
+                if self._replica.is_checked:
+                    self._buffer_sync.note_forward()
         if torch.is_grad_enabled() and not private.is_running():
             self._pass = None
             self._repeats.note_forward()

@@ -15,3 +15,6 @@
 **Test.** The three tests with `replica` in their names in `tests/test_restarts_after_the_end.py`. Each lost the save without the fix.
 
 **Cost.** After a run that ended without one replica, that replica of the next job waits at a deletion until another has come to wrap, as a plain worker does.
+
+**Attacked,** by reading only. `replicas.DataParallel` already gave `join` its name and a job that ignores torchrun's id, so no replica joins under another name unless it passes `job=None`.
+Two jobs on one store with neither Slurm nor `RINGSUM_JOB` share `default`, as they did before.

@@ -17,6 +17,8 @@ those of one such worker.
 The audit's seed 7122 passes. So do three void steps that were forced into a differential script: one there has a worker with a spare batch, whose buffers the oracle accepts.
 
 The attack also found that the script's own write to a buffer in that step was undone. So the clone is now made again at the wrapper's first forward pass,
-and a worker that has one is preferred to one with a spare batch: `test_a_void_step_keeps_what_the_script_wrote_to_a_buffer[before]`. Nobody has attacked that yet.
+and a worker that has one is preferred to one with a spare batch: `test_a_void_step_keeps_what_the_script_wrote_to_a_buffer[before]`.
+Attacked with BatchNorm on six workers, one lost: plain, with accumulation, with activation checkpointing (reentrant, not, and round the wrapper), and through `model.module` alone. All five ended alike, with the buffers of before.
 
 **Open.** A write after that pass is still undone, as the form `[after]` shows. By reading, a spare batch already undid any write in a step without members.
+The second clone brought one fault, which has no test yet: a training pass through `model.module` *before* the wrapper's first now outlasts a void step, alike on all workers. It used to be undone.

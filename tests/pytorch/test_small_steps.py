@@ -90,6 +90,26 @@ def test_a_void_step_keeps_what_the_script_wrote_to_a_buffer(job, start, monkeyp
         assert min(job.each(range(6), run)[1:]) > 100
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for the script's write")
+def test_a_void_step_undoes_a_pass_that_goes_round_the_wrapper_first(job, start, monkeypatch):
+    monkeypatch.setattr(test_right_data, "Marks", Counting)
+
+    def run(rank):
+        loader = Loader(model := models[rank], DataLoader(range(57), 8))
+        for _ in loader.epochs(1):
+            for batch in loader:
+                if rank == 0 and model.step == 1:
+                    return vanish(model)
+                with torch.no_grad():
+                    model.module(batch)
+                train(model, batch)
+            model.collectives.barrier()
+        return int(model.module.passes)
+
+    with start(6, min_workers=4, straggler_wait=float("inf")) as models:
+        assert job.each(range(6), run)[1:] == [4] * 5
+
+
 @pytest.mark.parametrize("is_flush", [False, True])
 def test_a_void_step_leaves_nothing_in_the_residuals_and_drops_none_in_silence(job, is_flush):
     def run(name):

@@ -16,7 +16,6 @@ PROMISES = dict(
     samples="P74", small="P78", steps="P10", validation="P81", weights="P66",
 )  # fmt: skip
 LIMITS = dict(
-    small="a short last step that loses a reader has under an eighth of a full one",
     raised="X14: a worker that comes back too late, or from too far behind, fails aloud",
     samples="X17: a stream or a sampler of one's own misses or repeats samples",
 )

@@ -266,3 +266,33 @@ Eleven runs failed by mistakes in the new checks, which were mended:
 - A script made the folder that a merge had made, another had a division by the world size that never ran, and a replica's error at its other process's death was not recognized.
 
 One run also had Lightning's samples recorded a step late.
+
+## 2027-01-06, again at ced32ea
+
+After that day's fixes. One campaign of 11 minutes, with 14 jobs on 12 cores and seeds from 756646715 on: 198 runs, 2,965 faults and 37,627 steps. 25 runs were of `sum`, 51 of `training`, 74 of `saves`
+and 48 of `scenes`. 1,326 faults struck just before a call on the disk, and 4,504 checkpoints were read. Every run finished.
+The five scenes that it did not draw passed once each, `restart_at_the_end` three times, and the last check's `training` seed 23 and resumed Lightning job once each. The plants were not run again.
+
+No record had a wrong sum, gradient, weight or validation. **Three runs of `saves` failed, and two of them lost files.** All three bugs are open, and have no test yet.
+
+| seed | what happened | what it is |
+|--:|---|---|
+| 756646736 | A replica restarted as the others ended. Its second process deleted the result and the checkpoint, and the others exited 0. | P8, P59, P91. [Lost data](bugs/a-replicas-restart-after-the-end-deletes-the-result.md), through a gap in that day's fix. Reproduced by itself. |
+| 756646891 | So did rank 0 of a job that was launched with `RINGSUM_START_OVER=1`. It exited 70. | P8. [Lost data](bugs/start-over-lets-a-restart-delete-the-result.md), which no known issue listed. |
+| 756646809 | A job that had saved nothing was told to resume, at every launch. | P6, P65. [New](bugs/a-restart-passes-for-a-checkpoint.md), and loud. Reproduced by itself. |
+
+Known issues that were met: in 60 runs a worker failed aloud, since it came back after the end or, in two, with a later epoch's copy. Seven jobs with files of their own exited 70, and seven of Lightning
+or Trainer had a short last epoch. One job ended aloud after its store forgot (X6). The README lists each.
+
+### Verdicts that change
+
+- **Now kept in the part that was exercised:** P12, P72, P74 (with X17) and P78 (no sample that kills was tried). The known issues that broke them are gone, and no run broke them.
+  P12's rare case, an interrupt just after a copy, was not aimed at.
+- **Still broken, though what the last check saw is gone:** P8, P59, P87 and P91 (restarts after the end, but no longer under `ringsum run`), P83 and P85 (exports that are left to rank 0, and a script's own variables).
+- **Now kept in the part that was exercised, too:** P93. A NumPy script that raises at its end now fails its launcher, in one more run that aimed at it.
+
+The rest stand. P19 had no check this time.
+
+### Rules of the checkers that changed
+
+None was loosened. A step with under an eighth of a full one's samples now fails, since [that is fixed](bugs/a-small-step-loses-a-reader.md). The label went five minutes into the campaign, and no run had used it.

@@ -17,4 +17,4 @@ the simulated device's. The test now allows one write for each upload into that 
 
 **[Two parity tests miss their tolerance by 1.4%](bugs/a-scalar-misses-parity-on-a-gpu.md).**
 
-Not run: NCCL, several GPUs, saves and resumes, `Loader` and the frameworks.
+No GPU could be had for more. Not run: NCCL, several GPUs, saves and resumes, `Loader` and the frameworks.

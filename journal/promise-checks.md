@@ -273,7 +273,7 @@ After that day's fixes. One campaign of 11 minutes, with 14 jobs on 12 cores and
 and 48 of `scenes`. 1,326 faults struck just before a call on the disk, and 4,504 checkpoints were read. Every run finished.
 The five scenes that it did not draw passed once each, `restart_at_the_end` three times, and the last check's `training` seed 23 and resumed Lightning job once each. The plants were not run again.
 
-No record had a wrong sum, gradient, weight or validation. **Three runs of `saves` failed, and two of them lost files.** All three bugs are open, and have no test yet.
+No record had a wrong sum, gradient, weight or validation. **Three runs of `saves` failed, and two of them lost files.** The first has since been fixed, and the others are known issues.
 
 | seed | what happened | what it is |
 |--:|---|---|

@@ -227,3 +227,12 @@ def test_another_launchers_restart_deletes_no_save_of_a_run_that_it_had_closed(j
     job.each(rings, ringsum.Ring.close)
     errors_of(job.coordinator.url, out, CLEAR, RINGSUM_WORKERS="2", RINGSUM_JOIN_TIMEOUT="0.01")
     assert contents(out) == {"best.pt": "1"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for the next job's worker")
+def test_a_restart_that_inherits_leave_to_start_over_deletes_no_save(job, out, monkeypatch):
+    monkeypatch.setenv("RINGSUM_START_OVER", "1")
+    end_without_rank_0(job, out)
+    env = {"RINGSUM_WORKERS": "3", "RINGSUM_JOIN_TIMEOUT": "0.01", "RINGSUM_START_OVER": "1"}
+    errors_of(job.coordinator.url, out, CLEAR, **env)
+    assert contents(out) == {"best": "1"}

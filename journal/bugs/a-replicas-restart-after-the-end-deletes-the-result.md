@@ -1,6 +1,6 @@
 # A replica that restarts after its job's end deletes the result, and the others exit 0
 
-**Open. Lost data.** No fix has been tried, and it has no test yet.
+**Fixed.**
 
 ## How it showed
 
@@ -28,10 +28,7 @@ The seed does not fix the timing. These do, with the helpers of `tests/test_rest
 | `w0` | `RINGSUM_REPLICA=0 RANK=0`, in a Gloo group of 2 | stays |
 | `w0` | `RINGSUM_REPLICA=0 RANK=0`, in a Gloo group of 3 | **is deleted** |
 
-## Left to try
+## Fix
 
-Name the worker as `settings.py` does, and let no replica's group count as the job's. With `RINGSUM_NAME=w0` the second case kept its save.
-
-## Way round
-
-Clear no folder in the script. By reading, `ringsum run` spares the saves, since it names them to a restart itself.
+An attack had found the same two gaps, and 4c04e49 names the worker by its replica, and lets no replica's group count as the job's. The five cases above now keep
+their save. The tests are in `tests/test_restarts_after_the_end.py`, as `test_a_lone_replicas_own_gloo_group_is_no_company`.

@@ -1,6 +1,6 @@
 # After a worker's restart, a job that has saved nothing is told to resume
 
-**Open.** It is loud, and nothing is lost. No fix has been tried, and it has no test yet.
+**Open.** It is loud, and nothing is lost. No fix has been tried. `test_a_job_that_has_saved_nothing_starts_again_though_a_worker_had_restarted` is expected to fail.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # With `RINGSUM_START_OVER=1` left set, a restart after the job's end deletes its checkpoints
 
-**Open. Lost data.** No fix has been tried, and it has no test of its own yet.
+**Open. Lost data.** No fix has been tried. `test_a_restart_that_inherits_leave_to_start_over_deletes_no_save` is expected to fail.
 
 ## How it showed
 

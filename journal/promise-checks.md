@@ -296,3 +296,12 @@ The rest stand. P19 had no check this time.
 ### Rules of the checkers that changed
 
 None was loosened. A step with under an eighth of a full one's samples now fails, since [that is fixed](bugs/a-small-step-loses-a-reader.md). The label went five minutes into the campaign, and no run had used it.
+
+### The reproducers, at ced32ea
+
+150 of the 158 say OK, seven at a time on 12 cores beside the campaign.
+
+- Six say BAD as written, for reasons that their bugs' files give: `replayed_batches_in_own_sums`, `unequal_micro_batches`, `restart_as_the_job_ends`,
+  `stale_gradient_has_counted`, `best_only_script_exits_70` and `replica_close_fails_saved_job`.
+- Two said BAD under that load, and OK in one run each on an idle machine. `restart_can_never_return` [is too slow to come back](bugs/restarts-that-cannot-succeed.md).
+  `fault_in_flush_never_recovers`, which asks for a machine to itself, recovered but evicted one healthy worker. That eviction has not been traced.

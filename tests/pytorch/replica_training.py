@@ -112,12 +112,21 @@ def resume(directory, label):
 
 
 def refusals(directory):
+    def meet(words):
+        """Or a replica might be refused, and end the job, while the other is still joining."""
+        folder = directory.with_name(f"{directory.name}-joined") / words
+        folder.mkdir(parents=True, exist_ok=True)
+        (folder / os.environ["RINGSUM_REPLICA"]).touch()
+        while len(os.listdir(folder)) < 2:
+            time.sleep(0.01)
+
     def refused(words, is_sharded=True, before=None, after=None, wrap=None):
         trainer, model = Trainer(is_sharded), None
         try:
             kept = [before and before(trainer)]
             wrap = wrap or ringsum.replicas.DataParallel
             model = wrap(trainer.module, trainer.optimizer, job=words.replace(" ", "-"))
+            meet(words)
             kept += [after and after(model)]
             trainer.loss(model, 0, 0, 0).backward()
         except ringsum.Error as error:

@@ -305,3 +305,7 @@ None was loosened. A step with under an eighth of a full one's samples now fails
   `stale_gradient_has_counted`, `best_only_script_exits_70` and `replica_close_fails_saved_job`.
 - Two said BAD under that load, and OK in one run each on an idle machine. `restart_can_never_return` [is too slow to come back](bugs/restarts-that-cannot-succeed.md).
   `fault_in_flush_never_recovers`, which asks for a machine to itself, recovered but evicted one healthy worker. That eviction has not been traced.
+
+## 2027-01-06, briefly at b519996
+
+The same checkers, run by a developer after the last two fixes: 53 runs and 1,142 faults. No sum was wrong, and no file was lost. [Two runs failed](bugs/found-by-the-last-runs.md), so **P74 is broken again**.

@@ -101,3 +101,10 @@ fn a_worker_that_has_missed_a_ring_is_not_named_for_a_gradient_of_that_ring() {
 fn a_rough_schedule_recovers_within_its_bound() {
     assert_eq!(sweep(8660217859..8660217860, None, 1, 1).1, []);
 }
+
+/// Expected to fail: see journal/bugs/found-by-the-last-runs.md.
+#[test]
+#[should_panic(expected = "which is not owed")]
+fn a_worker_brings_in_no_residual_that_is_not_owed() {
+    assert_eq!(sweep(8771065668..8771065669, None, 1, 1).1, []);
+}

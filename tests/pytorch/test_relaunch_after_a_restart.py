@@ -5,8 +5,6 @@ import subprocess
 import sys
 from contextlib import ExitStack
 
-import pytest
-
 SCRIPT = """
 import sys, time, torch, ringsum.torch
 net = torch.nn.Linear(3, 3)
@@ -21,7 +19,6 @@ for step in model.steps(int(sys.argv[1])):
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy passes for a checkpoint")
 def test_a_job_that_has_saved_nothing_starts_again_though_a_worker_had_restarted(job, tmp_path):
     env = os.environ | {"OMP_NUM_THREADS": "1", "WORLD_SIZE": "3"}
     env |= {"RINGSUM_COORDINATOR": job.coordinator.url, "RINGSUM_STATE_DIR": str(tmp_path)}

@@ -17,6 +17,7 @@ from ringsum.ring import Ring
 from ringsum.torch import private
 from ringsum.torch.progress import Progress
 from ringsum.torch.support import Unsupported
+from ringsum.torch.uses import is_our_read
 from ringsum.torch.weak import WeakHook
 
 logger = logging.getLogger("ringsum")
@@ -156,7 +157,7 @@ class RingsumState:
 
     def _before_saving(self, *_: object) -> None:
         """Only where ringsum counts the steps could it tell that a later run has not resumed."""
-        if self._progress and self._progress.in_loop and not private.is_running():
+        if self._progress and self._progress.in_loop and not is_our_read():
             self._ring._note_checkpoint()
 
     def note_copy(self) -> None:
@@ -188,7 +189,8 @@ class RingsumState:
     def check_weights(self) -> None:
         """Before a step: writes the residuals off if they belong to other weights."""
         self.check_step()
-        if self._ring.last_outcome is None and self._has_resumed():
+        # A restart has its step from a copy of the model, which is on no disk.
+        if self._ring.last_outcome is None and self._has_resumed() and not self._ring.joined_late:
             self._ring._note_checkpoint(is_loaded=True)
         is_replaced = self.has_other_weights()
         if is_replaced and self._ring.last_outcome is not None:

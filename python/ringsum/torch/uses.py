@@ -66,7 +66,7 @@ class Uses:
 
     def note_pickled(self, storage: Any) -> None:
         is_in_a_save, thread = self._is_in_a_save(), threading.get_native_id()
-        if self.has_pickled_weights or not is_in_a_save or is_in_a_save() or _is_our_read():
+        if self.has_pickled_weights or not is_in_a_save or is_in_a_save() or is_our_read():
             return
         self.has_pickled_since_read |= self.has_read and thread == self._reader[0]
         with suppress(RuntimeError, ValueError):  # A lazy or a wrapped tensor has no memory.
@@ -108,7 +108,7 @@ def _tag(storage: Any) -> None:
 torch.serialization.register_package(_BEFORE_PYTORCHS_OWN, _tag, lambda *_: None)
 
 
-def _is_our_read() -> bool:
+def is_our_read() -> bool:
     """For a fingerprint, or for a joiner's copy."""
     modules = (frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(None))
     return private.is_running() or "ringsum.torch.replica" in modules
@@ -119,7 +119,7 @@ class _Hook:
         self._uses, self._layer_id = weakref.ref(uses), layer_id
 
     def __call__(self, *_: object) -> None:
-        if (uses := self._uses()) and not (uses.has_read or _is_our_read()):
+        if (uses := self._uses()) and not (uses.has_read or is_our_read()):
             uses.note_read()
 
     def __reduce__(self) -> tuple[type, tuple[()]]:

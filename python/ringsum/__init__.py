@@ -65,7 +65,7 @@ __all__ = [
 
 # A data loader's process has its worker's environment, and never comes to a loop.
 if keeping.is_worker() and "--multiprocessing-fork" not in sys.orig_argv:
-    keeping.keeper.watch()
+    keeping.keeper.start()
 
 if "RINGSUM_DRILL" in os.environ:
     from ringsum.drill import probe

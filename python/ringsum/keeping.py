@@ -10,7 +10,6 @@ import json
 import logging
 import os
 import re
-import socket
 import sys
 import time
 from contextlib import suppress
@@ -47,7 +46,10 @@ _SUFFIXES = frozenset({".pt", ".pth", ".ckpt", ".safetensors", ".distcp"})
 _DRAFT = re.compile(r"\.ringsum-[\w-]+\.(draft|switch|kept)")
 _IF_NO_STORE = "Start the coordinator before this line"
 _IF_SILENT = "If they are gone for good, RINGSUM_REPLACE_AFTER=0 says so"
-_IF_OVER = "If this is its restart, nothing is left to do. If not, RINGSUM_START_OVER=1 says so"
+_IF_OVER = (
+    "If this is a restart, nothing is left to do. If not, start all the workers, or give this "
+    "process another RINGSUM_JOB"
+)
 _ADVICE = (
     "A restarted worker runs the script's set-up again. Put this line under "
     "`if not ringsum.torch.joined_late():`"
@@ -81,8 +83,6 @@ class _Absence(Enum):
     """The store holds no run. It may have lost one."""
     SILENT = True
     ENDED = False
-    LEFT_BEHIND = "left behind"
-    """The others ended the run without this worker, and none of them has started again."""
 
 
 def is_worker() -> bool:
@@ -135,35 +135,32 @@ def _newcomers() -> set[str]:
     return {name for each in found if each for name in each["present"]}
 
 
-def _is_alone_after_the_end(observer: _core.Observer) -> bool:
-    """A restart that comes after the end is alone. The next job's worker soon has company."""
+def _own_name() -> str:
     number = os.environ.get("RINGSUM_REPLICA") or launcher_rank()[0]
-    name = os.environ.get("RINGSUM_NAME") or f"w{number}"
-    if os.environ.get("RINGSUM_START_OVER", "") not in ("", "0") or rank_in(name) is None:
-        return False
-    ended = {each for each in observer.ended_without(name) if rank_in(each) in range(_workers())}
-    if not ended or _has_met_over_gloo() or not ended.isdisjoint(_newcomers()):
-        return False
-    # With fixed ports, the observer takes the new host for the old member, and does not ask it.
-    gone = (each for each in json.loads(observer.look())["unanswered"] if each["gone"])
-    return not any(each["name"] in ended and _is_listening(each["address"]) for each in gone)
+    return os.environ.get("RINGSUM_NAME") or f"w{number}"
 
 
-def _has_met_over_gloo() -> bool:
-    """Such a group is made only once all its workers have come. A replica's is its own."""
-    if os.environ.get("RINGSUM_REPLICA"):
-        return False
-    dist: Any = sys.modules.get("torch.distributed")
-    with suppress(AttributeError, RuntimeError, ValueError):
-        return "gloo" in dist.get_backend_config() and dist.get_world_size() == _workers()
-    return False
+def _note_start() -> str | None:
+    """Returns the script's name, unless this process can be no restart of one of the workers."""
+    program = ascii(os.path.basename(sys.argv[0]))
+    with suppress(Error, OSError, ValueError):
+        if rank_in(_own_name()) is None or _observer().note_start(_own_name(), program):
+            return None
+    return program
 
 
-def _is_listening(address: str) -> bool:
-    host, _, port = address.rpartition(":")
-    with suppress(OSError), socket.create_connection((host.strip("[]"), int(port)), 1) as probe:
-        return bool(probe.getsockname() != probe.getpeername())
-    return False
+def _yet_to_start(program: str) -> str | None:
+    """A new run takes every worker, so until all have started again this may be a lone restart."""
+    try:
+        others, observer = {f"w{rank}" for rank in range(_workers())} - {_own_name()}, _observer()
+        # One that found the store down at its import shows only at a rendezvous.
+        return observer.yet_to_start([*others], program) and observer.yet_to_start(
+            [*others - _newcomers()], program
+        )
+    except ConnectionError:
+        raise
+    except (KeyError, OSError, ValueError):
+        return None
 
 
 def _is_relaunch() -> bool:
@@ -181,8 +178,6 @@ def _ask_job(is_thorough: bool) -> Notes | _Absence:
         absence = _Absence(is_thorough and observer.may_be_running())
         if absence is _Absence.UNKNOWN and (log := observer.set_up_log_of_host()):
             return Notes.unpack(log)[0]
-        if absence is _Absence.ENDED and is_thorough and _is_alone_after_the_end(observer):
-            return _Absence.LEFT_BEHIND
         return absence
     except ConnectionError:
         raise
@@ -209,6 +204,14 @@ class _Keeper:
         self._asked_at = self._answered_at = 0.0
         self._absence: tuple[_Absence, float] | None = None
         """The last answer, if it had no notes, and since when it has been that."""
+        self._program: str | None = None
+        self._awaited: str | None = None
+        """A worker of the job's last run that has not started again."""
+
+    def start(self) -> None:
+        """At a worker's import."""
+        self._program = _note_start()
+        self.watch()
 
     def watch(self, notes: Notes | None = None) -> None:
         """With no notes, the job is asked only if a file is about to be lost."""
@@ -327,25 +330,23 @@ class _Keeper:
         may_be_lost = not (self._is_late or entry in self._made)
         is_removed = may_be_lost and verb in ("delete", "move")
         must_know = may_be_lost and _looks_saved(entry, verb)
-        must_know |= is_removed and self._is_left_behind()
+        must_know |= is_removed and self._awaited is not None
         deadline, has_warned = time.monotonic() + _seconds("JOIN_TIMEOUT", _JOIN_SECONDS), False
         while must_know or not self._is_unanswered or time.time() > self._asked_at + _REST_SECONDS:
             doubt = self._ask_once(must_know)
-            must_know |= is_removed and self._is_left_behind()
+            must_know |= is_removed and self._awaited is not None
             if doubt is None or not must_know:
                 return
             why = f"only the job can tell whether this worker may {verb} {entry}, and {doubt}"
             # As in `join`, silence is waited out, or no relaunch would ever get past this line.
             is_silent = self._absence is not None and self._absence[0] is _Absence.SILENT
+            is_silent &= self._awaited is None
             if self._is_unanswered and not is_silent and time.monotonic() > deadline:
                 raise JoinError(f"{why}. {_IF_OVER if self._absence else _IF_NO_STORE}")
             if self._is_unanswered and not has_warned:
                 has_warned = True
                 logger.warning("%s. Waiting%s", why, f". {_IF_SILENT}" * is_silent)
             time.sleep(_POLL_SECONDS)
-
-    def _is_left_behind(self) -> bool:
-        return self._absence is not None and self._absence[0] is _Absence.LEFT_BEHIND
 
     def _ask_launcher(self) -> None:
         if self._pid is not None and (notes := _notes_of_launcher()):
@@ -355,24 +356,27 @@ class _Keeper:
         """Returns why it is not yet known whether the job is running."""
         self._asked_at, self._is_unanswered = time.time(), True
         try:
-            answer = _ask_job(is_thorough=True)
+            return self._hear(_ask_job(is_thorough=True), must_know)
         except ConnectionError as error:
             self._absence = None
             return str(error)
+
+    def _hear(self, answer: Notes | _Absence, must_know: bool) -> str | None:
         if isinstance(answer, Notes):
             self._take(answer)
         elif not self._is_late:
             if self._absence is None or self._absence[0] is not answer:
                 self._absence = answer, time.monotonic()
-            lasted = time.monotonic() - self._absence[1]
+            lasted, self._awaited = time.monotonic() - self._absence[1], None
             is_recent = lasted < _seconds("REPLACE_AFTER", _REPLACE_SECONDS)
             if answer is _Absence.SILENT and is_recent and not (must_know and _is_relaunch()):
                 return "its members are silent"
-            if answer is _Absence.LEFT_BEHIND:
-                return "its last run has ended without this worker"
             if answer is _Absence.UNKNOWN and lasted < _REFILL_SECONDS:
                 self._is_unanswered = False
                 return "the store may have forgotten it"
+            if self._program is not None and (awaited := _yet_to_start(self._program)):
+                self._awaited = awaited
+                return f"its last run has ended, but {awaited} has not started again"
             self.stop(is_training=False)
         self._answered_at, self._is_unanswered = time.time(), False
         return None

@@ -51,8 +51,20 @@ impl Observer {
         py.detach(|| self.runtime.block_on(self.observer.may_be_running())).map_err(to_python)
     }
 
-    fn ended_without(&self, py: Python<'_>, name: &str) -> PyResult<Vec<String>> {
-        py.detach(|| self.runtime.block_on(self.observer.ended_without(name))).map_err(to_python)
+    fn note_start(&self, py: Python<'_>, name: &str, program: &str) -> PyResult<bool> {
+        py.detach(|| self.runtime.block_on(self.observer.note_start(name, program)))
+            .map_err(to_python)
+    }
+
+    fn yet_to_start(
+        &self,
+        py: Python<'_>,
+        names: Vec<String>,
+        program: &str,
+    ) -> PyResult<Option<String>> {
+        let names = names.into_iter().collect();
+        py.detach(|| self.runtime.block_on(self.observer.yet_to_start(&names, program)))
+            .map_err(to_python)
     }
 
     /// The status, as JSON.

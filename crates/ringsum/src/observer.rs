@@ -1,6 +1,7 @@
-//! Looks at a job without joining it. It writes nothing to the store, and no member keeps it in
-//! mind.
+//! Looks at a job without joining it. No member keeps it in mind, and it writes nothing to the
+//! store, but in [`Observer::note_start`].
 
+use std::collections::HashSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use ringsum_secure::{Secret, random};
 use ringsum_store::StoreError;
 use tokio::time::timeout;
 
-use crate::net::{DialError, Identity, Patience};
+use crate::net::{DialError, Identity, Patience, Purpose};
 use crate::node::{CollectiveRequest, SetUpLog, fetch_set_up_log, is_closed_for_good};
 use crate::orders;
 use crate::registry::Registry;
@@ -20,8 +21,12 @@ use crate::status::{
 };
 
 const MEMBERS_TRIED: usize = 8;
-/// In a larger ring, members that close together do not all get into the run's note.
-const ALL_ARE_NOTED: usize = 16;
+/// If this many have started again, and none is known not to have, then so has the job.
+const STARTS_AWAITED: usize = 16;
+const PROGRAMS_KEPT: usize = 16;
+/// A store that is silent must not hold up an import for long.
+const START_TIMEOUT: Duration = Duration::from_secs(5);
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A member that is silent is not worth waiting for, just to hear of its joiners.
 const TRANSFERS_TIMEOUT: Duration = Duration::from_millis(300);
@@ -92,20 +97,57 @@ impl Observer {
         Ok(Some(found.await.is_some()))
     }
 
-    /// The members that have closed the stored run, if it is known that `name` has not.
-    pub async fn ended_without(&self, name: &str) -> Result<Vec<String>, StoreError> {
-        let Some(view) = self.registry.peek_view().await? else { return Ok(Vec::new()) };
-        let note = self.registry.note().await?;
-        let ended = |member: &&Peer| {
-            note.closed.contains(&member.incarnation) || note.failed.contains(&member.incarnation)
+    /// Tells the store that `program` has started as `name`, after the stored run's worker of that
+    /// name. Returns whether only other programs are known to have, so that it is no restart.
+    pub async fn note_start(&self, name: &str, program: &str) -> Result<bool, StoreError> {
+        let noting = async {
+            let view = self.registry.peek_view().await?;
+            let last = view.as_ref().and_then(|view| Some(view.find(name)?.0));
+            // A process that the worker itself has started is not its successor.
+            let is_alive = match last {
+                Some(last) => {
+                    let dial = self.rpc.identity.dial(last, Purpose::Call);
+                    matches!(timeout(PREDECESSOR_TIMEOUT, dial).await, Ok(Ok(_)))
+                }
+                None => false,
+            };
+            let start = (program.to_owned(), last.filter(|_| !is_alive).map(|it| it.incarnation));
+            loop {
+                let (version, old) = self.registry.starts(name).await?;
+                let others = old.iter().filter(|(other, _)| other != program);
+                let is_new = !old.is_empty() && others.clone().count() == old.len();
+                let new =
+                    Vec::from_iter([&start].into_iter().chain(others).take(PROGRAMS_KEPT).cloned());
+                if new == old || self.registry.swap_starts(name, version, &new).await? {
+                    return Ok(is_new);
+                }
+            }
         };
+        timeout(START_TIMEOUT, noting).await.unwrap_or(Ok(false))
+    }
+
+    /// One of `names` that was in the stored run, and under which `program` has not started since.
+    /// There is none if that run made no step, or is known to be an earlier job's.
+    pub async fn yet_to_start(
+        &self,
+        names: &HashSet<String>,
+        program: &str,
+    ) -> Result<Option<String>, StoreError> {
+        let Some(view) = self.registry.peek_view().await? else { return Ok(None) };
+        let note = self.registry.note().await?;
+        let has_stepped = view.start.round > 0 || (note.run == view.run && note.round > 0);
+        if !has_stepped || is_closed_for_good(view.run) || orders::launch().follows(view.launch) {
+            return Ok(None);
+        }
         let members = view.members.iter().map(|member| &member.worker);
-        let names = Vec::from_iter(members.filter(ended).map(|member| member.name.clone()));
-        let may_have_closed = names.iter().any(|each| each == name)
-            || (view.members.len() > ALL_ARE_NOTED && view.find(name).is_some());
-        let is_next_job = is_closed_for_good(view.run) || orders::launch().follows(view.launch);
-        let is_known = note.run == view.run && note.round > 0 && !may_have_closed && !is_next_job;
-        Ok(if is_known { names } else { Vec::new() })
+        let workers = members.chain(view.absent.iter().map(|absentee| &absentee.worker));
+        for worker in workers.filter(|it| names.contains(&it.name)).take(STARTS_AWAITED) {
+            let (_, starts) = self.registry.starts(&worker.name).await?;
+            if !starts.contains(&(program.to_owned(), Some(worker.incarnation))) {
+                return Ok(Some(worker.name.clone()));
+            }
+        }
+        Ok(None)
     }
 
     pub async fn look(&self) -> Result<Status, StoreError> {

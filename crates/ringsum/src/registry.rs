@@ -1,5 +1,5 @@
-//! A job's keys in the store: its ring's view, the worker that newcomers should call, and the note
-//! on how its run fares.
+//! A job's keys in the store: its ring's view, the worker that newcomers should call, the note on
+//! how its run fares, and what has started under each worker's name.
 //!
 //! etcd keeps them for good, under the secret of the run that wrote them. Once that run has
 //! finished, a worker with another secret takes them for deleted. It cannot verify the finish, but
@@ -41,6 +41,9 @@ pub struct Registry {
     followed: Mutex<Option<u64>>,
     has_joined: AtomicBool,
 }
+
+/// Each program that has started under a worker's name, and the worker that it last came after.
+pub type Starts = Vec<(String, Option<Incarnation>)>;
 
 struct Keys {
     ring: String,
@@ -240,6 +243,25 @@ impl Registry {
         let mut new = old.clone();
         amend(&mut new);
         Ok(new == old || self.store.swap(key, version, &encode(&new)).await?)
+    }
+
+    pub async fn starts(&self, name: &str) -> Result<(u64, Starts), StoreError> {
+        let key = self.starts_key(name);
+        let entry = self.store.find(&key).await?.or_missing();
+        Ok((entry.version, decode(&key, entry.value)?.unwrap_or_default()))
+    }
+
+    pub async fn swap_starts(
+        &self,
+        name: &str,
+        version: u64,
+        starts: &Starts,
+    ) -> Result<bool, StoreError> {
+        self.store.swap(&self.starts_key(name), version, &encode(starts)).await
+    }
+
+    fn starts_key(&self, name: &str) -> String {
+        format!("ringsum/{}/started/{name}", self.job)
     }
 
     async fn read_note(&self) -> Result<(u64, Option<RunNote>), StoreError> {

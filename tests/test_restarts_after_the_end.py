@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 import ringsum
 from support import until
-from test_kept_saves import errors_of, restart
+from test_kept_saves import NO_STORE, errors_of, restart
 from test_saving import contents, file_of, start
 from threaded_job import crash
 
@@ -85,26 +85,30 @@ def test_a_lone_restart_deletes_no_save_once_the_others_have_closed(job, out, ha
     end_without_rank_0(job, out, has_failed)
     (out.parent / "log").touch()
     url, env = job.coordinator.url, {"RINGSUM_WORKERS": "3", "RINGSUM_JOIN_TIMEOUT": "0.01"}
-    assert "RINGSUM_START_OVER=1" in errors_of(url, out, CLEAR, **env)
-    assert contents(out) == {"best": "1"}
-    others = {"RANK": "1"}, {"RINGSUM_WORKERS": "1"}
-    for is_next_job in ({"RINGSUM_START_OVER": "1"}, {"SLURM_RESTART_COUNT": "1"}, *others):
+    for restarted in ({}, {"RINGSUM_START_OVER": "1"}, {"RANK": "1"}):
+        assert "has not started again" in errors_of(url, out, CLEAR, **env | restarted)
+        assert contents(out) == {"best": "1"}
+    for is_next_job in ({"SLURM_RESTART_COUNT": "1"}, {"RINGSUM_WORKERS": "1"}):
         (out / "best").touch()
         assert errors_of(url, out, CLEAR, **env | is_next_job) == "" and not contents(out)
 
 
 @pytest.mark.parametrize("first_call", ["ringsum.join({'w': (1,)})", "ringsum.Collectives()"])
-def test_the_next_jobs_rank_0_clears_its_folder_once_another_worker_has_come(job, out, first_call):
+def test_the_next_jobs_rank_0_clears_its_folder_once_the_others_have_come(job, out, first_call):
+    """They find no store at their import, and so show only at the rendezvous."""
     end_without_rank_0(job, out)
     url, env = job.coordinator.url, {"RINGSUM_WORKERS": "3", "RINGSUM_STATE_DIR": str(out.parent)}
+    lines = f"os.environ['RINGSUM_COORDINATOR'] = '{url}'; {first_call}"
     with restart(url, out, CLEAR, **env) as first:
-        assert "has ended without this worker" in first.stderr.readline()
-        with restart(url, out, first_call, RANK="1", **env) as second:
-            try:
-                until(lambda: first.poll() is not None or second.poll() is not None)
-            finally:
-                first.kill()
-                second.kill()
+        assert "has not started again" in first.stderr.readline()
+        others = [restart(NO_STORE, out, lines, RANK=rank, **env) for rank in "12"]
+        try:
+            until(lambda: any(each.poll() is not None for each in (first, *others)))
+        finally:
+            for each in first, *others:
+                each.kill()
+            for each in others:
+                each.communicate()
     assert first.returncode == 0 and not contents(out)
 
 
@@ -127,7 +131,7 @@ def test_the_next_job_clears_its_folder_though_its_ports_are_the_last_ones(job, 
         assert second.returncode == 0
         (out / "log").touch()
         with restart(url, out, CLEAR, RINGSUM_JOIN_TIMEOUT="60", **env) as first:
-            assert "has ended without this worker" in first.stderr.readline()
+            assert "has not started again" in first.stderr.readline()
             with restart(url, out, join, **fixed) as second:
                 first.wait()
                 second.kill()
@@ -170,7 +174,7 @@ finally:
     env["RINGSUM_REPLICA"] = "0"
     processes = [restart(job.coordinator.url, out, lines, RANK=rank, **env) for rank in "012"]
     errors = [process.communicate()[1] for process in processes]
-    assert contents(out) == {"best": "1"} and "RINGSUM_START_OVER=1" in errors[0], errors
+    assert contents(out) == {"best": "1"} and "has not started again" in errors[0], errors
 
 
 def test_a_replicas_process_goes_by_its_replicas_number_and_not_its_rank(job, out):
@@ -178,8 +182,10 @@ def test_a_replicas_process_goes_by_its_replicas_number_and_not_its_rank(job, ou
     (out.parent / "log").touch()
     url, env = job.coordinator.url, {"RINGSUM_WORKERS": "3", "RINGSUM_JOIN_TIMEOUT": "0.01"}
     errors = errors_of(url, out, CLEAR, RINGSUM_REPLICA="0", RANK="1", **env)
-    assert contents(out) == {"best": "1"} and "RINGSUM_START_OVER=1" in errors
-    assert errors_of(url, out, CLEAR, RINGSUM_REPLICA="1", RANK="0", **env) == ""
+    assert contents(out) == {"best": "1"} and "w1 has not started again" in errors
+    errors = errors_of(url, out, CLEAR, RINGSUM_REPLICA="1", RANK="0", **env)
+    assert contents(out) == {"best": "1"} and "w2 has not started again" in errors
+    assert errors_of(url, out, CLEAR, RINGSUM_REPLICA="2", RANK="0", **env) == ""
     assert not contents(out)
 
 
@@ -191,14 +197,15 @@ def test_a_replica_asks_its_own_job_whatever_its_torchrun_calls_the_run(job, out
     assert contents(out) == {"best": "1"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a lone restart")
 def test_the_next_job_deletes_a_file_while_the_others_wait_outside_ringsum(job, out):
     end_without_rank_0(job, out)
     (out / "log").touch()
     url, env = job.coordinator.url, {"RINGSUM_WORKERS": "3", "RINGSUM_JOIN_TIMEOUT": "0.01"}
-    with restart(url, out, "input()", RANK="1", **env) as waiting:
-        errors = errors_of(url, out, "os.remove('log')", **env)
-        waiting.kill()
+    waiting = [restart(url, out, "print(); input()", RANK=rank, **env) for rank in "12"]
+    assert [each.stdout.readline() for each in waiting] == ["\n"] * 2
+    errors = errors_of(url, out, "os.remove('log')", **env)
+    for each in waiting:
+        each.communicate("\n")
     assert errors == ""
 
 
@@ -220,7 +227,6 @@ else:
     assert os.listdir(tmp_path) == ["new"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the next job's start")
 def test_another_launchers_restart_deletes_no_save_of_a_run_that_it_had_closed(job, out):
     rings, groups = start(job, 2)
     job.each(groups, lambda group: group.save(file_of("1"), out / "best.pt"))
@@ -229,7 +235,6 @@ def test_another_launchers_restart_deletes_no_save_of_a_run_that_it_had_closed(j
     assert contents(out) == {"best.pt": "1"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for the next job's worker")
 def test_a_restart_that_inherits_leave_to_start_over_deletes_no_save(job, out, monkeypatch):
     monkeypatch.setenv("RINGSUM_START_OVER", "1")
     end_without_rank_0(job, out)

@@ -241,3 +241,43 @@ def test_a_restart_that_inherits_leave_to_start_over_deletes_no_save(job, out, m
     env = {"RINGSUM_WORKERS": "3", "RINGSUM_JOIN_TIMEOUT": "0.01", "RINGSUM_START_OVER": "1"}
     errors_of(job.coordinator.url, out, CLEAR, **env)
     assert contents(out) == {"best": "1"}
+
+
+@pytest.mark.parametrize(("workers", "end"), [(3, crash), (20, ringsum.Ring.close)])
+def test_a_lone_restart_deletes_no_save_if_none_closed_or_if_many_did(job, out, workers, end):
+    rings, groups = start(job, workers)
+    job.each(groups, lambda group: group.save(file_of("1"), out / "best"))
+    until(
+        lambda: ringsum._core.Observer(job.coordinator.url, "default", None).yet_to_start(
+            ["w1"], ""
+        )
+    )
+    job.each(rings, end)
+    env = {"RINGSUM_WORKERS": str(workers), "RINGSUM_JOIN_TIMEOUT": "0.01"}
+    assert "has not started again" in errors_of(job.coordinator.url, out, CLEAR, **env)
+    assert contents(out) == {"best": "1"}
+
+
+def test_what_a_live_worker_has_started_is_no_company_for_a_later_restart(job, out):
+    rings, groups = start(job, 2)
+    url, env = job.coordinator.url, {"RINGSUM_WORKERS": "2", "RINGSUM_JOIN_TIMEOUT": "0.01"}
+    assert errors_of(url, out, "", RANK="1", **env) == ""
+    job.each(groups, lambda group: group.save(file_of("1"), out / "best"))
+    job.each(rings, ringsum.Ring.close)
+    assert "w1 has not started again" in errors_of(url, out, CLEAR, **env)
+    assert contents(out) == {"best": "1"}
+
+
+def test_another_program_is_neither_a_restart_nor_company_for_one(job, out):
+    """As one that averages the checkpoints, in the job's own environment."""
+    url, env = job.coordinator.url, {"RINGSUM_WORKERS": "3", "RINGSUM_JOIN_TIMEOUT": "0.01"}
+    assert errors_of(url, out, "", **env) == ""
+    end_without_rank_0(job, out)
+    (tool := out.parent / "tool.py").write_text("import os, ringsum; os.remove('old.pt')")
+    for rank in "012":
+        (out / "old.pt").touch()
+        own = os.environ | env | {"RANK": rank, "RINGSUM_COORDINATOR": url}
+        done = subprocess.run([sys.executable, tool], cwd=out, env=own, check=False)
+        assert done.returncode == 0 or rank != "0"
+    assert "has not started again" in errors_of(url, out, CLEAR, **env)
+    assert contents(out)["best"] == "1"

@@ -3,6 +3,7 @@
 import errno
 import os
 import signal
+from contextlib import suppress
 from pathlib import Path
 
 from forked_replicas import PATIENT, build, is_back, log, main, once, run, thaw, train, until, wrap
@@ -114,6 +115,31 @@ def a_save_that_fails_on_one_process_fails_on_all_and_keeps_the_last():
     assert run(script, **PATIENT) == [0, 0]
     assert sorted(os.listdir("shards")) == ["0.pt", "1.pt"]
     assert Path("background/.metadata").exists()
+
+
+def a_replica_that_is_behind_and_saves_under_its_rank_spoils_no_later_file():
+    """The last replica stalls before its save of step 2, until the first has saved step 5."""
+
+    def script(rank):
+        model, optimizer = wrap("whole")
+        for step in model.steps(6):
+            train(model, optimizer)
+            if model.is_leader:
+                print(step)
+            if is_stalled := (rank, step) == (4, 2):
+                until("own-0-5.pt")
+            if os.environ["RANK"] == "0":
+                torch.save(step, "last.pt")
+                torch.save(step, f"own-{rank}-{step}.pt")
+            if is_stalled:
+                torch.save(step, "draft.pt")
+                with suppress(ringsum.Error):
+                    os.replace("draft.pt", "last.pt")
+                Path("seen").write_text(str(torch.load("last.pt")))
+
+    assert run(script, 3, straggler_wait=0.2, **PATIENT) == [0, 0, 0]
+    assert Path("seen").read_text() == "5" and torch.load("last.pt") == 5
+    assert torch.load("own-4-2.pt") == 2 and not [*Path().glob(".ringsum-*")]
 
 
 def a_process_that_fails_in_a_save_keeps_no_other_waiting_in_gloo():

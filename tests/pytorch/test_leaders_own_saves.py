@@ -289,15 +289,6 @@ def test_a_leader_that_wakes_writes_nothing_by_other_means_over_a_later_file(riv
     assert (out / "last").read_text() == "2"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a leader's save is fenced")
-def test_a_worker_that_is_behind_and_saves_unasked_spoils_no_later_file(job, rivals, out):
-    """As every replica does under `RANK == 0`."""
-    job.start(save, rivals[1], 2, out / "last").result()
-    (unasked := threading.Thread(target=torch.save, args=(1, out / "last"))).start()
-    unasked.join()
-    assert torch.load(out / "last") == 2
-
-
 def test_with_no_fault_the_file_has_pytorchs_bytes_and_keeps_its_link_and_mode(job, leader, out):
     (out / "plain").mkdir()
     job.start(torch.save, WEIGHTS, plain := out / "plain" / "last.pt").result()

@@ -135,6 +135,9 @@ class Collectives:
         settings: With no ring, those of `join` that say where the job is and who this worker is.
     """
 
+    _saves_unasked = False
+    """A script may have several workers write one file, none of which has asked who leads."""
+
     def __init__(self, ring: Ring | None = None, *, timeout: float = TIMEOUT, **settings: Any):
         self.timeout = timeout
         self.quorum_timeout = min(timeout, _QUORUM_TIMEOUT)
@@ -649,7 +652,7 @@ class Collectives:
         ring = self._set_up.ring
         if ring is None or ring._is_closed or self._is_writing or os.getpid() != self._pid:
             return False
-        return bool(self._locate().is_leader) and self._place.round > 0
+        return bool(self._locate().is_leader or self._saves_unasked) and self._place.round > 0
 
     def _tell(self, leads: bool) -> bool:
         round, ring = self._place.round, self._set_up.ring

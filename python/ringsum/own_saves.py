@@ -6,6 +6,8 @@ and renames its own. So of two leaders one sees the other, however they are paus
 
 An audit hook stops the leader's other calls, such as a rename, at a file with a later stamp.
 
+Every replica has a `RANK` 0, so a replica's processes are all fenced so, whether or not they lead.
+
 Two runs have no order, so a leader also asks the store whether its run has been replaced.
 """
 
@@ -74,8 +76,9 @@ def _leader() -> "Collectives | None":
 def _stamped(opener: AbstractContextManager[Any], calls: "Collectives") -> Iterator[Any]:
     with opener as archive:
         yield archive
-        if not calls._has_always_led:  # Else no earlier leader could look for it.
-            archive.write_record(_STAMP + _token(calls), "", 0)
+        if calls._saves_unasked or not calls._has_always_led:  # Else nobody could look for it.
+            # Replicas that write one file in place, and at once, must write the same bytes.
+            archive.write_record(f"{_STAMP}w_{_run_of(calls)}_{calls._place.round}", "", 0)
 
 
 @functools.cache
@@ -84,7 +87,9 @@ def _add_hook() -> None:
 
 
 def _audit(event: str, given: tuple[Any, ...]) -> None:
-    if event not in _EVENTS or (calls := _leader()) is None or not calls._place.is_leader:
+    if event not in _EVENTS or (calls := _leader()) is None:
+        return
+    if not (calls._place.is_leader or calls._saves_unasked):
         return
     if event == "os.rename":
         _spare_later(calls, [path_given(given[0], given[2]), path_given(given[1], given[3])])
@@ -99,8 +104,8 @@ def _spare_later(calls: "Collectives", paths: list[str]) -> None:
         if _is_later(path, calls) and calls._may_write_as_leader():
             calls.note_overtaken()
             raise Error(
-                f"{calls.name} has stalled while it led, and may not touch {path}, which a later "
-                "leader may have saved since. Save on every worker with model.save(state, path)"
+                f"{calls.name} has stalled, and may not touch {path}, which another worker may "
+                "have saved in a later step. Save on every worker with model.save(state, path)"
             )
 
 

@@ -6,7 +6,7 @@ import weakref
 from collections.abc import Callable
 from typing import Any, TypeVar
 
-from ringsum import ending
+from ringsum import ending, own_saves
 from ringsum.collectives import Collectives
 from ringsum.errors import Error
 from ringsum.replicas import writing
@@ -23,6 +23,8 @@ _Part = tuple[ending.Word, set[str], tuple[int, str]]
 class ReplicaCollectives(Collectives):
     """Over every process. Those of replica w3 are called w3, w3.1, w3.2 and so on."""
 
+    _saves_unasked = True
+
     def __init__(self, ring: Any, quorum_timeout: float) -> None:
         super().__init__(ring)
         self._ring, self._processes, self.quorum_timeout = ring, ring.processes, quorum_timeout
@@ -30,6 +32,7 @@ class ReplicaCollectives(Collectives):
         self._last_parts: list[_Part | None] | None = None
         """Each process's, once the script has exited. None for one that did not come to its end."""
         self.pin()
+        own_saves.note_leader(self)
         ending.finish_at_exit(ring, self.finish)
         atexit.register(_part_at_exit, weakref.ref(self))
 

@@ -234,3 +234,11 @@ def test_a_restart_deletes_no_save_while_the_store_has_forgotten_the_job(group, 
     with ringsum.Coordinator() as empty:
         errors_of(empty.url, out, "os.remove('best.pt')")
     assert contents(out) == {"best.pt": "1"}
+
+
+def test_a_restart_that_the_store_refuses_deletes_no_save(job, group, out):
+    group.save(file_of("1"), out / "best.pt")
+    env = {"RINGSUM_SECRET": "0123456789abcdef" * 2, "RINGSUM_JOIN_TIMEOUT": "0.01"}
+    clear = "shutil.rmtree('.', ignore_errors=True)"
+    assert "JoinError" in errors_of(job.coordinator.url, out, clear, **env)
+    assert contents(out) == {"best.pt": "1"}

@@ -44,7 +44,9 @@ _EVENTS = frozenset({"open", "os.truncate", "os.remove", "os.rename", "os.mkdir"
 _EVENTS |= {"os.system", "subprocess.Popen"}
 _SUFFIXES = frozenset({".pt", ".pth", ".ckpt", ".safetensors", ".distcp"})
 _DRAFT = re.compile(r"\.ringsum-[\w-]+\.(draft|switch|kept)")
-_IF_NO_STORE = "Start the coordinator before this line"
+_NO_ANSWER = ConnectionError, PermissionError
+"""The store is down, or refuses this process's secret or password."""
+_IF_NO_STORE = "Start the coordinator before this line, and have its secret in the environment"
 _IF_SILENT = "If they are gone for good, RINGSUM_REPLACE_AFTER=0 says so"
 _IF_OVER = (
     "If this is a restart, nothing is left to do. If not, start all the workers, or give this "
@@ -95,7 +97,7 @@ def is_worker() -> bool:
 
 def ask_job() -> Notes | None:
     """For a process that has yet to join. None unless its job is running, and answers."""
-    with suppress(ConnectionError):
+    with suppress(*_NO_ANSWER):
         if isinstance(notes := _ask_job(is_thorough=False), Notes):
             return notes
     return None
@@ -157,7 +159,7 @@ def _yet_to_start(program: str) -> str | None:
         return observer.yet_to_start([*others], program) and observer.yet_to_start(
             [*others - _newcomers()], program
         )
-    except ConnectionError:
+    except _NO_ANSWER:
         raise
     except (KeyError, OSError, ValueError):
         return None
@@ -179,7 +181,7 @@ def _ask_job(is_thorough: bool) -> Notes | _Absence:
         if absence is _Absence.UNKNOWN and (log := observer.set_up_log_of_host()):
             return Notes.unpack(log)[0]
         return absence
-    except ConnectionError:
+    except _NO_ANSWER:
         raise
     except (KeyError, OSError, ValueError):
         return _Absence.ENDED
@@ -357,7 +359,7 @@ class _Keeper:
         self._asked_at, self._is_unanswered = time.time(), True
         try:
             return self._hear(_ask_job(is_thorough=True), must_know)
-        except ConnectionError as error:
+        except _NO_ANSWER as error:
             self._absence = None
             return str(error)
 

@@ -404,6 +404,49 @@ def rank_0_dies_in_the_last_evaluation(saver):
     assert steps_in("final") == 2
 
 
+def a_writer_dies_in_on_save():
+    class Export(TrainerCallback):
+        def on_save(self, args, state, control, model, **_):
+            if state.is_world_process_zero:
+                if state.global_step == 1:
+                    fail_once("export")
+                Path(f"out/checkpoint-{state.global_step}/extra").touch()
+
+    def work():
+        trainer = trainer_with(Export(), max_steps=3, save_steps=1)
+        trainer.train()
+        trainer.save_model("final")
+
+    run(work, 2)
+
+
+def a_stalled_writer_calls_save_pretrained():
+    """It wakes once another has saved a later step there, and is killed before its next step."""
+
+    class Export(TrainerCallback):
+        def on_save(self, args, state, control, model, **_):
+            if state.is_world_process_zero and state.global_step == 1:
+                fail_once("export", "SIGSTOP")
+                model.save_pretrained("latest", is_main_process=True)
+                Path("late").touch()
+                os.kill(os.getpid(), signal.SIGKILL)
+            elif state.is_world_process_zero:
+                trainer.save_model("latest")
+                for path in Path().glob("down-*"):
+                    os.kill(int(path.name[5:]), signal.SIGCONT)
+                wait_for("late")
+
+    def work():
+        nonlocal trainer
+        trainer = trainer_with(Export(), max_steps=2, save_steps=1)
+        trainer.train()
+        trainer.save_model("final")
+
+    trainer = None
+    run(work, 2)
+    Path("steps").write_text(str(steps_in("latest")))
+
+
 def rank_0_alone_was_to_save():
     def work():
         options = {"max_steps": 2, "eval_strategy": "steps", "eval_steps": 2}

@@ -107,6 +107,23 @@ def test_a_trainer_script_whose_last_save_is_rank_0s_alone_fails_without_it(run,
         pytest.fail("the job succeeded, and rank 0's file is missing")
 
 
+OWN_FILES = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is unconfirmed")
+
+
+@OWN_FILES
+def test_what_on_save_adds_to_a_checkpoint_outlives_its_writer(run, tmp_path):
+    run("a_writer_dies_in_on_save")
+    if not (tmp_path / "out/checkpoint-1/extra").exists():
+        pytest.fail("the job succeeded, and the callback's file is missing")
+
+
+@OWN_FILES
+def test_a_stalled_writers_save_pretrained_spoils_no_later_model(run, tmp_path):
+    run("a_stalled_writer_calls_save_pretrained")
+    if (tmp_path / "steps").read_text() != "2":
+        pytest.fail("the job succeeded, and an earlier model has replaced the last")
+
+
 @pytest.mark.parametrize("workers", [2, 3])
 @pytest.mark.parametrize("framework", ["accelerate", "trainer"])
 def test_a_worker_restarts_in_a_job_that_was_resumed(run, framework, workers):

@@ -126,6 +126,12 @@ class Draft:
         _sync(self._parent)
         self._take(kept)
 
+    def targets(self) -> dict[Path, Path]:
+        """The names that it is about to change, and what each is to get. A removal has nothing."""
+        if self._merge:
+            return {self.path / name: self.whole / name for name in _entries(self.whole)}
+        return {self.path: self.whole}
+
     def _moves(self) -> list[tuple[Path, Path]]:
         if self._merge and self.path.is_dir():
             return [(each, self.path / each.name) for each in sorted(self.whole.iterdir())]

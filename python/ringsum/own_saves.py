@@ -25,7 +25,7 @@ from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from ringsum import drafts
+from ringsum import drafts, replaced
 from ringsum.errors import Error
 from ringsum.keeping import is_checkpoint, path_given
 
@@ -65,6 +65,7 @@ def open_archive(usual: Opener, file: Any) -> AbstractContextManager[Any]:
     if drafts.is_plain_file(file):
         return _Write(calls, file, path).open(usual)
     _spare_later(calls, [file])
+    replaced.forget(file)
     return _stamped(usual(file), calls)
 
 
@@ -92,11 +93,15 @@ def _audit(event: str, given: tuple[Any, ...]) -> None:
     if not (calls._place.is_leader or calls._saves_unasked):
         return
     if event == "os.rename":
-        _spare_later(calls, [path_given(given[0], given[2]), path_given(given[1], given[3])])
+        source, target = path_given(given[0], given[2]), path_given(given[1], given[3])
+        _spare_later(calls, [source, target])
+        if not (_is_hidden(source) or _is_hidden(target)):
+            replaced.note_left(target, source)
     elif event == "os.remove":
         _spare_later(calls, [path_given(*given)])
     elif event == "os.truncate" or given[2] & os.O_TRUNC:
-        _spare_later(calls, [path_given(given[0], -1)])
+        _spare_later(calls, [path := path_given(given[0], -1)])
+        replaced.forget(path)
 
 
 def _spare_later(calls: "Collectives", paths: list[str]) -> None:
@@ -130,6 +135,7 @@ class _Write:
                 opener = usual(str(draft.new))
             if opener is None and not draft.is_taken:  # As in a folder that allows no new names.
                 _spare_later(self._calls, [self._name])
+                replaced.forget(self._name)
                 with _stamped(usual(self._name), self._calls) as archive:
                     yield archive
                 return
@@ -160,6 +166,7 @@ class _Write:
         if any(map(draft.has_sealed, later)) or _is_later(draft.path, self._calls):
             return False
         fenced = draft.fence(token for token, round in others.items() if round < self._round)
+        replaced.note_left(draft.path, draft.new)
         draft.put_in_place()
         drafts.delete(fenced)
         return True
@@ -185,14 +192,12 @@ def _round_of(token: str, calls: "Collectives") -> int:
 
 
 def _is_later(path: Path | str, calls: "Collectives") -> bool:
-    if _round_of(_stamp(path), calls) > calls._place.round:
+    if (round := _round_of(_stamp(path), calls)) > calls._place.round:
         return True
-    return _may_be_archive(path) and is_checkpoint(Path(path)) and _is_replaced(calls)
-
-
-def _is_replaced(calls: "Collectives") -> bool:
-    ring = getattr(calls._set_up.ring, "_real", calls._set_up.ring)
-    return ring is not None and calls._may_write_as_leader() and ring._core.is_replaced()
+    if not (_may_be_archive(path) and is_checkpoint(Path(path)) and calls._may_write_as_leader()):
+        return False
+    # The ring waits for a leader only so long, so a file that it never wrote is no cause to wait.
+    return bool(replaced.objection(calls, lambda: round < 0 and replaced.has_changed(path)))
 
 
 def _may_be_archive(path: Path | str) -> bool:

@@ -20,7 +20,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from ringsum import drafts
+from ringsum import drafts, replaced
 from ringsum.drafts import Draft
 from ringsum.errors import CollectiveTimeout, Error, SaveFailed
 
@@ -103,9 +103,18 @@ class _Change:
     def commit(self, earlier: Sequence[str]) -> None:
         """What was listed before an agreement that we had a part in cannot be a later attempt's."""
 
+        def is_in_doubt() -> bool:
+            has_rival = any({*listed} - {*earlier} for listed in self.to_fence.values())
+            targets = (each for draft in self.to_fence for each in draft.targets())
+            return has_rival or any(map(replaced.may_be_anothers, targets))
+
         def work() -> None:
+            if self.to_fence and (why := replaced.objection(self.calls, is_in_doubt)):
+                raise Error(why)
             for draft, listed in self.to_fence.items():
                 fenced = draft.fence({*earlier, *listed})
+                for target, source in draft.targets().items():
+                    replaced.note_left(target, source)
                 self.apply(draft)
                 drafts.delete([*fenced, draft.folder])
 

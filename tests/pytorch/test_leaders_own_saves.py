@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 import ringsum.torch
 import torch
-from ringsum import drafts, own_saves
+from ringsum import drafts, own_saves, replaced
 from threaded_job import crash
 
 WEIGHTS = {"weight": torch.arange(4.0)}
@@ -137,6 +137,23 @@ def test_a_leader_of_a_replaced_run_spoils_no_file_of_the_next(job, leader, out,
     with pytest.raises(ringsum.Error, match="has stalled"):
         os.replace(out / "draft", out / "last")
     assert torch.load(out / "last") == 2 and leader._damage
+
+
+NEVER_WRITTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be its run's")
+
+
+@pytest.mark.parametrize("name", ["last", pytest.param("best", marks=NEVER_WRITTEN)])
+def test_a_replaced_leader_with_no_store_spoils_no_file_of_the_next(leader, out, monkeypatch, name):
+    monkeypatch.setattr(replaced, "_ask", lambda _: None)
+    leader.timeout = 0.01
+    for step in 0, 1:
+        through_a_draft(step, out / "last")
+        save(leader, step, out / "last")
+    assert torch.load(out / "last") == 1 and not leader._damage
+    (next_run := threading.Thread(target=through_a_draft, args=(100, out / name))).start()
+    next_run.join()
+    save(leader, 2, out / name)
+    assert torch.load(out / name) == 100
 
 
 @contextmanager

@@ -185,7 +185,7 @@ impl Ring {
         py.detach(|| self.ring.run())
     }
 
-    fn is_replaced(&self, py: Python<'_>) -> bool {
+    fn is_replaced(&self, py: Python<'_>) -> Option<bool> {
         py.detach(|| self.ring.is_replaced())
     }
 

@@ -23,6 +23,7 @@ from typing import NamedTuple
 import torch
 from torch.optim import Optimizer
 
+from ringsum import replaced
 from ringsum.drafts import _sync, save_alone
 from ringsum.errors import CallMismatch, CollectiveTimeout, Error, SaveFailed, Unfinished
 from ringsum.integrations.folders import alone, link_or_copy
@@ -84,6 +85,7 @@ class LoneSaves:
         job, key = self._job, os.path.abspath(folder)
         if job.skips_an_old_save(folder):
             return False
+        write = partial(self._write_unless_replaced, write)
         last = self._turns.get(key)
         call = last.call + 2 if last and last.round == job.round else 0
         turn = self._turns[key] = Turn(self._run, job.round, call)
@@ -100,6 +102,12 @@ class LoneSaves:
             with alone():
                 request.is_written = write_into(Path(folder), turn, write)
         return request.is_written
+
+    def _write_unless_replaced(self, write: Callable[[str], object], draft: str) -> None:
+        """Marks order only one run's saves. Nobody awaits this writer, so it cannot wait."""
+        write(draft)
+        if why := replaced.objection(self._job.collectives, lambda: False):
+            raise Error(f"{self._job.collectives.name} may not save the model: {why}")
 
     def _before_update(self) -> None:
         """The last moment at which the weights are those that were to be saved."""

@@ -32,8 +32,8 @@ impl Ring {
         self.node.state.lock().worker.consensus().view().run
     }
 
-    /// Whether the store says, within a moment, that another run has taken this one's place.
-    pub fn is_replaced(&self) -> bool {
+    /// Whether another run has taken this one's place, if the store answers within a moment.
+    pub fn is_replaced(&self) -> Option<bool> {
         crate::replaced::is_replaced(&self.node.config, self.run())
     }
 

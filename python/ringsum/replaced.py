@@ -1,0 +1,72 @@
+"""Keeps a run that another has replaced, and that lives on, from that one's files.
+
+Two runs have no order on the disk, so a writer asks the store once its draft exists. A run that
+begins later sees that draft, and takes it away. An outage must lose no save, so with no answer a
+writer goes on if no later run can have made what it replaces, and otherwise waits.
+"""
+
+import logging
+import os
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from ringsum.collectives import Collectives
+
+logger = logging.getLogger("ringsum")
+
+_BEGAN = time.time()
+_POLL_SECONDS = 0.25
+_left: dict[str, tuple[int, int] | None] = {}
+"""What this process last put under each name."""
+
+
+def note_left(path: Path | str, source: Path | str) -> None:
+    """Before the rename. After it, and a stall, the name might stand for another run's file."""
+    _left[os.path.realpath(path)] = _identity(source)
+
+
+def forget(path: Path | str) -> None:
+    _left.pop(os.path.realpath(path), None)
+
+
+def has_changed(path: Path | str) -> bool:
+    """Whether this process had left something there, and something else is there now."""
+    found = _identity(path)
+    return found is not None and _left.get(os.path.realpath(path), found) != found
+
+
+def may_be_anothers(path: Path) -> bool:
+    with suppress(OSError):
+        is_new = path.stat().st_ctime > _BEGAN
+        return has_changed(path) or (is_new and os.path.realpath(path) not in _left)
+    return False
+
+
+def objection(calls: "Collectives", is_in_doubt: Callable[[], bool]) -> str | None:
+    """Why this worker may change no file of the job's."""
+    ring = getattr(calls._set_up.ring, "_real", calls._set_up.ring)
+    deadline, has_warned = time.monotonic() + calls.timeout / 2, False
+    while (answer := ring is not None and _ask(ring)) is None and is_in_doubt():
+        why = "the store does not answer, and a later run may have saved under that name"
+        if time.monotonic() > deadline:
+            return f"{why}. Start the store"
+        if not has_warned:
+            has_warned = True
+            logger.warning("%s: its save waits, since %s", calls.name, why)
+        time.sleep(_POLL_SECONDS)
+    return "another run has taken this one's place, so end this one" if answer else None
+
+
+def _ask(ring: Any) -> bool | None:
+    return ring._core.is_replaced()  # type: ignore[no-any-return]
+
+
+def _identity(path: Path | str) -> tuple[int, int] | None:
+    """A rename keeps it."""
+    with suppress(OSError, ValueError):
+        return (found := os.stat(path)).st_ino, found.st_mtime_ns
+    return None

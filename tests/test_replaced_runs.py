@@ -1,0 +1,62 @@
+"""A run that another has replaced may live on, as after a requeue, and must spoil no save."""
+
+import pytest
+import ringsum
+from ringsum import replaced
+from test_saving import contents, file_of, folder_of, start, visible
+
+
+@pytest.fixture
+def out(tmp_path):
+    (out := tmp_path / "out").mkdir()
+    return out
+
+
+def hear_from_the_store(monkeypatch, *answers):
+    """The last is repeated. The ring itself still reaches the store, and so is not disturbed."""
+    left = [*answers]
+    monkeypatch.setattr(replaced, "_ask", lambda _: left.pop(0) if left[1:] else left[0])
+
+
+def test_a_run_that_is_replaced_before_its_rename_leaves_the_next_ones_file(job, out, monkeypatch):
+    """Its ring carries collectives until it next reads the store, which here it never does."""
+    _, (old,) = start(job, 1)
+    with ringsum.Coordinator() as other:
+        _, (new,) = start(job, 1, coordinator=other.url, state_dir=out.parent / "new")
+        new.save(file_of("100"), out / "last")
+        hear_from_the_store(monkeypatch, True)
+        with pytest.raises(ringsum.SaveFailed, match="another run has taken"):
+            old.save(file_of("20"), out / "last")
+        with pytest.raises(ringsum.SaveFailed, match="another run has taken"):
+            old.remove([out / "last"])
+    assert visible(out) == {"last": "100"}
+
+
+@pytest.mark.parametrize("merge", [False, True])
+def test_with_no_store_a_run_replaces_its_own_saves_and_waits_at_others(
+    job, out, monkeypatch, merge
+):
+    _, (group,) = start(job, 1, timeout=60)
+    hear_from_the_store(monkeypatch, None)
+
+    def save(text):
+        group.save(
+            folder_of(last=text) if merge else file_of(text),
+            out if merge else out / "last",
+            merge=merge,
+        )
+
+    for text in "12":
+        save(text)
+    group.save(file_of("1"), out / "old")
+    group.remove([out / "old"])
+    assert contents(out) == {"last": "2"}
+    (out / "draft").write_text("100")
+    (out / "draft").replace(out / "last")
+    hear_from_the_store(monkeypatch, None, None, True)
+    with pytest.raises(ringsum.SaveFailed, match="another run has taken"):
+        save("3")
+    assert visible(out) == {"last": "100"}
+    hear_from_the_store(monkeypatch, None, None, False)
+    save("4")
+    assert contents(out) == {"last": "4"}

@@ -60,3 +60,14 @@ def test_with_no_store_a_run_replaces_its_own_saves_and_waits_at_others(
     hear_from_the_store(monkeypatch, None, None, False)
     save("4")
     assert contents(out) == {"last": "4"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an outage")
+def test_a_replaced_run_with_no_store_removes_nothing_that_the_next_has_resumed_from(
+    job, out, monkeypatch
+):
+    _, (old,) = start(job, 1)
+    old.save(file_of("10"), out / "10")
+    hear_from_the_store(monkeypatch, None)
+    old.save(file_of("20"), out / "20", remove=[out / "10"])
+    assert "10" in visible(out)

@@ -281,3 +281,11 @@ def test_another_program_is_neither_a_restart_nor_company_for_one(job, out):
         assert done.returncode == 0 or rank != "0"
     assert "has not started again" in errors_of(url, out, CLEAR, **env)
     assert contents(out)["best"] == "1"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the restart's own log")
+def test_a_lone_restart_overwrites_no_save_of_another_format(job, out):
+    end_without_rank_0(job, out)
+    env = {"RINGSUM_WORKERS": "3", "RINGSUM_JOIN_TIMEOUT": "0.01"}
+    errors_of(job.coordinator.url, out, "open('best', 'w')", **env)
+    assert contents(out) == {"best": "1"}

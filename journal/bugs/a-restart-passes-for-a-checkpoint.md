@@ -1,6 +1,6 @@
-# After a worker's restart, a job that has saved nothing is told to resume
+# After a worker's restart, a job that has saved nothing was told to resume
 
-**Open.** It is loud, and nothing is lost. No fix has been tried. `test_a_job_that_has_saved_nothing_starts_again_though_a_worker_had_restarted` is expected to fail.
+**Fixed.**
 
 ## How it showed
 
@@ -15,8 +15,16 @@ store. All three raise. Without that one restart, the job starts again.
 ## Cause
 
 `check_weights` in `torch/checkpoint.py` takes a worker with no outcome and a step above 0 for one that has resumed, and notes a checkpoint for good. A restart that has been given a copy is such a worker.
-In the same run `_before_saving` noted one too, in a `state_dict()` that the script had not called. Whose call that was has not been traced.
+`_before_saving` noted one too, when ringsum itself read the model to undo a restart's set-up.
 
-## Way round
+## Fix
 
-`RINGSUM_START_OVER=1`, as the error says.
+Neither counts as a checkpoint.
+
+## Test
+
+`test_a_job_that_has_saved_nothing_starts_again_though_a_worker_had_restarted`.
+
+## Cost
+
+A restart no longer happens to note the checkpoint again in a store that has lost that note.

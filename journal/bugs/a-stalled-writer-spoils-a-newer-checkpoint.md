@@ -86,12 +86,11 @@ A successor whose clock lagged lost to the stale leader. It now goes by the run'
 `test_a_successors_file_stands_though_its_clock_lags`). And a worker with plain `Collectives` that had not looked at every round thought that it had always led, and left no stamp
 (`test_a_leader_that_seldom_asks_does_not_take_itself_for_the_only_one`). 
 Two runs have no order, so **a leader of a replaced run was not fenced**. Once it has sealed its draft, and before it renames or deletes a checkpoint, it now asks the store whose view that holds
-(`test_a_leader_of_a_replaced_run_spoils_no_file_of_the_next`). That costs one read. If the store does not answer in 1 s it writes, since an outage must lose no save.
-**Open:** under `RANK == 0` every replica saves, unasked, and one that is behind is not fenced. That needs a stamp in every worker's every `torch.save`, which was not built
-(`test_a_worker_that_is_behind_and_saves_unasked_spoils_no_later_file`, expected to fail).
+(`test_a_leader_of_a_replaced_run_spoils_no_file_of_the_next`). That costs one read. With no answer it goes by [what is on the disk](a-replaced-run-saves-over-the-next.md).
+Under `RANK == 0` every replica saves, unasked, and one that was behind was not fenced. [That is fixed](a-replica-that-is-behind-saves-over-a-later-file.md).
 
 `frozen_leader_corrupts_the_guides_checkpoint` freezes the leader when `draft.pt` is half written. That name now appears whole, and for microseconds, so as written it mostly freezes nobody.
 It was rerun with the freeze in the hidden draft, and with it before `torch.save`, each until the successor had saved.
 
 The read of the store dropped no save in three jobs in turn on etcd, one of which lost its leader. The rest is by reading. While the store is silent, it costs the leader 1 s for each checkpoint file that it prunes or replaces.
-A leader that stalls inside that read may take it for unanswered, and write.
+A leader that stalls inside that read may take it for unanswered.

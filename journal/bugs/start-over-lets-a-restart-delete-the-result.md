@@ -1,22 +1,28 @@
-# With `RINGSUM_START_OVER=1` left set, a restart after the job's end deletes its checkpoints
+# With `RINGSUM_START_OVER=1` left set, a restart after the job's end deleted its checkpoints
 
-**Open. Lost data.** No fix has been tried. `test_a_restart_that_inherits_leave_to_start_over_deletes_no_save` is expected to fail.
+**Fixed**, with the other cases in which [a restart passed for the next job](a-restart-after-the-end-deletes-the-result.md).
 
 ## How it showed
 
-In the check of the promises (`saves`, seed 756646891), not under `ringsum run`. The leader saved with `torch.save`, and rank 0's set-up cleared the folder. That rank was killed at step 123 of 150.
+The check of the promises found it (`saves`, seed 756646891), not under `ringsum run`. The leader saved with `torch.save`, and rank 0's set-up cleared the folder. That rank was killed at step 123 of 150.
 Its restart came to that line half a second after the others had ended, deleted the only checkpoint and the result, and logged nothing. The job exited 70, and said to resume from that checkpoint.
 
 ## Cause
 
-By reading: the job had `RINGSUM_START_OVER=1`, which a script with its own files needs [after a death in its first save](a-death-in-the-first-save-bars-the-restart.md). A launcher gives a restart the same environment.
-`_is_alone_after_the_end` in `keeping.py` takes the variable to mean that this is the next job, and so turns [the guard](a-restart-after-the-end-deletes-the-result.md) off.
-That is meant, and `test_a_lone_restart_deletes_no_save_once_the_others_have_closed` expects it, but the known issues did not list it. This run was not repeated without the variable.
+The guard guessed whether a process was of the next job: from that variable, which a restart inherits, from who had closed, from a Gloo group, and from a listener at an old address.
 
-## Left to try
+## Fix
 
-The run's note could say that the run itself began with that variable, which then would not tell its restart from the next job.
+One rule replaces those guesses. A new run takes all the workers, so until all have started again, this one may be a lone restart. At `import ringsum` a worker writes under `started/<name>` its script's name, and
+the incarnation that the stored view has for it, unless that one still answers. A line that would destroy a file waits until that is so for the run's other workers, or 16 of them, or until they are at a rendezvous.
+A restart that joins has a new incarnation, so its entry means nothing later. A script that has never run under this name, where another has, is no restart and does not wait.
 
-## Way round
+## Test
 
-Clear no folder in a script that is launched with it.
+In `tests/test_restarts_after_the_end.py`: `test_a_restart_that_inherits_leave_to_start_over_deletes_no_save`, `test_another_launchers_restart_deletes_no_save_of_a_run_that_it_had_closed`,
+`test_a_lone_restart_deletes_no_save_if_none_closed_or_if_many_did`, `test_what_a_live_worker_has_started_is_no_company_for_a_later_restart`, `test_another_program_is_neither_a_restart_nor_company_for_one`.
+
+## Cost
+
+A worker's import reads the view and writes one key. It waits up to 5 s for a store that is silent, and 0.5 s for a silent predecessor. The next job's deletions wait for the slowest import.
+They raise `JoinError` if the others wait outside ringsum and either have not imported it, found the store down when they did, or run another script. So do those of a tool that is run alone, in a worker's environment, for the second time.

@@ -1,0 +1,33 @@
+# A replaced run put an old step over the next run's result
+
+**Fixed** for `save()`. **Open** in part for a run that also cannot reach the store.
+
+## How it showed
+
+A tester of operations froze all workers between a step and its `model.save`, and requeued the job. The new run saved step 100 and exited 0. The old one woke, agreed on its save of step 20, and renamed that over it.
+An old run that was only cut off from the store did so again and again.
+
+## Cause
+
+A ring that has stopped its steps still carries collectives, and only a leader's own `torch.save` asked whose run the store holds. That too wrote if it got no answer.
+
+## Fix
+
+`replaced.py`. The writer asks the store once its draft exists, and before it fences or renames. A run that begins after that answer lists the draft, and takes it away.
+With no answer the writer goes on if no unknown draft lay beside its own, and the name is free, holds what this process left there, or is older than this process. Otherwise it waits for the store.
+A leader's own `torch.save` waits only at a file that it wrote and another has changed. Trainer's and Accelerate's `save_model()` ask once, after the write and before the renames.
+
+## Open
+
+With no store, the old run may still remove or replace its own saves, from which the new one may have resumed. A leader's own `torch.save` may replace a name that it never wrote, and `save_model()` any name.
+Only the store tells such a run from one in an outage, which must go on saving. Left to try: put removals off until the store answers, and have the new run leave a mark beside what it saves.
+`accelerator.save()` does not ask at all.
+
+## Test
+
+`tests/test_replaced_runs.py` and `test_a_replaced_leader_with_no_store_spoils_no_file_of_the_next`, each with one case that is expected to fail. They stand in for the store's answers.
+
+## Cost
+
+One read of the store for each save and each removal, or 1 s while it is down. In an outage, a save over what another writer left, or over a folder that the script has since added to, waits for the store.
+After half of the collectives' timeout it fails, and keeps its draft.

@@ -370,8 +370,17 @@ class Collectives:
         path: PathLike,
         *,
         remove: Iterable[PathLike] = (),
+        # Gains a save into a folder that holds other files; its time was not measured. Off since
+        # old entries then outlive the save, and several new ones need symbolic links. Turn it on
+        # for a shared folder or a mount. See journal/bugs/a-merge-is-left-half-done.md.
         merge: bool = False,
+        # Gains exit 0 whatever becomes of rank 0; there is no figure. Off since only the script
+        # knows which file is its result. Turn it on for that one. See
+        # journal/bugs/success-is-guessed-from-state-dict-calls.md.
         is_result: bool = False,
+        # Gains a writer whose state is current; there is no figure. Off since a member's state is.
+        # It is for integrations, on a worker whose framework may have missed something. See
+        # journal/bugs/stale-worker-names-the-checkpoint.md.
         is_doubtful: bool = False,
     ) -> Saved:
         """Every worker calls it, and one writes. When it returns on any, `path` is safe on disk.

@@ -67,6 +67,10 @@ class Recovery(TypedDict, total=False):
     """In place of `state`, for a small model: returns it as bytes."""
     load_state: Callable[[bytes], object] | None
     """Takes what another worker's `save_state` returned."""
+    # Gains first workers that need no common seed or checkpoint; its time was not measured against
+    # a start without it. Off since it needs `state` or `save_state`, and the job then needs all its
+    # workers until that has spread. Turn it on if they may start with different weights. See
+    # journal/state-transfer.md.
     same_start: bool
     """The first workers, too, all hold one worker's state when `join` returns."""
 

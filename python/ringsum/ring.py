@@ -160,6 +160,9 @@ class Ring:
     def catch_up(self, *, refusals: Literal[False] = False) -> Iterator[Step]: ...
     @overload
     def catch_up(self, *, refusals: Literal[True]) -> Iterator[Step | BadInput]: ...
+    # `refusals` gains one loop for steps and refusals, and no speed that was measured. Off so that
+    # a script cannot take a refusal for a step. Turn it on to replay what a refusal changes, such
+    # as a loss scale. See journal/refusals-travel-with-the-data.md.
     def catch_up(self, *, refusals: bool = False) -> Iterator[Step | BadInput]:
         """Yields the steps that this worker missed, and ends once it is level and a member.
 
@@ -219,6 +222,9 @@ class Ring:
 
         Only the first `limit` events are kept. A step has about ten for each of its chunks.
         """
+        # Shows where a step's time goes. Off outside this block since it keeps every event in
+        # memory; what it costs a step was not measured. Use it when a step exposes more than it
+        # should. See journal/overlap.md.
         events: list[Event] = []
         origin = time.monotonic()
         self._core.start_timeline(limit)

@@ -33,6 +33,9 @@ _PAYLOAD_SHARE = 0.985
 
 def is_compression_off() -> bool:
     """`ringsum compare` sets this for its float32 runs. It overrides all that a script asks for."""
+    # Gains float32's accuracy, which on the recognizer was 3.9% better than the default's. Off
+    # since it sends 16 times the bytes. Set it for a baseline, or to rule compression out as a
+    # cause. See journal/reaching-16x.md.
     return os.environ.get("RINGSUM_UNCOMPRESSED") == "1"
 
 

@@ -65,7 +65,13 @@ impl Settings {
     pub fn new(bits: u8) -> Result<Self, SettingsError> {
         Ok(Self {
             bits: Self::check_bits(bits)?,
+            // Gains 16.5x for 14.5x at 2 bits, and took speech from 0.23% to 0.36% above float32's
+            // loss. Off so that `bits` means what it says. `compression`, the default, turns it on
+            // at 2 to 8 bits: use that where links are the limit. See journal/reaching-16x.md.
             narrow_first_hops: false,
+            // `LeastError` gains a smaller error in one step, 0.45 for 0.72. Off since it trained
+            // worse: 2.2% above float32's loss on speech, for 1.1%. Turn it on only in experiments.
+            // See journal/01-unbiased-low-bit-schemes.md.
             scale: Scale::Unbiased,
             feedback: 0.4,
             feedback_cap: 0.6,

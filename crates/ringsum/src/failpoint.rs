@@ -6,6 +6,8 @@ use std::sync::LazyLock;
 
 use rustix::process::{Signal, getpid, kill_process};
 
+// Gains a death at an exact stage, which a signal hits only by luck; by how much was not measured.
+// Off since it kills the worker. Set it only in fault tests. See journal/fault-testing.md.
 static ARMED: LazyLock<Option<(String, u64)>> = LazyLock::new(|| {
     let setting = std::env::var("RINGSUM_FAILPOINT").ok()?;
     let (stage, step) = setting.split_once('@')?;

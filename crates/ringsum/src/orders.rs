@@ -17,6 +17,10 @@ pub fn launch() -> Launch {
 }
 
 pub fn from_env() -> Result<Orders, Error> {
+    // Lets a job begin again from step 0 under the name of a run that has a checkpoint. There is no
+    // gain to measure. Off since a script that failed to resume would then write over that
+    // checkpoint. Set it for one launch, to discard a run. See
+    // journal/bugs/step-0-overwrites-a-checkpoint.md.
     let starts_over = variable("RINGSUM_START_OVER").is_some_and(|value| value != "0");
     let mut orders = Orders { launch: launch(), starts_over, ..Orders::default() };
     if let Some(value) = variable("RINGSUM_REPLACE_AFTER") {

@@ -67,6 +67,9 @@ def bench(
     backward: Annotated[
         float, typer.Option(min=0, help="Seconds of backward pass, which the sum overlaps.")
     ] = 0.0,
+    # Times a checkpoint's step, and gains nothing: a flush took 1.27 to 1.32 times float32's wire
+    # floor. Off since few steps are flushes. Turn it on to choose how often to save. See
+    # journal/flushes-and-absent-gradients.md.
     flush: Annotated[bool, typer.Option(help="Flush in every step but the first.")] = False,
     min_workers: Annotated[
         int | None,
@@ -78,6 +81,8 @@ def bench(
     ] = None,
     store: options.Store = StoreKind.COORDINATOR,
     as_json: Annotated[bool, typer.Option("--json", help="Print a JSON object a row.")] = False,
+    # Shows where a step's time goes. Off since it keeps every event, at a cost that was not
+    # measured. Give it when a step exposes more than it should. See journal/overlap.md.
     trace: Annotated[Path | None, typer.Option(help="Write a timeline for Perfetto.")] = None,
     rate: options.Rate = None,
     rack_size: options.RackSize = Topology.rack_size,

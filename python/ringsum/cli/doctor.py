@@ -29,6 +29,9 @@ def doctor(
     ] = None,
     processes: options.Processes = None,
     state_bytes: options.StateBytes = None,
+    # Shows that the machines reach each other, and how fast; what that saves was not measured. Off
+    # since it waits for a doctor on every machine. Turn it on before a first job on a fleet. It has
+    # no journal entry: see docs/running-a-fleet.md.
     rehearse: Annotated[
         bool,
         typer.Option(

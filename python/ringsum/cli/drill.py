@@ -37,6 +37,9 @@ def drill(
         ),
     ] = None,
     resume: Annotated[str, typer.Option(help="Arguments that the script needs to resume.")] = "",
+    # Gains a drill where the kernel cannot fence the script; there is no figure. Off since native
+    # code can then damage real files. Turn it on when the drill asks for it, if the script writes
+    # only through Python and torch.save. See journal/bugs/drill-damages-real-files.md.
     trust_native_code: Annotated[
         bool,
         typer.Option(

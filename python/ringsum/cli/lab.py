@@ -51,6 +51,10 @@ def lab(
     compute: Annotated[
         float, typer.Option(min=0, help="Mean seconds between steps.", rich_help_panel=_FAULTS)
     ] = 0.02,
+    # --signals and --forks gain faults inside and between calls; how many more bugs they find was
+    # not measured. Off since they disturb the timing of the other faults. Give them after a change
+    # to calls or to what a child inherits. See journal/interrupts.md and
+    # journal/forked-children.md.
     signals: Annotated[
         float, typer.Option(min=0, help="A second, that interrupt calls.", rich_help_panel=_FAULTS)
     ] = 0.0,

@@ -45,12 +45,17 @@ Processes = Annotated[
 Store = Annotated[
     StoreKind, typer.Option(help="The embedded coordinator, or three members of a real etcd.")
 ]
+# Gains a job that gets its dead workers back; the gain was not measured by itself. Off since a
+# restart runs the script's set-up again, and repeats a script's own error. Turn it on once `ringsum
+# drill` passes. See journal/restarts-and-resumes.md.
 Restarts = Annotated[
     int,
     typer.Option(
         min=0, help="How many times a worker that fails is started again, unless the job is over."
     ),
 ]
+# Gains fewer false alarms: without 2 s of it, 4 of 140 recoveries were late by 0.4 to 2.0 s. Off
+# since it loosens the documented bound. Give it on a busy machine. See journal/fault-testing.md.
 Allowance = Annotated[
     float,
     typer.Option(min=0, help="Seconds by which a recovery may pass its bound, on a busy machine."),

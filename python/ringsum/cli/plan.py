@@ -24,6 +24,9 @@ def plan(
     slowness: Annotated[
         float, typer.Option(min=0, help="A busy core's time over an Emerald Rapids Xeon's.")
     ] = FleetSpec.slowness,
+    # Gains a forecast for this machine's cores: an EPYC took 1.8 to 2.2 times the default Xeon's
+    # time. Off since it keeps every core busy. Turn it on, on an idle machine of the fleet. See
+    # journal/machines-and-scale.md.
     measure: Annotated[
         bool, typer.Option("--measure", help="Find --slowness by keeping this machine busy.")
     ] = False,

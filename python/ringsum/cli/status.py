@@ -20,6 +20,9 @@ from ringsum.watch.terminal import draw
 def status(
     coordinator: options.Coordinator = None,
     job: options.JobName = None,
+    # --watch gains a running view, and --serve one for a browser or Prometheus. Neither gain was
+    # measured. Off since both keep running, and --serve opens a port. Turn them on to follow a long
+    # job. See journal/watching-a-job.md.
     watch: Annotated[bool, typer.Option("--watch", help="Look again every second.")] = False,
     as_json: Annotated[bool, typer.Option("--json", help="One line for each look.")] = False,
     serve: Annotated[

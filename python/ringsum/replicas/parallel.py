@@ -110,6 +110,10 @@ class DataParallel(parallel.DataParallel):
         module: nn.Module,
         optimizer: Optimizer | Sequence[Optimizer],
         *,
+        # Admits a script that numbers its processes itself; there is no gain to measure. Off since
+        # the check that it lifts catches replicas that all train on the same data. Turn it on for
+        # replicas of different sizes, or data that is split by other means. See
+        # journal/replicas.md.
         own_ranks: bool = False,
         check_batches: bool = True,
         **settings: Any,

@@ -9,6 +9,10 @@ logger = logging.getLogger("ringsum")
 
 class Flushes:
     def __init__(self) -> None:
+        # `flush_every` gains exact checkpoints: a resume from any other loses about one step's
+        # gradient. Off since a flush travels as float32, which took 9.7 to 10.1 s for 12e6 values
+        # at 256 workers and 100 Mbit/s. Set it to the period of the script's checkpoints. See
+        # journal/flushes-and-absent-gradients.md.
         self.period = 0
         self._steps: set[int] = set()
 

@@ -104,6 +104,7 @@ class HookState:
         path: PathLike,
         *,
         remove: Iterable[PathLike] = (),
+        # `Collectives.save` says what these two gain, why they are off, and when to give them.
         merge: bool = False,
         is_result: bool = False,
     ) -> Saved:

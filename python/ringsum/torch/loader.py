@@ -121,6 +121,9 @@ class Loader:
         lengths: Sequence[float] | None = None,
         seed: int | None = None,
         transform: Callable[[Any], Any] | None = None,
+        # Gains an exact checkpoint at each epoch's end, where a resume otherwise loses about one
+        # step's gradient. Off since it sends that step as float32, and needs a len(). Turn it on if
+        # the script saves there. See journal/flushes-and-absent-gradients.md.
         flush_epochs: bool = False,
         is_whole: bool | None = None,
     ) -> None:

@@ -283,6 +283,7 @@ class DataParallel(nn.Module):
         path: PathLike,
         *,
         remove: Iterable[PathLike] = (),
+        # `Collectives.save` says what these two gain, why they are off, and when to give them.
         merge: bool = False,
         is_result: bool = False,
     ) -> Saved:

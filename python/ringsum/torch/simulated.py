@@ -19,6 +19,9 @@ from ringsum.torch import background
 from ringsum.torch.bridge import PAST, Event
 from ringsum.torch.device import Copies, Device
 
+# Gains a test of the device's path without a device, and no speed. Off since it only adds copies:
+# at 1.2e9 values a step exposed 198 ms with it. Set it only in tests and benchmarks. See
+# journal/pytorch-step.md.
 VARIABLE = "RINGSUM_SIMULATED_DEVICE"
 
 

@@ -418,6 +418,9 @@ def main() -> None:
     add("--loaders", type=int, default=0, help="children to fork, as a data loader does")
     add("--signals", type=float, default=0.0, help="a second; each raises from a call, if in one")
     add("--forks", type=float, default=0.0, help="a second, between any two calls")
+    # Gains a step whose time is the ring's and not the record's; by how much was not measured. Off
+    # since a record without residuals cannot show their conservation. Turn it on only for timing.
+    # See journal/fault-testing.md.
     add("--light", action="store_true", help="for timing: thin digests, and no residuals")
     add("--progress", action="store_true", help="print each step's number and size")
     logging.basicConfig(level=logging.INFO, format="%(message)s")

@@ -32,6 +32,11 @@ from ringsum.timeline import Event
 logger = logging.getLogger("ringsum")
 
 _WASTED_BEFORE_WARNING = 10
+_HAS_THE_JOBS = (
+    "and its script has since changed the state, or may have. It has the job's again, so compute "
+    "the gradient afresh. Load weights before join() or before load_state_dict(), or call "
+    "catch_up() after them"
+)
 _ARRAYS = (np.ndarray, np.generic)
 _DTYPES = {np.dtype(np.float32), np.dtype(np.float16), BFLOAT16}
 
@@ -75,9 +80,11 @@ class Ring:
         self._must_resume = core.must_resume() and not self.joined_late
         self._draft_is_checkpoint: bool | None = None
         """None unless a save is writing its draft."""
-        self._state = state if self.joined_late else None
-        """The job's model, while a restarted script's set-up may yet write over it."""
-        self._copied = self._state.digest() if self._state and self._state.is_plain else None
+        self._is_first = core.collective_place()[1] is None
+        self._state = state
+        """The model, until it is known that the script's set-up has not put it out of step."""
+        self._at_join = state and state.digest()
+        self._has_collectives = False
         self._tensors = sorted(shapes)
         self._index = {name: index for index, name in enumerate(self._tensors)}
         self._places = core.places()
@@ -118,6 +125,7 @@ class Ring:
                 self._check_start()
                 self._sums.begin()
                 self._core.allreduce(arrays)
+            self._check_first_step()
         return self._hand_over(self._answer(began))
 
     def begin(self) -> "Pending":
@@ -179,6 +187,10 @@ class Ring:
                 if self._core.unclaimed is None:
                     self._end_set_up()
                     self._core.next_missed()
+                try:
+                    self._check_first_step()
+                except StaleGradient:
+                    continue
             if self._core.unclaimed is None:
                 return
             try:
@@ -265,14 +277,15 @@ class Ring:
             raise ValueError("load_state_dict() takes what state_dict() returned on any one worker")
         if self.joined_late and self.last_outcome is None:
             logger.warning("%s: the job is running, so it overrides the checkpoint", self.name)
-            if self._state and (self._copied is None or self._copied != self._state.digest()):
+            if self._state and self._may_have_changed(self._state):
                 self._reload()
-                self._copied = self._state.digest()
+                self._at_join = self._state.digest()
             return
         self._check_nothing_unclaimed()
         with self._call():
             self._core.restore(state["codec"], bool(state["exact"]))
         self._note_checkpoint(is_loaded=True)
+        self._state = None  # The load says which step its weights are of.
 
     def leave(self, timeout: float = 60.0) -> bool:
         """Goes while the job goes on: a flush, and then `close`. Nobody waits for this worker.
@@ -350,22 +363,39 @@ class Ring:
                 "set RINGSUM_START_OVER=1, or give the job another name"
             )
         if self._end_set_up():
-            raise StaleGradient(
-                f"{self.name} has joined a running job, and its script has since changed the "
-                "state. It has the job's again, so compute the gradient afresh. Load weights "
-                "before join() or before load_state_dict(), or call catch_up() after them"
-            )
+            raise StaleGradient(f"{self.name} has joined a running job, {_HAS_THE_JOBS}")
 
     def _end_set_up(self) -> bool:
         """Fetches the job's model again if the script has written over it, and says if it has."""
-        if self._state is None:
-            return False
-        is_spoilt = self._copied is not None and self._copied != self._state.digest()
+        return not self._is_first and self._override()
+
+    def _check_first_step(self, *, has_abstained: bool = False) -> None:
+        """A first worker that missed it may have loaded what the others have saved since.
+
+        To replay would apply those steps twice. So if its state has changed, it takes a copy.
+        """
+        if self._state is None or (step := self._unclaimed_step()) is None:
+            return
+        is_idle = has_abstained and self.name in step.skipped and not self._core.behind()
+        is_copy = self._core.collective_place()[1] is not None
+        is_in_step = is_copy or is_idle or self.name in step.members or not step.members
+        if is_in_step or not self._may_have_changed(self._state):
+            self._state = None
+            return
+        self._core.unclaimed, self._pending = None, None
+        self._override()
+        raise StaleGradient(f"{self.name} has been late since it joined, {_HAS_THE_JOBS}")
+
+    def _override(self) -> bool:
+        is_spoilt = self._state is not None and self._may_have_changed(self._state)
         if is_spoilt:
             logger.warning("%s: the job is running, so it overrides the script's state", self.name)
             self._core.reload()
         self._state = None
         return is_spoilt
+
+    def _may_have_changed(self, state: Access) -> bool:
+        return self._at_join is None or self._at_join != state.digest()
 
     def _check_nothing_unclaimed(self) -> None:
         if self._core.unclaimed is not None:
@@ -538,6 +568,7 @@ class Pending:
                     self._hand_in_again(ring)
                 self._is_withdrawn = True
                 ring._core.finish()
+            ring._check_first_step(has_abstained=not self._added)
         self._added = {}
         return ring._hand_over(ring._outcome(began) if self._abstains else ring._answer(began))
 

@@ -16,7 +16,7 @@ from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
 from ringsum import _core
-from ringsum.errors import CallMismatch, CollectiveTimeout, JoinError
+from ringsum.errors import CallMismatch, CollectiveTimeout, Error, JoinError
 from ringsum.exchanges import Answer
 from ringsum.joining import join
 from ringsum.keeping import SET_UP_SUFFIX, Notes, is_worker, keeper, leave_with_launcher
@@ -90,6 +90,12 @@ class SetUp:
             self.attach(ring)
 
     def attach(self, ring: Ring) -> None:
+        if getattr(ring, "_has_collectives", False):
+            raise Error(
+                f"{ring.name}'s ring has a Collectives already, and a second would be given the "
+                "first one's answers. Make Collectives(ring) once, and pass it to whatever needs "
+                "it. Under PyTorch, use model.collectives"
+            )
         # The job's ring needs all the first workers, so none of them still needs the small one.
         self.ring = ring
         if self._is_founder():
@@ -99,6 +105,7 @@ class SetUp:
         self._publish()
         self.close()
         self._keep_saves()
+        ring._has_collectives = True
 
     def note_saves(self, paths: Iterable[str]) -> None:
         """Before they are in place, so that no restart finds a file and not its name."""

@@ -115,15 +115,15 @@ class Access:
         """The native side drops this when the call ends."""
         self._prepared: _Concatenation | None = None
 
-    @property
-    def is_plain(self) -> bool:
-        """Whether it can be read without calling any of the script's code."""
-        return isinstance(self._state, Arrays)
-
     def digest(self) -> int | None:
-        """Of the state as it is now. None if that gives other bytes each time, as a pickle may."""
-        digest = self._checksum()
-        return digest if self.is_plain or digest == self._checksum() else None
+        """Of the state as it is now. None if that fails, or gives other bytes each time."""
+        try:
+            digest = self._checksum()
+            return digest if isinstance(self._state, Arrays) or digest == self._checksum() else None
+        except BaseException as error:
+            if self.is_interrupt(error, error.__traceback__):
+                raise
+            return None
 
     def _checksum(self) -> int:
         header, buffers = self._state.describe()

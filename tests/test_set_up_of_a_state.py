@@ -1,0 +1,85 @@
+"""What a script does to its state after `join` never leaves one worker with other weights."""
+
+import itertools
+
+import numpy as np
+import pytest
+import ringsum
+from threaded_job import crash
+
+SHAPES = {"w": (4,)}
+ONES = {"w": np.ones(4, np.float32)}
+
+
+def join(job, name, weights, form="arrays", **settings):
+    def load(raw):
+        weights[...] = np.frombuffer(raw[:32])
+
+    count = itertools.count()
+    state = {
+        "arrays": {"state": [weights]},
+        "bytes": {"save_state": weights.tobytes, "load_state": load},
+        "other bytes each time": {
+            "save_state": lambda: weights.tobytes() + b"%8d" % next(count),
+            "load_state": load,
+        },
+    }[form]
+    return job.join(name, SHAPES, bits=32, **state, **settings)
+
+
+def train_until_counted(ring, weights, name, call="allreduce"):
+    """Returns the weights after the first step in which that worker counts."""
+    while True:
+        if call == "catch_up":
+            for step in ring.catch_up():
+                weights += step.sums["w"]
+        try:
+            if call == "finish":
+                (pending := ring.begin()).add("w", ONES["w"])
+            step = pending.finish() if call == "finish" else ring.allreduce(ONES)
+        except (ringsum.StaleGradient, ringsum.StepAborted):
+            continue
+        weights += step.sums["w"]
+        if name in step.members:
+            return weights.tolist()
+
+
+@pytest.mark.parametrize("form", ["bytes", "other bytes each time"])
+def test_a_restart_that_writes_over_a_state_of_any_form_is_given_the_jobs(job, form):
+    ours, theirs = np.zeros(4), np.full(4, 7.0)
+    donor = join(job, "w0", theirs, form, workers=1)
+    donor.allreduce(ONES)
+    training = job.start(train_until_counted, donor, theirs, "w1")
+    ring = join(job, "w1", ours, form, workers=1)
+    ours[...] = -1
+    assert train_until_counted(ring, ours, "w1") == training.result()
+
+
+def test_a_restart_before_the_first_step_does_not_make_its_set_ups_change_twice(job):
+    weights, settings = np.full((3, 4), 8.0), {"workers": 2, "min_workers": 2}
+    rings = job.each(range(2), lambda i: join(job, f"w{i}", weights[i], **settings))
+    weights[0] /= 2
+    crash(rings[1])
+    training = job.start(train_until_counted, rings[0], weights[0], "w1")
+    ring = join(job, "w1", weights[2], **settings)
+    weights[2] /= 2
+    assert train_until_counted(ring, weights[2], "w1") == training.result()
+
+
+@pytest.mark.parametrize("call", ["allreduce", "finish", "catch_up"])
+def test_a_late_first_worker_does_not_replay_over_what_it_has_loaded_since(job, call):
+    weights = np.zeros((2, 4))
+    settings = {"workers": 2, "min_workers": 1, "step_timeout": 2, "history": 1000}
+    rings = job.each(range(2), lambda i: join(job, f"w{i}", weights[i], **settings))
+    for _ in range(3):
+        train_until_counted(rings[0], weights[0], "w0")
+    weights[1] = weights[0]
+    training = job.start(train_until_counted, rings[0], weights[0], "w1")
+    assert train_until_counted(rings[1], weights[1], "w1", call) == training.result()
+
+
+def test_a_ring_refuses_a_second_collectives(job):
+    (ring,) = job.found(1)
+    assert ringsum.Collectives(ring).sum(60) == 60
+    with pytest.raises(ringsum.Error, match="has a Collectives already"):
+        ringsum.Collectives(ring)

@@ -152,6 +152,8 @@ class Collectives:
         """For wrappers: from there on a restarted worker's values may count, and it may save."""
         self.may_hold_set_up: Callable[[], Callable[[], bool] | None] = lambda: None
         """For wrappers: a weak method, which says that a restart's state is not fit to be saved."""
+        self.has_resumed: Callable[[], Callable[[], bool] | None] = lambda: None
+        """For wrappers: a weak method, which says that the script has loaded a checkpoint."""
         self._place = _Place()
         self._is_pinned = self._is_over_present = self._is_writing = False
         self._first_round: int | None = None

@@ -78,6 +78,7 @@ class Ring:
         self._step_timeout = settings.step_timeout
         self._run = core.run()
         self._must_resume = core.must_resume() and not self.joined_late
+        self._has_given_state = False
         self._draft_is_checkpoint: bool | None = None
         """None unless a save is writing its draft."""
         self._is_first = core.collective_place()[1] is None
@@ -338,6 +339,7 @@ class Ring:
         """Unless this run finishes, the job's next one will have to load a checkpoint."""
         self._must_resume &= not is_loaded
         is_the_scripts = os.getpid() == self._pid and not self._is_in_call  # Else it is a donor's.
+        self._has_given_state |= is_the_scripts
         if is_the_scripts and (is_loaded or self._core.next_step()):
             if is_loaded or self._draft_is_checkpoint is None:
                 self._core.note_checkpoint(is_loaded)

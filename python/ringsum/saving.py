@@ -23,6 +23,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from ringsum import drafts, replaced
 from ringsum.drafts import Draft
 from ringsum.errors import CollectiveTimeout, Error, SaveFailed
+from ringsum.keeping import is_checkpoint
 
 if TYPE_CHECKING:
     from ringsum.collectives import Collectives
@@ -109,6 +110,7 @@ class _Change:
             return has_rival or any(map(replaced.may_be_anothers, targets))
 
         def work() -> None:
+            self._spare_the_last_run()
             if self.to_fence and (why := replaced.objection(self.calls, is_in_doubt)):
                 raise Error(why)
             for draft, listed in self.to_fence.items():
@@ -121,6 +123,20 @@ class _Change:
         self.on_first(work)
         self.kept = None
         self.note_applied()
+
+    def _spare_the_last_run(self) -> None:
+        """A set-up may write its other files again, and only then resume."""
+        ring = getattr(self.calls._set_up.ring, "_real", self.calls._set_up.ring)
+        has_resumed = self.calls.has_resumed()
+        if ring is None or not ring._must_resume or (has_resumed and has_resumed()):
+            return
+        for path in (each for draft in self.to_fence for each in draft.targets() if each.exists()):
+            if ring._has_given_state or any(map(is_checkpoint, [path, *path.rglob("*")])):
+                raise Error(
+                    f"{path} may be a checkpoint of the job's last run, which did not finish, and "
+                    "this one has loaded none. Load it first. To start afresh, set "
+                    "RINGSUM_START_OVER=1, or give the job another name"
+                )
 
     def give_up(self, earlier: Sequence[str]) -> None:
         """Once all know of our failure. Half-written drafts may be what has filled the disk."""

@@ -88,6 +88,7 @@ class HookState:
         self._update = _Update(parameters.values())
         weakref.finalize(self, after_any_update.add(self._update.note).remove)
         self.ringsum_state = RingsumState(self.ring, model.module, None, self._update.is_due)
+        self._collectives.has_resumed = weakref.WeakMethod(self.ringsum_state._has_resumed)
         self.last_step: Step | None = None
 
     def state_dict(self) -> dict[str, Any]:

@@ -186,6 +186,7 @@ class DataParallel(nn.Module):
             self.collectives = self._collectives_for(self.ring, quorum_timeout)
             self.collectives.on_top = WeakHook(self._on_top)
             self.collectives.may_hold_set_up = weakref.WeakMethod(self._may_hold_set_up)
+            self.collectives.has_resumed = weakref.WeakMethod(self.ringsum_state._has_resumed)
             self._check_start()
             if self._progress.uses_leader:
                 self.collectives.note_absence("was restarted, in a script that asks who leads")

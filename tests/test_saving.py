@@ -313,3 +313,15 @@ def test_rank_0_leads_after_a_step_in_which_it_had_no_gradient(job, monkeypatch,
     assert idle.result().members == ("w1", "w2")
     assert [group.is_leader for group in groups] == [has_ranks, not has_ranks, False]
     job.each(groups, lambda group: group.finish())
+
+
+@pytest.mark.parametrize("is_folder", [False, True])
+def test_a_save_follows_a_link_to_another_volume(job, out, tmp_path, is_folder):
+    _, groups = start(job)
+    (volume := tmp_path / "volume").mkdir()
+    (out / "final").symlink_to(volume / "final")
+    for text in "12":
+        write = folder_of(model=text) if is_folder else file_of(text)
+        job.each(groups, lambda group, write=write: group.save(write, out / "final"))
+        assert contents(volume) == {"final": {"model": text} if is_folder else text}
+        assert os.listdir(out) == ["final"] and (out / "final").is_symlink()

@@ -196,6 +196,12 @@ class FileDraft(Draft):
             shutil.copyfile(self.new, self.path)
 
 
+def led_to(path: str) -> str:
+    """A link out of its folder says where the save belongs. One like `last -> step-9` does not."""
+    real = Path(os.path.realpath(path))
+    return path if real.is_relative_to(os.path.realpath(Path(path).parent)) else str(real)
+
+
 def is_plain_file(name: str) -> bool:
     """Whether a rename to where `name` leads does for a write. Nobody else must hold its inode."""
     try:

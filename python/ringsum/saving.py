@@ -190,7 +190,8 @@ class _Write(_Change):
 
     def prepare(self, token: str, remove: Sequence[str]) -> Any:
         inside = self._merge and self.on_first(Path(self._path).is_dir)
-        self.open(draft := Draft(self._path, token, merge=self._merge, inside=inside))
+        path = self._path if self._merge else self.on_first(lambda: drafts.led_to(self._path))
+        self.open(draft := Draft(path, token, merge=self._merge, inside=inside))
         value = self.on_each(lambda: self._fill(draft))
         self.on_each(draft.sync)
         self.on_first(draft.seal)

@@ -1,0 +1,13 @@
+# A save replaced the link that led to its volume
+
+**Fixed.** Found by a tester of the operator's tools.
+
+**How it showed.** With `model.pt -> /volume/model.pt`, `model.save` left the result on the local disk, in the link's place. The volume kept the old model. `torch.save` writes through.
+
+**Cause.** The draft was renamed over the name itself, which suits `last -> step-9`.
+
+**Fix.** A link that leads out of its own folder is followed, and the draft is made beside what it leads to. A link to a neighbour is replaced as before, since to follow it would destroy a checkpoint.
+
+**Test.** `test_a_save_follows_a_link_to_another_volume`.
+
+**Cost.** What such a link leads to is now overwritten, as by `torch.save`. If that is a mount, the save needs `merge=True`.

@@ -1,5 +1,6 @@
 """The wrapper's weights are DDP's, its own state lies beside them, and Ctrl-C disturbs neither."""
 
+import base64
 import copy
 import gc
 import io
@@ -475,3 +476,20 @@ def test_a_step_that_committed_behind_an_interrupt_is_neither_applied_nor_saved(
     model.optimizer.zero_grad(set_to_none=False)
     assert model.step == 0 and model.replay() and model.step == 1
     assert_identical([list(expected), [parameter.grad for parameter in model.parameters()]])
+
+
+def test_a_state_of_the_last_release_loads(launch):
+    """That had no tensor "(own files)", and each tensor keeps 25 bytes."""
+    (model,) = launch(1)
+    for _ in model.steps(3):
+        model(torch.randn(4, 48)).square().mean().backward()
+        model.optimizer.step()
+        model.optimizer.zero_grad()
+    state = model.ringsum_state.state_dict()
+    codec, names = base64.b64decode(state["codec"]), sorted(model.ring.shapes)
+    at = len(codec) - 12 - 25 * (len(names) - names.index("(own files)"))
+    old = base64.b64encode(codec[:at] + codec[at + 25 :]).decode()
+    model.ringsum_state.load_state_dict(state | {"codec": old})
+    loaded = base64.b64decode(model.ringsum_state.state_dict()["codec"])
+    first = at - 25 * names.index("(own files)")
+    assert (loaded[:first], loaded[at + 25 :]) == (codec[:first], codec[at + 25 :])

@@ -13,6 +13,7 @@ from urllib.parse import quote
 import torch
 from torch import nn
 
+from ringsum.errors import Error
 from ringsum.ring import Ring
 from ringsum.torch import private
 from ringsum.torch.progress import Progress
@@ -24,6 +25,8 @@ logger = logging.getLogger("ringsum")
 
 VALUES_SAMPLED = 64
 _FILES = "ringsum-{}.pt"
+_TENSOR_BYTES, _LAST_BYTES = 25, 12
+"""The codec's state ends with so many for each tensor, in the order of their names, and for all."""
 
 
 class RingsumState:
@@ -86,12 +89,27 @@ class RingsumState:
         """Before or after the weights. A worker that has joined a running job ignores it."""
         if self._progress and self._progress.is_overridden:
             return
-        self._ring.load_state_dict({**state, "codec": base64.b64decode(state["codec"])})
+        codec = base64.b64decode(state["codec"])
+        try:
+            self._ring.load_state_dict({**state, "codec": codec})
+        except Error:
+            if (widened := self._widened(codec)) is None:
+                raise
+            self._ring.load_state_dict({**state, "codec": widened})
         self._owner, self._awaits_state = state["weights"], False
         self._is_overwritten = False
         self._awaits_weights = self._owner != self._digest()
         if self._progress:
             self._progress.tell(state["step"], "ringsum_state")
+
+    def _widened(self, codec: bytes) -> bytes | None:
+        """An older release summed fewer tensors of its own. They come first, and are all exact."""
+        shapes, wanted = self._ring.shapes, len(self._ring.state_dict()["codec"])
+        lacking, rest = divmod(wanted - len(codec), _TENSOR_BYTES)
+        if rest or not 0 < lacking < sum(name.startswith("(") for name in shapes):
+            return None
+        first = len(codec) - _LAST_BYTES - (len(shapes) - lacking) * _TENSOR_BYTES
+        return codec[:first] + codec[first : first + _TENSOR_BYTES] * lacking + codec[first:]
 
     def save(self, folder: str | os.PathLike[str]) -> None:
         """Writes `state_dict()`, whole or not at all. Any worker may, and one is enough."""

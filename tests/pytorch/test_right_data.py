@@ -18,7 +18,13 @@ from ringsum.torch.dealing import Dealer, Rules
 from ringsum.torch.lanes import LAST, RESTARTED, Lanes, Layout
 from ringsum.torch.reading import Reader
 from torch.optim import lr_scheduler
-from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, IterableDataset
+from torch.utils.data import (
+    BatchSampler,
+    DataLoader,
+    DistributedSampler,
+    IterableDataset,
+    SequentialSampler,
+)
 
 
 def names(count):
@@ -568,3 +574,12 @@ def test_a_scripts_own_sum_over_its_batches_has_each_sample_once(job, start):
 def test_the_micro_batches_of_a_step_are_of_one_size():
     dealer = Dealer(Rules(7, 4, accumulation=2), names(1))
     assert len({*map(len, dealer.plan.batches(dealer.share_of("w0", 0)))}) == 1
+
+
+def test_a_sequential_sampler_over_a_part_leaves_the_rest_held_out(job, start):
+    def run(model):
+        plain = DataLoader(range(20), 2, sampler=SequentialSampler(range(16)))
+        return counted_in_each(model, Loader(model, plain), 1)
+
+    with start(2) as models:
+        assert joined(job.each(models, run)) == [[*range(16)]]

@@ -794,7 +794,7 @@ def is_plain(loader: Any) -> bool:
         return sampler.dataset is loader.dataset
     if type(sampler) is data.RandomSampler:
         return not sampler.replacement and len(sampler) == len(loader.dataset)
-    return type(sampler) is data.SequentialSampler
+    return type(sampler) is data.SequentialSampler and len(sampler) == len(loader.dataset)
 
 
 def _check_length(dataset: Any, rules: Rules) -> None:

@@ -220,8 +220,22 @@ def _reach_our_wrapper(usual: Callable[[Any, str], Any]) -> Callable[[Any, str],
     return attribute
 
 
+def _set_on_our_wrapper(usual: Callable[[Any, str, Any], None]) -> Callable[[Any, str, Any], None]:
+    """Fabric's would put `step` on the bare module, and read that one ever after."""
+
+    def assign(module: Any, name: str, value: Any) -> None:
+        ours = vars(module).get("_modules", {}).get("_forward_module")
+        is_ours = isinstance(ours, DataParallel) and not name.startswith("_") and name in dir(ours)
+        if is_ours and name not in dir(module) and not hasattr(module._original_module, name):
+            return setattr(ours, name, value)
+        usual(module, name, value)
+
+    return assign
+
+
 _Wrapper: Any = fabric.wrappers._FabricModule
 _Wrapper.__getattr__ = _reach_our_wrapper(_Wrapper.__getattr__)
+_Wrapper.__setattr__ = _set_on_our_wrapper(_Wrapper.__setattr__)
 recut_in_each_pass(fabric.wrappers._FabricDataLoader)
 
 

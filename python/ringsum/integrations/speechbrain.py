@@ -159,16 +159,17 @@ class Brain(sb.Brain):
         given += self.modules.state_dict(keep_vars=True).values()
         known, parts = set(map(id, given)), dict[str, Any]()
         for name, each in sorted(self.checkpointer.recoverables.items()):
-            if (
-                id(each) in known
-                or isinstance(each, _SavedJob | DataLoader | LoopedLoader)
-                or _is_scheduler(each)
-            ):
+            if each is self._epochs or isinstance(each, _SavedJob | DataLoader | LoopedLoader):
+                continue
+            hooked = _ByItsHooks(self.checkpointer, name)
+            if not hooked.is_usual:
+                parts[name] = hooked
+                continue
+            if id(each) in known or _is_scheduler(each):
                 continue
             is_module = isinstance(each, torch.nn.Module)
             state = each.state_dict(keep_vars=True).values() if is_module else [None]
             if not state or not known.issuperset(map(id, state)):
-                hooked = _ByItsHooks(self.checkpointer, name)
                 parts[name] = each if hooked.save is checkpoints.torch_save else hooked
         return parts
 
@@ -367,6 +368,13 @@ class _ByItsHooks:
         self._load = checkpointer.custom_load_hooks.get(name) or usual(
             checkpoints.DEFAULT_LOAD_HOOKS
         )
+
+    @property
+    def is_usual(self) -> bool:
+        """Its class saves only a `state_dict()`, or what `_Recipe` carries."""
+        save = checkpoints.get_default_hook(self._part, checkpoints.DEFAULT_SAVE_HOOKS)
+        usual = None, checkpoints.torch_save, sb.Brain._save, InputNormalization._save
+        return save in usual or save.__module__ == NoamScheduler.__module__
 
     def state_dict(self) -> str:
         with tempfile.TemporaryDirectory() as folder, _alone():

@@ -6,8 +6,10 @@
 
 **Cause.** The draft was renamed over the name itself, which suits `last -> step-9`.
 
-**Fix.** A link that leads out of its own folder is followed, and the draft is made beside what it leads to. A link to a neighbour is replaced as before, since to follow it would destroy a checkpoint.
+**Fix.** A link that leads out of its own folder, or into a mount, is followed, and the draft is made beside what it leads to. A link to a neighbour is replaced as before, since to follow it would destroy a checkpoint.
 
 **Test.** `test_a_save_follows_a_link_to_another_volume`.
+
+**Left.** In the tester's own script the "volume" is a plain folder beside the link, so it still shows the old model. Nothing tells that from `last -> step-9`, and the save is whole at its path.
 
 **Cost.** What such a link leads to is now overwritten, as by `torch.save`. If that is a mount, the save needs `merge=True`.

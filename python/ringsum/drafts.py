@@ -197,9 +197,11 @@ class FileDraft(Draft):
 
 
 def led_to(path: str) -> str:
-    """A link out of its folder says where the save belongs. One like `last -> step-9` does not."""
-    real = Path(os.path.realpath(path))
-    return path if real.is_relative_to(os.path.realpath(Path(path).parent)) else str(real)
+    """A link out of its folder, or into a mount, says where to save. `last -> step-9` does not."""
+    real, folder = (Path(os.path.realpath(each)) for each in (path, Path(path).parent))
+    way = (each for each in (real, *real.parents) if not folder.is_relative_to(each))
+    is_elsewhere = not real.is_relative_to(folder) or any(map(os.path.ismount, way))
+    return str(real) if is_elsewhere and os.path.islink(path) else path
 
 
 def is_plain_file(name: str) -> bool:

@@ -9,10 +9,11 @@
 
 **Cause.** The state was watched [only on a worker that joined after a step, and from `join` only if it was a list of arrays](a-restarted-numpy-worker-keeps-old-weights.md).
 
-**Fix.** Every worker takes a checksum of any state in `join`. One that was given a copy compares it before its first call. A first worker compares it if it has missed
-its first step, unless it has called `load_state_dict`. If it differs, or cannot be had twice alike, the worker fetches the job's state.
+**Fix.** A worker that is given a copy in `join` takes a checksum of any state, and compares it before its first call. If it differs, the worker fetches the job's state.
+A first worker that has missed its first step always fetches it, unless it has called `load_state_dict`, and abstains from the step that its call returns.
+A first try raised `StaleGradient` there, which ended a script that used to survive a pause.
 
 **Test.** `tests/test_set_up_of_a_state.py`.
 
-**Cost.** One checksum of the state in each `join`, and two calls of `describe` or `save_state`. A restart whose state gives other bytes each time always takes a second
-copy, and gets `StaleGradient` unless it calls `catch_up()` first. PyTorch has its own watch, and pays nothing.
+**Cost.** Two calls of `describe` or `save_state` for each restart. One whose state gives other bytes each time always takes a second copy, and gets `StaleGradient` unless it
+calls `catch_up()` first. A copy in place of a replay for that first worker. PyTorch has its own watch, and pays nothing.

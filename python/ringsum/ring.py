@@ -32,11 +32,6 @@ from ringsum.timeline import Event
 logger = logging.getLogger("ringsum")
 
 _WASTED_BEFORE_WARNING = 10
-_HAS_THE_JOBS = (
-    "and its script has since changed the state, or may have. It has the job's again, so compute "
-    "the gradient afresh. Load weights before join() or before load_state_dict(), or call "
-    "catch_up() after them"
-)
 _ARRAYS = (np.ndarray, np.generic)
 _DTYPES = {np.dtype(np.float32), np.dtype(np.float16), BFLOAT16}
 
@@ -84,7 +79,7 @@ class Ring:
         self._is_first = core.collective_place()[1] is None
         self._state = state
         """The model, until it is known that the script's set-up has not put it out of step."""
-        self._at_join = state and state.digest()
+        self._at_join = None if self._is_first or state is None else state.digest()
         self._has_collectives = False
         self._tensors = sorted(shapes)
         self._index = {name: index for index, name in enumerate(self._tensors)}
@@ -126,7 +121,8 @@ class Ring:
                 self._check_start()
                 self._sums.begin()
                 self._core.allreduce(arrays)
-            self._check_first_step()
+            if self._takes_a_copy():
+                self._sit_out()
         return self._hand_over(self._answer(began))
 
     def begin(self) -> "Pending":
@@ -188,9 +184,7 @@ class Ring:
                 if self._core.unclaimed is None:
                     self._end_set_up()
                     self._core.next_missed()
-                try:
-                    self._check_first_step()
-                except StaleGradient:
+                if self._takes_a_copy():
                     continue
             if self._core.unclaimed is None:
                 return
@@ -365,28 +359,36 @@ class Ring:
                 "set RINGSUM_START_OVER=1, or give the job another name"
             )
         if self._end_set_up():
-            raise StaleGradient(f"{self.name} has joined a running job, {_HAS_THE_JOBS}")
+            raise StaleGradient(
+                f"{self.name} has joined a running job, and its script has since changed the "
+                "state. It has the job's again, so compute the gradient afresh. Load weights "
+                "before join() or before load_state_dict(), or call catch_up() after them"
+            )
 
     def _end_set_up(self) -> bool:
         """Fetches the job's model again if the script has written over it, and says if it has."""
         return not self._is_first and self._override()
 
-    def _check_first_step(self, *, has_abstained: bool = False) -> None:
-        """A first worker that missed it may have loaded what the others have saved since.
+    def _takes_a_copy(self, *, has_abstained: bool = False) -> bool:
+        """A first worker that has missed its first step may have loaded what was saved since.
 
-        To replay would apply those steps twice. So if its state has changed, it takes a copy.
+        To replay would apply those steps twice. Its state is unknown, so it fetches the job's.
         """
         if self._state is None or (step := self._unclaimed_step()) is None:
-            return
+            return False
         is_idle = has_abstained and self.name in step.skipped and not self._core.behind()
         is_copy = self._core.collective_place()[1] is not None
-        is_in_step = is_copy or is_idle or self.name in step.members or not step.members
-        if is_in_step or not self._may_have_changed(self._state):
+        if is_copy or is_idle or self.name in step.members or not step.members:
             self._state = None
-            return
-        self._core.unclaimed, self._pending = None, None
-        self._override()
-        raise StaleGradient(f"{self.name} has been late since it joined, {_HAS_THE_JOBS}")
+            return False
+        self._core.unclaimed = None
+        return self._override()
+
+    def _sit_out(self) -> None:
+        """Gets a step for a call whose gradient must not count."""
+        self._sums.begin()
+        self._core.begin()
+        self._core.finish()
 
     def _override(self) -> bool:
         is_spoilt = self._state is not None and self._may_have_changed(self._state)
@@ -570,7 +572,9 @@ class Pending:
                     self._hand_in_again(ring)
                 self._is_withdrawn = True
                 ring._core.finish()
-            ring._check_first_step(has_abstained=not self._added)
+            if ring._takes_a_copy(has_abstained=not self._added):
+                self._added = {}
+                ring._sit_out()
         self._added = {}
         return ring._hand_over(ring._outcome(began) if self._abstains else ring._answer(began))
 

@@ -116,10 +116,9 @@ class Access:
         self._prepared: _Concatenation | None = None
 
     def digest(self) -> int | None:
-        """Of the state as it is now. None if that fails, or gives other bytes each time."""
+        """Of the state as it is now. None if the script cannot give it yet."""
         try:
-            digest = self._checksum()
-            return digest if isinstance(self._state, Arrays) or digest == self._checksum() else None
+            return self._checksum()
         except BaseException as error:
             if self.is_interrupt(error, error.__traceback__):
                 raise

@@ -107,19 +107,18 @@ def short_view(job):
             ring.allreduce({"w": np.ones(8, np.float32)})
             sleeper.stdout.readline()
             sleeper.send_signal(signal.SIGSTOP)
-            assert ringsum.Collectives(ring).sum(1) == 1
-            yield ring, sleeper
+            assert (calls := ringsum.Collectives(ring)).sum(1) == 1
+            yield ring, sleeper, calls
         finally:
             sleeper.kill()
 
 
 def test_a_worker_that_wakes_between_steps_returns_to_a_short_view_and_outlives_it(short_view):
-    ring, sleeper = short_view
+    ring, sleeper, calls = short_view
     sleeper.send_signal(signal.SIGCONT)
     until(lambda: "w1" in ring.members)
-    calls = ringsum.Collectives(ring)
     sleeper.stdin.write(b"%d\n%d\n" % (PATIENCE, PATIENCE))
-    assert [calls.sum(1), calls.sum(1)] == [1, 101]
+    assert calls.sum(1) == 101
     assert [sleeper.stdout.readline(), sleeper.stdout.readline()] == [b"1\n", b"101\n"]
     crash(ring)
     sleeper.stdin.write(b"%d\n" % PATIENCE)
@@ -128,7 +127,7 @@ def test_a_worker_that_wakes_between_steps_returns_to_a_short_view_and_outlives_
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the answer has died with the member")
 def test_a_worker_that_wakes_after_a_short_views_death_is_given_its_answers(short_view):
-    ring, sleeper = short_view
+    ring, sleeper, _ = short_view
     crash(ring)
     sleeper.send_signal(signal.SIGCONT)
     sleeper.stdin.write(b"0\n")

@@ -252,7 +252,8 @@ def test_a_slow_save_state_is_waited_for_and_no_other_member_is_asked(job: Job) 
         return b"model"
 
     def train(name: str) -> None:
-        ring = job.join(name, {}, workers=4, save_state=save, load_state=len)
+        own = save if name != "x0" else lambda: b"model"  # A joiner checks its own copy.
+        ring = job.join(name, {}, workers=4, save_state=own, load_state=len)
         while [*ring.catch_up()] or len(ring.allreduce({}).members) < 5:
             pass
 

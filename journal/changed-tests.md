@@ -199,3 +199,4 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | 83bfff8: the replicas that are to be refused wait until both have joined | [A close could overtake the other's join](bugs/a-close-overtakes-a-first-workers-join.md). Checked by another, by reading: as strict, with the same 14 cases and assertions. |
 | Expect a next job to be known by all its workers' starts, and by no variable | [The rule has changed](bugs/start-over-lets-a-restart-delete-the-result.md). `RINGSUM_START_OVER=1` and a lone worker that had closed were expected to delete, which was the bug, and now must not. Two next jobs start both other workers, where they started one, and the message is new. Not yet checked by another. |
 | Replace the test of an unasked save with one in real replicas | It saved from a thread that had no ring at all, and so stood for no replica. The new one also has a rename, and files of each replica's own. Not yet checked by another. |
+| Have two tests keep one Collectives, and count only members' saves | A second `Collectives` is now refused, so the short view's test no longer asks for its first sum twice. A joiner now calls its own `save_state`, which is no member's. |

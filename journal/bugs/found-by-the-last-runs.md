@@ -4,7 +4,7 @@
 
 | where | seed | how it showed |
 |---|--:|---|
-| the simulator | 8771065668 | "conservation: w2 brought in Crumb(156), which is not owed". A residual may have been delivered twice, or after its write-off. |
+| the simulator | 8771065668 | "conservation: w2 brought in Crumb(156), which is not owed". [Traced since, to the checker](the-ledger-takes-word-of-damage-for-a-write-off.md). |
 | `training` | 575436454 | An epoch missed 60 samples, and `lost` said 24 (P74). |
 | `saves`, Accelerate | 575436474 | One worker exited 70, and the other three 0 (P60, P83). No file was lost. |
 

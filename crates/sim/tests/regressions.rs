@@ -102,9 +102,8 @@ fn a_rough_schedule_recovers_within_its_bound() {
     assert_eq!(sweep(8660217859..8660217860, None, 1, 1).1, []);
 }
 
-/// Expected to fail: see journal/bugs/found-by-the-last-runs.md.
+/// It announces damage that its last life found, and keeps the residual that it has made since.
 #[test]
-#[should_panic(expected = "which is not owed")]
 fn a_worker_brings_in_no_residual_that_is_not_owed() {
     assert_eq!(sweep(8771065668..8771065669, None, 1, 1).1, []);
 }

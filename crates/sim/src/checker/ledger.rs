@@ -16,6 +16,8 @@ pub struct Ledger {
     /// so what they held then may yet be brought in.
     damaged: BTreeSet<Name>,
     doubtful: BTreeMap<Token, Name>,
+    /// The write-offs, by ring, that can only be of damage. Their workers still owe all that they hold.
+    pub of_damage: BTreeSet<(u32, Name)>,
     write_offs_seen: usize,
     epoch: u64,
 }
@@ -47,6 +49,9 @@ impl Ledger {
     ) {
         for lost in &view.write_offs[self.write_offs_seen..] {
             let worker = Name::parse(&lost.worker);
+            if self.of_damage.contains(&(lost.ring, worker)) {
+                continue;
+            }
             if self.damaged.contains(&worker) {
                 self.doubtful.extend(self.debts.iter().filter(|&(_, &holder)| holder == worker));
             }

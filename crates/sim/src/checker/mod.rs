@@ -295,6 +295,15 @@ impl Checker {
                 || self.damaged.contains(&worker)
                 || is_long_absent(worker);
             promise!("conservation", honest, "{worker:?} was written off, but has its residual");
+            // A whole residual is written off only as its worker is struck off, or admitted.
+            let is_member = |view: &View, it| view.rank_of(it).is_some();
+            let stays = view.find(&lost.worker).is_some_and(|(peer, _)| {
+                !is_member(view, peer.incarnation)
+                    || self.newest.as_ref().is_some_and(|last| is_member(last, peer.incarnation))
+            });
+            if stays && self.damaged.contains(&worker) {
+                self.ledger.of_damage.insert((lost.ring, worker));
+            }
         }
         self.views.insert(view.ring, view.clone());
         self.newest = Some(view.clone());

@@ -224,6 +224,16 @@ def test_a_skipped_worker_may_load_while_it_is_sitting_out_the_next_step(job: Jo
         job.step(rings)
 
 
+@pytest.mark.parametrize("min_workers", [1, 2])
+def test_two_workers_that_keep_disagreeing_both_end(job: Job, min_workers: int) -> None:
+    job.step(rings := job.found(2, min_workers=min_workers))
+    state = rings[0].state_dict()
+    rings[0].load_state_dict(state)
+    rings[1].load_state_dict({**state, "codec": bytes(8) + state["codec"][8:]})
+    for error in job.errors(rings, lambda ring: ring.allreduce(gradient(SHAPES, 0))):
+        assert isinstance(error, ringsum.Error) and "no majority" in str(error)
+
+
 def test_of_two_workers_that_keep_disagreeing_one_fails_although_the_ring_needs_it(
     job: Job,
 ) -> None:

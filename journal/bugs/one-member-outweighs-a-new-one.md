@@ -12,12 +12,11 @@ one beat any number.
 ends nobody while a member that had no result could be heard. Beyond that, new members still count last, since they may share their donor's fault.
 
 No wrong sum came of it, since an attempt with two results never commits, and the next must be unanimous. But a member whose fault lasted could end
-all the others, if they were all new, and at `min_workers=1` go on alone. That is now left only to a ring of two, which cannot tell.
+all the others, if they were all new, and at `min_workers=1` go on alone. That was then left only to a ring of two.
 
 **Test.** The script `one_members_word_does_not_end_a_member_that_has_just_been_admitted`, and the tests of `decide.rs` on new members.
 
 **Cost.** One more attempt.
 
 **Attack.** A simulated member whose every vote was wrong was always the one ended in rings of 3, 4 and 18, beside a new member or with skipping, and the job
-went on. In a ring of two at `min_workers=1` it often outlasted the healthy one. That is as it was, and **open**:
-`a_member_whose_bits_are_wrong_does_not_outlast_the_only_other` is expected to fail. Ending both would make one flipped bit end the job.
+went on. In a ring of two at `min_workers=1` it often outlasted the healthy one. That is [fixed too](a-tie-lets-the-wrong-member-go-on.md).

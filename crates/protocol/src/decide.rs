@@ -10,7 +10,7 @@ use crate::set::MemberSet;
 use crate::succession::{Standing, check_acks};
 use crate::view::{
     Absentee, Incarnation, Launch, Member, Peer, Position, Quorum, Reason, ResidualVersion, RingId,
-    View, WriteOff, fingerprint,
+    Split, View, WriteOff, fingerprint,
 };
 
 const WRITE_OFFS_KEPT: usize = 1024;
@@ -91,7 +91,8 @@ impl Decision<'_> {
             view.members.len() - evicted.len() + candidates.len()
         };
         // A ring with a slow or suspected member may yet commit, and no ring never does.
-        let mut evicted = self.evicted(&present, end);
+        let (diverged, is_tie) = self.diverged(end);
+        let mut evicted = self.evicted(&present, diverged, end);
         for rank in present.iter().filter(|&rank| self.is_slow(rank)) {
             evicted.entry(rank).or_insert(Reason::Slow);
         }
@@ -103,8 +104,12 @@ impl Decision<'_> {
         // aid.
         let awaits_aid = !self.absent_had_time && view.absent.iter().any(|a| a.reason.may_return());
         // One wrong result may be a flipped bit. After a second, no retry will help.
-        let split = evicted.values().any(|&reason| reason == Reason::Diverged);
-        let is_split_again = view.split && end.round == view.start.round;
+        let is_split_again = view.split != Split::No && end.round == view.start.round;
+        let split = match is_tie {
+            true if is_split_again => Split::Deadlocked,
+            false if evicted.values().all(|&reason| reason != Reason::Diverged) => Split::No,
+            _ => Split::Yes,
+        };
         // These must be told that they are out, even if that leaves the ring short.
         let must_go = |reason| {
             matches!(reason, Reason::Left | Reason::MissedRollback)
@@ -218,7 +223,12 @@ impl Decision<'_> {
         self.view.members[rank].worker.incarnation
     }
 
-    fn evicted(&self, present: &MemberSet, end: Position) -> BTreeMap<usize, Reason> {
+    fn evicted(
+        &self,
+        present: &MemberSet,
+        diverged: Vec<(usize, Reason)>,
+        end: Position,
+    ) -> BTreeMap<usize, Reason> {
         let mut evicted = self.reports.excused.clone();
         for rank in (0..self.view.members.len()).filter(|&rank| !self.reports.has_closed(rank)) {
             if self.reports.gone.contains(rank) {
@@ -228,7 +238,7 @@ impl Decision<'_> {
             }
         }
 
-        for (rank, reason) in self.diverged(end) {
+        for (rank, reason) in diverged {
             evicted.entry(rank).or_insert(reason);
         }
 
@@ -239,12 +249,13 @@ impl Decision<'_> {
     }
 
     /// The members that are ready with another result than the one that the ring stands by. It first
-    /// settles on an epoch, and then on one of that epoch's results.
+    /// settles on an epoch, and then on one of that epoch's results. Also says whether all have spoken, and
+    /// yet no result prevails. Nobody is blamed for such a tie.
     ///
     /// Workers that found no checkpoint must not outvote one that did, and train from scratch. Nor
     /// may new members undo a rollback: their copies are from just before it, and they fetch others.
     /// Nor may leavers, which cannot load anything, or members whose callers have yet to come to it.
-    fn diverged(&self, end: Position) -> Vec<(usize, Reason)> {
+    fn diverged(&self, end: Position) -> (Vec<(usize, Reason)>, bool) {
         let is_new = |rank| self.view.is_new(rank, end) || self.reports.newborn.contains(rank);
         let may_yet_load = |rank| self.reports.without_gradient.contains(rank);
         let camps = Vec::from_iter(self.reports.ready_with(end.round));
@@ -259,7 +270,7 @@ impl Decision<'_> {
             (has_resumed, members.filter(|&rank| !is_new(rank) && has_say(rank)).count(), epoch)
         };
         let Some(epoch) = camps.iter().map(|(result, _)| result.epoch).max_by_key(support) else {
-            return Vec::new();
+            return (Vec::new(), false);
         };
 
         // Two that agree are believed before one. But copies may share a fault of their donor's.
@@ -272,9 +283,10 @@ impl Decision<'_> {
         let ready = camps.iter().map(|(_, members)| members.len()).sum::<usize>();
         let is_final = ready == self.reports.reporters().len();
         let is_outvoted = |members| winners.len() > 1 && weight(members) < weight(winners);
-        let losers = camps.iter().filter(|(result, members)| {
-            result != winner && (result.epoch != epoch || is_outvoted(members) || is_final)
-        });
+        let is_tie =
+            of_epoch(epoch).any(|(result, members)| result != winner && !is_outvoted(members));
+        let losers =
+            camps.iter().filter(|(result, members)| result.epoch != epoch || is_outvoted(members));
         let losers = losers.flat_map(|(result, members)| {
             members.iter().filter_map(move |rank| match result.epoch < epoch {
                 true if self.reports.leaving.contains(rank) => Some((rank, Reason::MissedRollback)),
@@ -282,7 +294,7 @@ impl Decision<'_> {
                 _ => Some((rank, Reason::Diverged)),
             })
         });
-        losers.collect()
+        (losers.collect(), is_tie && is_final)
     }
 
     /// Of two live members that cannot reach each other, one must go: first one that was lately out
@@ -370,7 +382,7 @@ pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
         absent: Vec::new(),
         write_offs: Vec::new(),
         restored: false,
-        split: false,
+        split: Split::No,
         is_put_back: false,
     };
     for Founder { worker, leftover } in founders {

@@ -90,7 +90,7 @@ pub use slow_link::{Probe, SlowLink};
 pub use traffic::{Flow, Traffic};
 pub use view::{
     Absentee, Attempt, Incarnation, Launch, Member, Peer, Position, Quorum, Reason,
-    ResidualVersion, ResultDigest, RingId, View, WriteOff,
+    ResidualVersion, ResultDigest, RingId, Split, View, WriteOff,
 };
 pub use worker::{
     Call, Checkpoint, ChunkJob, Done, Goal, Level, MessageId, Milestone, Outcome, Output,

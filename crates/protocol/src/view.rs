@@ -247,6 +247,15 @@ impl Launch {
     }
 }
 
+/// Whether the last ring's members were ready with different results for the first round of this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Split {
+    No,
+    Yes,
+    /// Again, and nobody can tell which is right. The run ends here.
+    Deadlocked,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
     /// Drawn when the job is bootstrapped. Nothing carries over between runs that share only a
@@ -267,8 +276,7 @@ pub struct View {
     pub write_offs: Vec<WriteOff>,
     /// It was written to a store that had lost the view before it, or could not vouch for that.
     pub restored: bool,
-    /// The last ring's members were ready with different results for the first round of this one.
-    pub split: bool,
+    pub split: Split,
     /// One of its own members has put it back in the store, and so it has taken effect.
     pub is_put_back: bool,
 }

@@ -97,7 +97,7 @@ fn view(number: usize, round: usize, members: Vec<Peer>, absent: Vec<Peer>) -> A
         absent: absent.into_iter().map(absentee).collect(),
         write_offs: Vec::new(),
         restored: false,
-        split: false,
+        split: ringsum_protocol::Split::No,
         is_put_back: false,
     })
 }

@@ -60,6 +60,7 @@ pub enum Cause {
     Namesake,
     NonFinite,
     OtherBits,
+    Deadlock,
     LeftInARollback,
     MissedCheckpoint,
     TooFarBehind,

@@ -147,15 +147,29 @@ fn a_tie_blames_nobody_while_a_member_that_had_no_result_yet_could_break_it() {
     assert_eq!(Stopped::new(3, 1).reporting(&[READY, odd]).next().members.len(), 1);
 }
 
-/// Expected to fail: see journal/bugs/one-member-outweighs-a-new-one.md.
 #[test]
-#[should_panic(expected = "the wrong one goes on alone")]
 fn a_member_whose_bits_are_wrong_does_not_outlast_the_only_other() {
     for digest in [SUM.digest - 1, SUM.digest + 1] {
         let odd = Progress::Ready(ResultDigest { digest, ..SUM });
-        let next = Stopped::new(2, 1).reporting(&[READY, odd]).decide(StoreState::Current);
-        assert!(!next.is_ok_and(|next| names(&next) == "b"), "the wrong one goes on alone");
+        assert_tried_again_and_then_ended(Stopped::new(2, 1), &[READY, odd]);
+        assert_tried_again_and_then_ended(Stopped::new(2, 2), &[READY, odd]);
+        assert_tried_again_and_then_ended(with_new_members(2, &[0]), &[READY, odd]);
+        assert_tried_again_and_then_ended(Stopped::new(4, 2), &[READY, odd, READY, odd]);
     }
+}
+
+fn assert_tried_again_and_then_ended(ring: Stopped, progress: &[Progress]) {
+    let retry = ring.reporting(progress).next();
+    assert_eq!((retry.members.len(), retry.split), (progress.len(), Split::Yes));
+    // Nor does one that then gives up leave the run to the rest.
+    let again = Stopped::at_start_of(retry.clone()).reporting(progress);
+    assert_eq!(again.next().split, Split::Deadlocked);
+    if retry.quorum.min_workers == 1 {
+        assert_eq!(again.suspecting(0, 1, Fault::Gone).next().split, Split::Deadlocked);
+    }
+    let position = retry.start.after(retry.ring, SUM);
+    let later = Stopped { position, ..Stopped::at_start_of(retry) };
+    assert_eq!(later.reporting(progress).next().split, Split::Yes);
 }
 
 /// A ring in which these members have yet to commit anything.

@@ -69,7 +69,7 @@ use crate::reports::Fault;
 use crate::skipping::Role;
 use crate::traffic::Traffic;
 use crate::transfer::{Context, Transfer};
-use crate::view::{Peer, Reason, ResidualVersion, RingId, View, WriteOff};
+use crate::view::{Peer, Reason, ResidualVersion, RingId, Split, View, WriteOff};
 
 /// Of the answers to collectives that are kept for workers that replay.
 const ANSWERS_KEPT_BYTES: usize = 64 << 20;
@@ -558,13 +558,19 @@ impl<B: Backend> Worker<B> {
     }
 }
 
-/// Says why this worker must end, if the view has replaced it, or evicted it for a fault of its own.
+/// Says why this worker must end, if the view has replaced it, or holds that it is or may be faulty.
 fn check_listing(me: &Peer, view: &View, was_listed: bool) -> Result<(), String> {
     if let Some((other, _)) = view.find(&me.name).filter(|&(other, _)| was_listed && other != me) {
         let (name, address) = (&me.name, other.address);
         return Err(format!(
             "another worker named {name}, at {address}, has taken this one's place"
         ));
+    }
+    if view.split == Split::Deadlocked && view.find(&me.name).is_some_and(|(peer, _)| peer == me) {
+        return Err("the ring's members computed different bits twice in a row, and no majority \
+            says which are right, so all end; suspect their memory or processors, or a \
+            load_state_dict that was not made alike on every member, and resume from a checkpoint"
+            .to_owned());
     }
     let why = match view.absentee(&me.name).filter(|a| a.worker == *me).map(|a| a.reason) {
         // It is given no steps, and so cannot follow a `load_state_dict` of the others.

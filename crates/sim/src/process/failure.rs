@@ -25,14 +25,18 @@ impl Process {
         match cause {
             Cause::Namesake => env.checker.is_doubled(self.name),
             Cause::NonFinite => self.trainer.was_ever_bad(),
-            // The ring goes by those that have a result. One that is wrong can win only a tie, and
-            // only if nobody is left to break it.
-            Cause::OtherBits => env.divergers.get(&self.voted_in).is_some_and(|wrong| {
-                let last = env.checker.view(self.voted_in).expect("we have entered it");
-                let mut members = view.members.iter().map(|member| member.worker.incarnation);
-                let has_third =
-                    members.any(|it| last.rank_of(it).is_some() && !wrong.contains(&it));
-                wrong.contains(&self.id()) || wrong.len() > 1 || !has_third
+            // The ring goes by those that have a result. One that is wrong outvotes nobody.
+            Cause::OtherBits => (env.divergers.get(&self.voted_in))
+                .is_some_and(|wrong| wrong.contains(&self.id()) || wrong.len() > 1),
+            // Two rings in a row went wrong, and no two members were left to outvote the second's one.
+            Cause::Deadlock => env.divergers.iter().any(|(&ring, wrong)| {
+                let Some(last) = env.checker.view(ring) else { return false };
+                let stayed = view.members.iter().filter(|it| {
+                    last.rank_of(it.worker.incarnation)
+                        .is_some_and(|_| !wrong.contains(&it.worker.incarnation))
+                });
+                env.divergers.keys().any(|earlier| earlier.number + 1 == ring.number)
+                    && (stayed.count() < 2 || wrong.len() > 1)
             }),
             Cause::LeftInARollback => self.consensus().is_leaving() && missed_load(),
             Cause::MissedCheckpoint => !shares_model && missed_load(),
@@ -59,6 +63,7 @@ impl Cause {
             _ if says("worker named") => Self::Namesake,
             _ if says("a NaN or an infinity") => Self::NonFinite,
             _ if says("computed other bits") => Self::OtherBits,
+            _ if says("computed different bits twice") => Self::Deadlock,
             _ if says("was leaving") => Self::LeftInARollback,
             _ if says("have loaded a checkpoint") => Self::MissedCheckpoint,
             _ if says("has been stuck") => Self::Stuck,

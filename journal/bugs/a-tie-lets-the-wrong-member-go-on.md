@@ -1,0 +1,17 @@
+# After a tie, the member whose bits were wrong could go on alone
+
+**Fixed.** An attack on [another fix](one-member-outweighs-a-new-one.md) found it, in the simulator.
+
+**How it showed.** In a ring of two at `min_workers=1`, a member whose every vote was wrong often outlasted the healthy one, and trained on with nobody to check it.
+At `min_workers=2` the healthy one could be ended too, and its restart was then given the other's model. Two against two went the same way.
+
+**Cause.** Once all had spoken, a tie was broken by the order of the digests, or against the member that was new.
+
+**Fix** (`decide.rs`). A tie blames nobody, and the round is tried again. If that ties too, the next view says that the run is deadlocked, and every worker that it lists ends, and says why.
+It is a view, and no mere refusal to write one, since the first member to give up would otherwise leave the run to the other.
+
+**Test.** `a_member_whose_bits_are_wrong_does_not_outlast_the_only_other`, `test_two_workers_that_keep_disagreeing_both_end`, and the scripts
+`one_wrong_result_ends_neither_of_two_members` and `two_members_that_keep_disagreeing_both_end`. The simulator no longer excuses a healthy member that is ended in a tie.
+
+**Cost.** A lasting fault in a ring of two ends the job, where it was even odds that the healthy member went on. So does a faulty newcomer to a ring of one. One flipped bit
+there now costs an attempt, and no worker. A member that is left alone by a death is checked by nobody, as ever, even if that death comes between the two attempts.

@@ -198,3 +198,4 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | The recipe's fault test demands an update for each step that had a member, where it demanded one for each step | [A frozen worker may have the only batch of an epoch's last step](bugs/the-recipes-test-counts-an-empty-step.md). The count is still exact, and at most three steps may be empty. The resumes run under the same wrapper, to report theirs. Checked by another: laxer only by those steps, and rightly. Every checkpoint's count is still an equality, so an update that is lost in a step with members, or made in one without, fails. It takes `last_step` at its word for up to three steps; the differential oracle judges who may be left out. |
 | 83bfff8: the replicas that are to be refused wait until both have joined | [A close could overtake the other's join](bugs/a-close-overtakes-a-first-workers-join.md). Checked by another, by reading: as strict, with the same 14 cases and assertions. |
 | The simulator's ledger keeps the debts of a worker that stays, when a view announces its damage | [It struck out a debt that was owed](bugs/the-ledger-takes-word-of-damage-for-a-write-off.md). It now demands that such a residual is delivered. **Not yet checked by another.** |
+| A tie of two members beside a silent third keeps both, where it kept one | [The old expectation was the bug](bugs/a-tie-lets-the-wrong-member-go-on.md). **Not yet checked by another.** |

@@ -144,7 +144,7 @@ fn a_tie_blames_nobody_while_a_member_that_had_no_result_yet_could_break_it() {
     let odd = Progress::Ready(ResultDigest { digest: 8, ..SUM });
     let ring = Stopped::new(3, 2).reporting(&[READY, odd, Progress::Partial]);
     assert_eq!((ring.next().start, names(&ring.next())), (ring.position, "abc".to_owned()));
-    assert_eq!(Stopped::new(3, 1).reporting(&[READY, odd]).next().members.len(), 1);
+    assert_eq!(Stopped::new(3, 1).reporting(&[READY, odd]).next().members.len(), 2);
 }
 
 #[test]

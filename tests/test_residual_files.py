@@ -170,7 +170,6 @@ def test_damage_that_a_flush_dropped_is_announced_though_its_machine_is_lost(job
     assert write_offs_once_its_machine_is_lost(job, die_in_a_flush_that_drops_damage(job)) == ["w1"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a frame names one worker")
 def test_damage_to_two_workers_is_announced_for_both_though_one_is_lost(job: Job) -> None:
     ring = die_in_a_flush_that_drops_damage(job, hits_both=True)
     names = write_offs_once_its_machine_is_lost(job, ring)

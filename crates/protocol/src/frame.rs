@@ -3,7 +3,7 @@
 //! The connection vouches for the job and the sender, so a frame names neither, and a result can be
 //! passed on as the very bytes that it came in.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 use std::sync::Arc;
 
@@ -15,10 +15,9 @@ use crate::roll::Roll;
 use crate::view::RingId;
 
 /// A frame starts with its kind and its payload's length, and then its ring, round, number and restarts,
-/// and last its [`Label::dropper`].
+/// and last its [`Label::droppers`].
 const HEADER_BYTES: usize = 5 + LABEL_BYTES;
 pub const LABEL_BYTES: usize = 24;
-const DROPPER_AT: usize = HEADER_BYTES - 2;
 
 /// The kind of a frame is this, with flags. Smaller kinds are left to the link.
 const CHUNK: u8 = 4;
@@ -34,9 +33,8 @@ pub struct Label {
     pub pass: Pass,
     /// The payload is a refusal, and not values.
     pub refused: bool,
-    /// The lowest rank, of those whose parts it holds, that has dropped some of its residual. So all
-    /// know of a loss before its step can commit.
-    pub dropper: Option<u16>,
+    /// How many of [`Frame::droppers`] end its payload.
+    pub droppers: u16,
 }
 
 impl Label {
@@ -53,7 +51,7 @@ impl Label {
             chunk: word(4) as usize,
             pass: if kind & GATHER == 0 { Pass::Reduce } else { Pass::Gather },
             refused: kind & REFUSED != 0,
-            dropper: u16::from_le_bytes([bytes[22], bytes[23]]).checked_sub(1),
+            droppers: u16::from_le_bytes([bytes[22], bytes[23]]),
         }
     }
 }
@@ -80,10 +78,34 @@ impl Frame {
         &mut self.wire_mut()[HEADER_BYTES..]
     }
 
-    pub(crate) fn set_dropper(&mut self, rank: Option<u16>) {
-        self.label.dropper = rank;
-        let word = rank.map_or(0, |rank| rank.wrapping_add(1)).to_le_bytes();
-        self.wire_mut()[DROPPER_AT..HEADER_BYTES].copy_from_slice(&word);
+    /// The ranks, of those whose parts it holds, that have dropped some of their residuals. So all
+    /// know of each loss before its step can commit.
+    pub(crate) fn droppers(&self) -> impl Iterator<Item = u16> {
+        let ranks = self.cut_off_droppers().unwrap_or_default().1;
+        ranks.as_chunks().0.iter().map(|&rank| u16::from_le_bytes(rank))
+    }
+
+    /// They are known only once the values have been written. There are seldom any, so those are copied.
+    pub(crate) fn with_droppers(self, ranks: &BTreeSet<u16>) -> Self {
+        if ranks.is_empty() {
+            return self;
+        }
+        let (label, len) =
+            (Label { droppers: ranks.len() as u16, ..self.label }, self.payload().len());
+        let mut frame = self.pool.frame(label, len + 2 * ranks.len());
+        let (values, tail) = frame.payload_mut().split_at_mut(len);
+        values.copy_from_slice(self.payload());
+        tail.as_chunks_mut()
+            .0
+            .iter_mut()
+            .zip(ranks)
+            .for_each(|(to, rank)| *to = rank.to_le_bytes());
+        frame
+    }
+
+    fn cut_off_droppers(&self) -> Option<(&[u8], &[u8])> {
+        let at = self.payload().len().checked_sub(2 * usize::from(self.label.droppers))?;
+        Some(self.payload().split_at(at))
     }
 
     fn wire_mut(&mut self) -> &mut [u8] {
@@ -95,11 +117,12 @@ impl Frame {
         self.buffer.len()
     }
 
-    /// The roll, which only the held chunk carries, and the rest of the payload.
+    /// The roll, which only the held chunk carries, and what lies between that and the droppers.
     pub(crate) fn split(&self) -> Option<(Roll, &[u8])> {
+        let (payload, _) = self.cut_off_droppers()?;
         match self.label.chunk {
-            HELD_CHUNK => postcard::take_from_bytes(self.payload()).ok(),
-            _ => Some((Roll::default(), self.payload())),
+            HELD_CHUNK => postcard::take_from_bytes(payload).ok(),
+            _ => Some((Roll::default(), payload)),
         }
     }
 
@@ -173,7 +196,7 @@ impl Pool {
         header[13..21].copy_from_slice(&label.round.to_le_bytes());
         header[21..25].copy_from_slice(&(label.chunk as u32).to_le_bytes());
         header[25..27].copy_from_slice(&label.restarts.to_le_bytes());
-        frame.set_dropper(label.dropper);
+        header[27..29].copy_from_slice(&label.droppers.to_le_bytes());
         frame
     }
 
@@ -194,7 +217,7 @@ mod tests {
         chunk: 0,
         pass: Pass::Gather,
         refused: false,
-        dropper: None,
+        droppers: 0,
     };
 
     #[test]
@@ -208,6 +231,19 @@ mod tests {
         drop(clone);
         assert_eq!(pool.free.lock().bytes, other.footprint());
         assert_eq!(pool.frame(LABEL, 100).wire().as_ptr(), address);
+    }
+
+    #[test]
+    fn droppers_are_no_part_of_the_values_and_cannot_outnumber_the_bytes() {
+        let (pool, label) = (Arc::new(Pool::new(0)), Label { chunk: 1, ..LABEL });
+        let mut frame = pool.frame(label, 3);
+        frame.payload_mut().copy_from_slice(b"sum");
+        let frame = frame.with_droppers(&[0, 7, 999].into());
+        assert_eq!(
+            (frame.body(), Vec::from_iter(frame.droppers())),
+            (&b"sum"[..], vec![0, 7, 999])
+        );
+        assert!(pool.frame(Label { droppers: 2, ..label }, 3).split().is_none());
     }
 
     #[test]

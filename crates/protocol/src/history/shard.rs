@@ -57,8 +57,8 @@ pub struct Shard {
 pub struct WireShard {
     round: Round,
     first_chunk: usize,
-    /// Each with its [`Label::dropper`].
-    payloads: Vec<(Option<u16>, ByteBuf)>,
+    /// Each with its [`Label::droppers`].
+    payloads: Vec<(u16, ByteBuf)>,
     checksum: u64,
 }
 
@@ -83,7 +83,7 @@ impl Shard {
             payloads: self
                 .frames
                 .iter()
-                .map(|it| (it.label.dropper, ByteBuf::from(it.payload())))
+                .map(|it| (it.label.droppers, ByteBuf::from(it.payload())))
                 .collect(),
             checksum: self.checksum,
         }
@@ -92,7 +92,7 @@ impl Shard {
     /// `None` if it does not match its checksum.
     pub fn from_wire(wire: WireShard, pool: &Arc<Pool>) -> Option<Self> {
         let WireShard { round, first_chunk, payloads, checksum: claimed } = wire;
-        let frame = |(index, (dropper, payload)): (usize, (_, ByteBuf))| {
+        let frame = |(index, (droppers, payload)): (usize, (_, ByteBuf))| {
             let (ring, chunk) = (round.ring, first_chunk.wrapping_add(index));
             let label = Label {
                 ring,
@@ -100,7 +100,7 @@ impl Shard {
                 chunk,
                 pass: Pass::Gather,
                 refused: false,
-                dropper,
+                droppers,
                 restarts: round.result.restarts,
             };
             let mut frame = pool.frame(label, payload.len());

@@ -86,8 +86,8 @@ impl<B: Backend> ChunkJob<B> {
                 let message = &mut frame.payload_mut()[roll.len()..];
                 let encoded = backend.encode(attempt.step, chunk, &gradients, children, message);
                 let ours = u16::try_from(rank).ok().filter(|_| backend.is_dropping());
-                let droppers = children.iter().filter_map(|child| child.label.dropper);
-                frame.set_dropper(droppers.chain(ours).min());
+                let droppers = children.iter().flat_map(Frame::droppers).chain(ours);
+                frame = frame.with_droppers(&droppers.collect());
                 let non_finite = encoded.as_ref().is_err_and(|bad| !bad.is_overflow);
                 let mut checksum = *encoded.as_ref().unwrap_or(&0);
                 let ours = encoded.err().map(|bad| refusal_of(bad, me));
@@ -106,7 +106,7 @@ impl<B: Backend> ChunkJob<B> {
 fn label(attempt: Attempt, index: usize, chunk: &Chunk, refused: bool) -> Label {
     let Attempt { ring, round, restarts, .. } = attempt;
     let pass = if chunk.route.parent.is_none() { Pass::Gather } else { Pass::Reduce };
-    Label { ring, round, restarts, chunk: index, pass, refused, dropper: None }
+    Label { ring, round, restarts, chunk: index, pass, refused, droppers: 0 }
 }
 
 fn refusal_of(BadValue { tensor, is_overflow }: BadValue, me: &str) -> Refusal {

@@ -31,6 +31,7 @@ mod snapshots;
 mod watch;
 mod watchdog;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,6 +63,7 @@ use crate::consensus::{self, Commit, Consensus, Timing};
 use crate::decide::Proposal;
 use crate::detector::LinkSample;
 use crate::error::Error;
+use crate::frame::Frame;
 use crate::history::History;
 use crate::history::shard::Shard;
 use crate::refusal::Grounds;
@@ -487,8 +489,10 @@ impl<B: Backend> Worker<B> {
                 self.consensus.report_damage(ring);
             }
             // Their own word may be lost with their machines.
-            let droppers = results.iter().filter_map(|result| result.label.dropper);
-            for worker in droppers.filter_map(|rank| names.get(usize::from(rank))).cloned() {
+            let droppers = BTreeSet::from_iter(results.iter().flat_map(Frame::droppers));
+            for worker in
+                droppers.into_iter().filter_map(|rank| names.get(usize::from(rank))).cloned()
+            {
                 self.consensus.propose(Proposal::Damaged { worker, ring: view.ring.number });
             }
         } else if round.refusal.as_ref().is_some_and(|it| it.grounds == Grounds::Overflow) {

@@ -14,7 +14,7 @@ pub fn message_len(blocks: Range<usize>, bits: u8) -> usize {
 }
 
 /// A message's header and its TLS record.
-const FRAMING_BYTES: usize = 25 + 22;
+const FRAMING_BYTES: usize = 29 + 22;
 
 #[derive(Debug)]
 pub struct Cost {

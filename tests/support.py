@@ -1,6 +1,7 @@
 """What tests of every kind need."""
 
 import os
+import socket
 import sys
 import time
 from collections.abc import Callable
@@ -54,3 +55,10 @@ def until(condition: Callable[[], T]) -> T:
     while not (value := condition()):
         time.sleep(0.01)
     return value
+
+
+def hold_a_port(held: socket.socket) -> str:
+    """A socket that is bound, and does not listen, keeps its port for a worker that is given it."""
+    held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    held.bind(("127.0.0.1", 0))
+    return "{}:{}".format(*held.getsockname())

@@ -20,7 +20,7 @@ from ringsum.lab.site import Site
 from ringsum.lab.stores import StoreKind
 from ringsum.watch.observer import Observer
 from ringsum.watch.status import State
-from support import until
+from support import hold_a_port, until
 from threaded_job import Job, crash
 
 SHAPES = {"w": (8,)}
@@ -162,7 +162,6 @@ def test_a_run_that_wakes_does_not_go_on_over_a_later_one_that_has_finished(etcd
             frozen.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=ringsum.JoinError, reason="its own port answers the knock")
 def test_a_new_secret_follows_a_finished_run_on_the_same_port(etcd: Launcher) -> None:
     with socket.socket() as probe:
         probe.bind(("127.0.0.4", 0))
@@ -173,3 +172,15 @@ def test_a_new_secret_follows_a_finished_run_on_the_same_port(etcd: Launcher) ->
     rings[0].close()
     crash(rings[1])  # As if it had failed to note its close.
     etcd.join("w0", NEW, workers=1, listen=listen)
+
+
+def test_a_new_secret_follows_a_finished_run_on_all_its_ports(etcd: Launcher) -> None:
+    with socket.socket() as held, socket.socket() as also_held:
+        listen = {"w0": hold_a_port(held), "w1": hold_a_port(also_held)}
+        rings = etcd.job.each(listen, lambda name: etcd.join(name, OLD, listen=listen[name]))
+        etcd.job.step(rings)
+        rings[0].close()
+        crash(rings[1])
+        first = etcd.job.start(etcd.join, "w1", NEW, listen=listen["w1"])
+        until(lambda: first.done() or Observer(etcd.url, "default", NEW).look().rendezvous)
+        etcd.job.step([etcd.join("w0", NEW, listen=listen["w0"]), first.result()])

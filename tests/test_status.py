@@ -1,6 +1,7 @@
 """`ringsum status` names the culprit, on either store, and leaves the job alone."""
 
 import json
+import socket
 import threading
 import time
 from pathlib import Path
@@ -15,7 +16,7 @@ from ringsum.lab.faults.workload import Order
 from ringsum.watch import Cause, Observer, State
 from ringsum.watch.metrics import StatusCollector
 from ringsum.watch.terminal import draw
-from support import needs_root
+from support import hold_a_port, needs_root, until
 from threaded_job import SHAPES, Job, crash, gradient
 from watching import blames, command, look_until, observe
 
@@ -36,6 +37,16 @@ def test_figures_are_those_that_the_workers_measure(job: Job) -> None:
     assert last.error == pytest.approx(steps[0].report.error, rel=1e-3)
     assert last.compression == pytest.approx(2 * 3 * 4e6 / sent, rel=0.25)
     assert 0 < last.exposed_s <= min(step.report.seconds for step in steps)
+
+
+def test_the_next_run_is_seen_to_form_on_the_last_ones_port(job: Job) -> None:
+    with socket.socket() as held:
+        listen = hold_a_port(held)
+        job.step([last := job.join("w0", workers=1, listen=listen)])
+        last.close()
+        first = job.start(job.join, "w0", workers=2, listen=listen)
+        until(lambda: Observer(job.coordinator.url, "default").look().state == State.FORMING)
+        job.step([job.join("w1", workers=2), first.result()])
 
 
 def test_watching_changes_no_ring_and_asks_for_no_model(job: Job) -> None:

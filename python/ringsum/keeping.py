@@ -10,7 +10,6 @@ import json
 import logging
 import os
 import re
-import socket
 import sys
 import time
 from contextlib import suppress
@@ -142,11 +141,7 @@ def _is_alone_after_the_end(observer: _core.Observer) -> bool:
     if os.environ.get("RINGSUM_START_OVER", "") not in ("", "0") or rank_in(name) is None:
         return False
     ended = {each for each in observer.ended_without(name) if rank_in(each) in range(_workers())}
-    if not ended or _has_met_over_gloo() or not ended.isdisjoint(_newcomers()):
-        return False
-    # With fixed ports, the observer takes the new host for the old member, and does not ask it.
-    gone = (each for each in json.loads(observer.look())["unanswered"] if each["gone"])
-    return not any(each["name"] in ended and _is_listening(each["address"]) for each in gone)
+    return bool(ended) and not _has_met_over_gloo() and ended.isdisjoint(_newcomers())
 
 
 def _has_met_over_gloo() -> bool:
@@ -156,13 +151,6 @@ def _has_met_over_gloo() -> bool:
     dist: Any = sys.modules.get("torch.distributed")
     with suppress(AttributeError, RuntimeError, ValueError):
         return "gloo" in dist.get_backend_config() and dist.get_world_size() == _workers()
-    return False
-
-
-def _is_listening(address: str) -> bool:
-    host, _, port = address.rpartition(":")
-    with suppress(OSError), socket.create_connection((host.strip("[]"), int(port)), 1) as probe:
-        return bool(probe.getsockname() != probe.getpeername())
     return False
 
 

@@ -111,22 +111,27 @@ impl Observer {
     pub async fn look(&self) -> Result<Status, StoreError> {
         let mut status = Status::default();
         let Stored { view, may_be_rolled_back, .. } = self.registry.inspect_view().await?;
-        if let Some(view) = view {
-            status.ring = Some(ring_status(&view, may_be_rolled_back));
+        if let Some(view) = &view {
+            status.ring = Some(ring_status(view, may_be_rolled_back));
             let last = self.contact.lock().take();
             let last = last.filter(|last| view.rank_of(last.incarnation).is_some());
-            let others = shuffled(&view, &self.rpc.identity.me).into_iter();
+            let others = shuffled(view, &self.rpc.identity.me).into_iter();
             let others = others.filter(|&other| Some(other) != last.as_ref());
             self.request(last.iter().chain(others).take(MEMBERS_TRIED).collect(), &mut status)
                 .await;
             if status.metrics.is_some() {
-                status.transfers = self.transfers(&view).await;
+                status.transfers = self.transfers(view).await;
             }
         }
         // A view whose members have all gone may be that of an earlier run.
+        // With fixed ports, the next run's host listens where one of them did.
+        let is_known = |host: &Peer, failed: &Unanswered| {
+            let is_member = view.as_ref().is_some_and(|it| it.rank_of(host.incarnation).is_some());
+            failed.address == host.address && (is_member || !failed.gone)
+        };
         if status.metrics.is_none()
             && let (_, Some(host)) = self.registry.host().await?
-            && status.unanswered.iter().all(|failed| failed.address != host.address)
+            && !status.unanswered.iter().any(|failed| is_known(&host, failed))
         {
             self.request(vec![&host], &mut status).await;
         }

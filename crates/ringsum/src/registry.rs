@@ -8,7 +8,6 @@
 //! followed, since any other may have come after its own.
 
 use std::future::ready;
-use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -19,17 +18,17 @@ use parking_lot::Mutex;
 use ringsum_protocol::encoding::{digest, encode};
 use ringsum_protocol::rendezvous::RunNote;
 use ringsum_protocol::{Incarnation, Peer, Stored, View};
-use ringsum_secure::Secret;
+use ringsum_secure::{ConnectError, Secret, connect};
 use ringsum_store::{Entry, Found, Guarded, Reading, Store, StoreError};
 use serde::de::DeserializeOwned;
-use tokio::net::TcpStream;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use crate::orders;
 
 const KNOCKS_AT_ONCE: usize = 64;
-const KNOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A worker that has just begun to listen reads its residual's files before it answers.
+const KNOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Registry {
     pub store: Store,
@@ -124,7 +123,7 @@ impl Registry {
             && !note.must_be_resumed(&view)
             && self.store.find(&self.requeue_mark()).await?.unchecked().value.is_none()
             && open.iter().all(|address| self.secret.suffices_for(address.ip()))
-            && all_refuse(open).await;
+            && all_have_gone(open, &self.secret).await;
         if has_finished {
             *self.followed.lock() = Some(view.run);
         }
@@ -249,13 +248,13 @@ impl Registry {
     }
 }
 
-/// It sends nothing. A handshake would fail with a live worker of another secret too.
-async fn all_refuse(addresses: Vec<SocketAddr>) -> bool {
-    let refuses = |address| async move {
-        let knock = timeout(KNOCK_TIMEOUT, TcpStream::connect(address)).await;
-        matches!(knock, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
+/// Whether no worker of another secret is left at any of these. With fixed ports, ours are there.
+async fn all_have_gone(addresses: Vec<SocketAddr>, secret: &Secret) -> bool {
+    let has_gone = |address| async move {
+        let knock = timeout(KNOCK_TIMEOUT, connect(address, secret)).await;
+        matches!(knock, Ok(Ok(_) | Err(ConnectError::Refused)))
     };
-    stream::iter(addresses).map(refuses).buffer_unordered(KNOCKS_AT_ONCE).all(ready).await
+    stream::iter(addresses).map(has_gone).buffer_unordered(KNOCKS_AT_ONCE).all(ready).await
 }
 
 fn stored(key: &str, reading: Reading) -> Result<Stored, StoreError> {

@@ -133,6 +133,20 @@ def test_damage_to_the_word_of_a_loss_does_not_end_ring_after_ring(job: Job) -> 
     assert all(len(ring.write_offs) <= 2 for ring in rings)
 
 
+def test_damage_that_no_view_has_announced_is_listed_at_the_close(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    job.step(rings := job.found(2, SHAPES, min_workers=2, bits=2))
+    job.coordinator.close()
+    for path in job.state_dir.glob("*.w1.residual.*"):
+        np.memmap(path, np.uint32, "r+", shape=SHAPES["w"])[1234] ^= 1
+    job.each(rings, lambda ring: ring.allreduce(gradient(SHAPES)))
+    for _ in range(2):
+        job.each(rings, ringsum.Ring.close)
+    assert [[lost.worker for lost in ring.write_offs] for ring in rings] == [["w1"], ["w1"]]
+    until(lambda: caplog.text.count("the residual of w1 is written off") == 2)
+
+
 def die_in_a_flush_that_drops_damage(job: Job, hits_both: bool = False) -> ringsum.Ring:
     """Returns the survivor. The victim's residual is zero, and so has nothing to write off."""
     command = [sys.executable, "-c", DAMAGES_ITS_RESIDUAL, job.coordinator.url, str(job.state_dir)]

@@ -1,6 +1,6 @@
 # A damaged residual was dropped, and no view said so
 
-**Fixed.** If two workers drop parts in one flush, and one's files are then lost, the write-off may name only the other.
+**Fixed.**
 
 **How it showed.** In the simulator, once residuals could rot. Only the worker's own log told of the loss, and `write_offs`
 never did, if the worker was evicted just after that step, or found the damage in the flush that let it leave.
@@ -15,7 +15,7 @@ before the commit, which tells of the damage, had been carried out.
 **Cost.** A leaver with such a loss must be admitted again before it goes.
 
 **Attack.** It was read. `flipped_residual_bit` announced its damage in 21 jobs of 22. The other, on busy cores, had right sums and no write-off, and its log was not
-kept: the job may have ended before the next view, or both flips may have met the spare file.
+kept. [The job had most likely ended before the next view](damage-in-the-last-steps-is-never-listed.md).
 
 ## The worker dies first
 
@@ -51,7 +51,12 @@ so three more damage two workers at once, and planted bugs use the leavers'.
 **Attack.** It held. In rings of 3 to 12, three losses each, some in flushes, were listed once and under the right names, and a hung worker replayed those steps
 bit for bit. The rank is in the digest that members vote on, and in no sum. 6,000 fresh schedules with rot passed.
 
-## Still open: two workers in one flush
+## Two workers in one flush
 
-A frame has room for one rank. If a higher one is hidden in every chunk, and is lost with its files, the step's write-off names only the lower.
-`test_damage_to_two_workers_is_announced_for_both_though_one_is_lost` is expected to fail. A set of ranks would need a header whose length varies.
+A frame had room for one rank. If a higher one was hidden in every chunk, and was lost with its files, the step's write-off named only the lower.
+
+**Fix.** The header's two bytes now count the ranks, which follow the payload. So every member knows all of them.
+
+**Test.** `test_damage_to_two_workers_is_announced_for_both_though_one_is_lost`, and `droppers_are_no_part_of_the_values_and_cannot_outnumber_the_bytes`.
+
+**Cost.** Nothing in a healthy step. A frame that names anyone is copied once at each hop, and is two bytes longer for each.

@@ -50,5 +50,4 @@ any other, as before (`test_a_run_that_wakes_does_not_go_on_over_a_later_one_tha
 value does, until the key is deleted. Mixed secrets and counts of requeues were read: each ends in one run or a refusal.
 A second reader found no more, but for a cost: a worker that restarted into the new run has followed none, so only a founder can mend an etcd that is rolled back to the old one.
 
-**Open.** If a member's close was not noted, and a new worker listens on its port, the knock is answered and the new secret is refused. That is usual in a large ring with a
-fixed port. `test_a_new_secret_follows_a_finished_run_on_the_same_port` is expected to fail.
+With fixed ports, a new worker answered the knock. [That is fixed](a-new-worker-on-an-old-port-passes-for-the-old.md), and the knock is now a handshake.

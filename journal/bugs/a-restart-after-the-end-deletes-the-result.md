@@ -24,4 +24,4 @@ listener at a closed member's address now counts as company. So does a whole Glo
 **Open**, and loud: a deletion before that group is made, or under NCCL, and pruning before the join when `ringsum run` restarts all. Each is a known issue with a test. On etcd, next jobs got past their deletions, with fixed ports too.
 
 **Attacked again,** for false company. A closed member that lives on, with a child that it forked, does not pass for a listener. A replica's own Gloo group did pass, [which is fixed](a-restarted-replica-clears-the-jobs-saves.md).
-By reading, another program that listens at a closed member's very address would pass too.
+Another program that listened at a closed member's very address passed too, until [the observer was mended](a-new-worker-on-an-old-port-passes-for-the-old.md).

@@ -142,6 +142,15 @@ impl Consensus {
         self.propose(Proposal::Damaged { worker: self.me().name.clone(), ring });
     }
 
+    /// The workers whose damage we know of, and no view has announced.
+    pub fn unannounced_damage(&self) -> Vec<String> {
+        let worker = |proposal: &Proposal| match proposal {
+            Proposal::Damaged { worker, .. } => Some(worker.clone()),
+            _ => None,
+        };
+        self.proposals.iter().filter_map(worker).collect()
+    }
+
     pub(super) fn is_current(&self, proposal: &Proposal) -> bool {
         match *proposal {
             Proposal::Admit { ring, .. } => ring == self.view.ring,

@@ -321,6 +321,13 @@ impl<B: Backend> Worker<B> {
 
     /// Tells the ring that we are going for good. [`Worker::end`] follows, once that has been sent.
     pub fn close(&mut self, now: Duration) {
+        // We shall see no view that announces these.
+        if self.failure.is_none() {
+            for worker in self.consensus.unannounced_damage() {
+                let step = self.consensus.position().step;
+                self.write_off_at(step, worker, f64::NAN, "a damaged part of it was dropped");
+            }
+        }
         self.consensus.excuse(Reason::Closed, now);
     }
 }

@@ -21,7 +21,7 @@ from ringsum.lab.stores import StoreKind
 from ringsum.watch.observer import Observer
 from ringsum.watch.status import State
 from support import hold_a_port, until
-from threaded_job import Job, crash
+from threaded_job import Job, crash, gradient
 
 SHAPES = {"w": (8,)}
 OLD, NEW, WRONG = (digit * 32 for digit in "012")
@@ -131,6 +131,34 @@ def test_a_live_run_takes_a_forged_finish_for_the_loss_of_its_keys(etcd: Launche
     for key, value in finish.items():
         etcd.call_etcd("put", key, value=value)
     until(lambda: etcd.job.step(rings) and observer.look().ring is not None)
+
+
+def test_word_of_a_checkpoint_is_put_back_in_a_store_that_has_lost_it(etcd: Launcher) -> None:
+    """By the members that watch the store, though another took it."""
+
+    def launch() -> list[ringsum.Ring]:
+        return etcd.job.each(["w0", "w1", "w2"], lambda name: etcd.join(name, OLD, workers=3))
+
+    def note() -> str | None:
+        return next((each["value"] for each in etcd.call_etcd("range", "run").get("kvs", ())), None)
+
+    def comes_back() -> bool:
+        """Nothing shows when they have read it, so a try that came too soon is made again."""
+        etcd.call_etcd("put", "run", value=noted)
+        time.sleep(2.5)
+        etcd.call_etcd("deleterange", "run")
+        time.sleep(2.5)
+        return note() is not None
+
+    etcd.job.step(rings := launch())
+    before = until(note)
+    rings[2].state_dict()
+    noted = until(lambda: note() not in (None, before) and note())
+    etcd.job.step(rings)
+    until(comes_back)
+    etcd.job.each(rings, crash)
+    for error in etcd.job.errors(launch(), lambda ring: ring.allreduce(gradient(SHAPES))):
+        assert "RINGSUM_START_OVER" in str(error)
 
 
 FREEZES = """

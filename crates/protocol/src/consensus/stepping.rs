@@ -256,6 +256,11 @@ impl Consensus {
         self.non_finite.has_reached_limit()
     }
 
+    /// Whether we are one of the few members that keep reading the store while all is well.
+    pub fn watches_store(&self) -> bool {
+        self.rank().is_some_and(|rank| rank < STORE_WATCHERS)
+    }
+
     pub(super) fn check_store_is_up(&mut self, now: Duration) {
         if now >= self.store_watched + TRY_STORE_EVERY {
             self.read_store(now);

@@ -74,12 +74,15 @@ impl Node {
                 let stored = node.registry.view_as_member(node.me().incarnation).await;
                 let stored = stored.map_err(|error| error.to_string());
                 let view = stored.as_ref().ok().and_then(|stored| stored.view.clone());
-                let ours = node.update(|State { worker, .. }, now| {
+                let (ours, watches) = node.update(|State { worker, .. }, now| {
                     worker.store_read(stored, now);
-                    worker.consensus().view().clone()
+                    (worker.consensus().view().clone(), worker.consensus().watches_store())
                 });
                 if view.is_some() {
                     node.look_for_a_missed_commit().await;
+                    if watches {
+                        node.keep_up_the_note().await;
+                    }
                 }
                 // A worker that has slept through several views looks nothing up, since it is still
                 // a member of its own.
@@ -96,6 +99,9 @@ impl Node {
                 failpoint::reach("swapped", view.start.step);
                 let swapped = swapped.map(drop).map_err(|error| error.to_string());
                 node.update(|state, now| state.worker.store_swapped(swapped, now));
+                if view.restored || view.is_put_back {
+                    node.keep_up_the_note().await;
+                }
             }),
             Output::LookUp => {
                 let challenges = state.worker.catch_up().is_challenge_due(consensus, self.now());

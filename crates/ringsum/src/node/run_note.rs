@@ -63,6 +63,33 @@ impl Node {
         }
     }
 
+    /// Learns of the run's checkpoint from the note, or tells of it again if the store has lost that.
+    pub(super) async fn keep_up_the_note(&self) {
+        let Ok(note) = self.registry.note().await else { return };
+        let (run, round) = {
+            let worker = &self.state.lock().worker;
+            (worker.consensus().view().run, worker.consensus().position().round)
+        };
+        let told = note.checkpoint.filter(|_| note.run == run);
+        if let Some(first) = told {
+            // One of the round under way may yet be withdrawn.
+            if first == 0 || first < round {
+                self.noted.checkpoint.lock().get_or_insert(first);
+            }
+            return;
+        }
+        // The note of a run that has replaced ours is not for us to write.
+        if self.noted.checkpoint.lock().is_some()
+            && self.registry.peek_view().await.is_ok_and(|it| it.is_some_and(|it| it.run == run))
+        {
+            let amend = |note: &mut RunNote| {
+                note.reach(round);
+                self.noted.checkpoint.lock().iter().for_each(|&first| note.add_checkpoint(first));
+            };
+            _ = self.registry.amend_note(run, amend).await;
+        }
+    }
+
     /// The first time, it waits a moment for the store, so that the note comes before the file.
     pub fn note_checkpoint(&self, is_on_disk: bool) {
         let (run, round) = self.callers_place();

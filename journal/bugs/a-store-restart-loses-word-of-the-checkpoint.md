@@ -1,0 +1,18 @@
+# After one restart of the store, a run from step 0 could overwrite an unfinished run's checkpoint
+
+**Fixed.** A tester of operations found it.
+
+**How it showed.** The coordinator was restarted at step 50, or etcd wiped. The ring restored its view, and confirmed 80 more saves. All workers were killed at
+step 840. A relaunch that did not resume wrote step 10 over that, and exited 0.
+
+**Cause.** The run's note, which says that there is a checkpoint, was written at the first one, and by rank 0 once in each ring. A view that is put back is the same ring.
+
+**Fix** (`node/run_note.rs`). The two members that watch the store read the note with the view, and so does whoever has just restored that. They learn of the checkpoint from it,
+whoever took it, and write it again if it is missing.
+
+**Test.** `test_word_of_a_checkpoint_is_put_back_in_a_store_that_has_lost_it`.
+
+**Cost.** One more read a second for each job.
+
+**Left.** A store that forgets once the job is dead knows nothing of it, as before. Nor is the word put back if only a member that does not watch has taken a checkpoint, by
+`state_dict()`, and the store forgets before a watcher has read that after the next step. With `save()` every worker knows.

@@ -20,8 +20,8 @@ from ringsum.lab.site import Site
 from ringsum.lab.stores import StoreKind
 from ringsum.watch.observer import Observer
 from ringsum.watch.status import State
-from support import until
-from threaded_job import Job, crash
+from support import hold_a_port, until
+from threaded_job import Job, crash, gradient
 
 SHAPES = {"w": (8,)}
 OLD, NEW, WRONG = (digit * 32 for digit in "012")
@@ -133,6 +133,34 @@ def test_a_live_run_takes_a_forged_finish_for_the_loss_of_its_keys(etcd: Launche
     until(lambda: etcd.job.step(rings) and observer.look().ring is not None)
 
 
+def test_word_of_a_checkpoint_is_put_back_in_a_store_that_has_lost_it(etcd: Launcher) -> None:
+    """By the members that watch the store, though another took it."""
+
+    def launch() -> list[ringsum.Ring]:
+        return etcd.job.each(["w0", "w1", "w2"], lambda name: etcd.join(name, OLD, workers=3))
+
+    def note() -> str | None:
+        return next((each["value"] for each in etcd.call_etcd("range", "run").get("kvs", ())), None)
+
+    def comes_back() -> bool:
+        """Nothing shows when they have read it, so a try that came too soon is made again."""
+        etcd.call_etcd("put", "run", value=noted)
+        time.sleep(2.5)
+        etcd.call_etcd("deleterange", "run")
+        time.sleep(2.5)
+        return note() is not None
+
+    etcd.job.step(rings := launch())
+    before = until(note)
+    rings[2].state_dict()
+    noted = until(lambda: note() not in (None, before) and note())
+    etcd.job.step(rings)
+    until(comes_back)
+    etcd.job.each(rings, crash)
+    for error in etcd.job.errors(launch(), lambda ring: ring.allreduce(gradient(SHAPES))):
+        assert "RINGSUM_START_OVER" in str(error)
+
+
 FREEZES = """
 import sys, numpy, ringsum
 url, secret, state_dir = sys.argv[1:]
@@ -162,7 +190,6 @@ def test_a_run_that_wakes_does_not_go_on_over_a_later_one_that_has_finished(etcd
             frozen.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=ringsum.JoinError, reason="its own port answers the knock")
 def test_a_new_secret_follows_a_finished_run_on_the_same_port(etcd: Launcher) -> None:
     with socket.socket() as probe:
         probe.bind(("127.0.0.4", 0))
@@ -173,3 +200,15 @@ def test_a_new_secret_follows_a_finished_run_on_the_same_port(etcd: Launcher) ->
     rings[0].close()
     crash(rings[1])  # As if it had failed to note its close.
     etcd.join("w0", NEW, workers=1, listen=listen)
+
+
+def test_a_new_secret_follows_a_finished_run_on_all_its_ports(etcd: Launcher) -> None:
+    with socket.socket() as held, socket.socket() as also_held:
+        listen = {"w0": hold_a_port(held), "w1": hold_a_port(also_held)}
+        rings = etcd.job.each(listen, lambda name: etcd.join(name, OLD, listen=listen[name]))
+        etcd.job.step(rings)
+        rings[0].close()
+        crash(rings[1])
+        first = etcd.job.start(etcd.join, "w1", NEW, listen=listen["w1"])
+        until(lambda: first.done() or Observer(etcd.url, "default", NEW).look().rendezvous)
+        etcd.job.step([etcd.join("w0", NEW, listen=listen["w0"]), first.result()])

@@ -29,8 +29,11 @@ HELD_OUT = SAMPLES[:24]
 RANK = None
 
 
-def run(work, workers, *, restarts=False, **settings):
-    """Returns once all have ended but those that a fault has stopped. None may fail."""
+def run(work, workers, *, restarts=False, wakes=False, **settings):
+    """Returns once all have ended but those that a fault has stopped. None may fail.
+
+    With `wakes`, those are then woken, and must end well too.
+    """
     run.jobs += 1
     settings |= {"coordinator": URL, "workers": workers, "job": f"job{run.jobs}", "bits": 32}
     settings |= {"threads": 1, "state_dir": Path("state").absolute()}
@@ -51,7 +54,9 @@ def run(work, workers, *, restarts=False, **settings):
     for rank in range(workers):
         start(rank)
     try:
-        while any(restarts or not Path(f"down-{pid}").exists() for pid in ranks):
+        while any(restarts or not Path(f"down-{pid}").exists() for pid in ranks) or (
+            wakes and wake_all()
+        ):
             pid, status = os.waitpid(-1, os.WNOHANG)
             if not pid:
                 time.sleep(0.02)
@@ -376,6 +381,21 @@ def a_successor_is_lost_in_the_last_step():
 
     run(work, 3)
     assert (steps_in("best"), steps_in("final")) == (1, 3)
+
+
+def a_worker_wakes_after_the_last_save_and_the_end(rank):
+    """Rank 0 is frozen as it writes, and any other just before it would have asked who has."""
+
+    def work():
+        accelerator, model, steps = accelerated()
+        next(steps)
+        model.module.on_state_dict = lambda: rank or RANK or fail_once("frozen", "SIGSTOP")
+        accelerator.save_model(model, "final")
+        if rank == RANK:
+            fail_once("frozen", "SIGSTOP")
+
+    run(work, 3, wakes=True)
+    assert steps_in("final") == 1
 
 
 def accelerate_saves_after_its_end():

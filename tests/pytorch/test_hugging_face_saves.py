@@ -107,6 +107,11 @@ def test_a_trainer_script_whose_last_save_is_rank_0s_alone_fails_without_it(run,
         pytest.fail("the job succeeded, and rank 0's file is missing")
 
 
+@pytest.mark.parametrize("rank", [0, 2])
+def test_a_worker_that_wakes_after_the_end_does_not_say_that_a_saved_model_is_lost(run, rank):
+    run("a_worker_wakes_after_the_last_save_and_the_end", rank)
+
+
 @pytest.mark.parametrize("workers", [2, 3])
 @pytest.mark.parametrize("framework", ["accelerate", "trainer"])
 def test_a_worker_restarts_in_a_job_that_was_resumed(run, framework, workers):

@@ -145,8 +145,10 @@ class LoneSaves:
         except (CallMismatch, CollectiveTimeout):
             pass  # Few have called save_model(), or its writer is still at work.
         except Error as error:
-            if not all(own.values()):
-                raise Unfinished(f"the model has not been saved: {error}") from error
+            # The others may have saved it and ended while this worker was away.
+            for folder, request in requests.items():
+                if not (request.is_written or _is_done(Path(folder), request.turn)):
+                    raise Unfinished(f"the model has not been saved: {error}") from error
         for folder, request in self._requests.items():
             is_open = folder not in requests and not request.is_written
             if is_open and request.writer not in at_work and _has_marks(Path(folder)):

@@ -66,8 +66,8 @@ A worker that had just returned [added a share twice](a-returning-worker-repeats
 
 Mending paired the wrong batches of two zipped loaders. With an iterator that the script held, it cut short the gathers of later training steps, and raised `IndexError` in a healthy job.
 Those are fixed: `test_a_loss_in_a_validation_leaves_other_loaders_and_later_gathers_alone`, `test_a_healthy_job_reads_a_loader_that_it_holds_an_iterator_of`. A loader that is zipped with
-anything unprepared cannot be seen, so mending pairs the wrong batches. That is **open**, and `test_a_validation_that_loses_a_worker_keeps_in_step_with_what_it_is_zipped_with` is expected to fail. Of 40 random jobs (3 to 5 workers, 1 to 60 samples, one or two deaths), 39 had every sample in order, and one had taken `len()`, as Hugging Face's own examples do in each turn.
+anything unprepared [was paired with the wrong batches](a-validation-that-is-dealt-anew-misleads-the-script.md). Of 40 random jobs (3 to 5 workers, 1 to 60 samples, one or two deaths), 39 had every sample in order, and one had taken `len()`, as Hugging Face's own examples do in each turn.
 The reading for a gone rank under Fabric was undone: `test_a_stream_that_looks_up_its_rank_outlives_a_loss_with_no_sample_twice`.
 
-Mending is kept in spite of its two new faults. Without it, any loop that gathers lacks a lost worker's samples. The wrong pairs need a list that the script has cut for
+Mending is kept in spite of what is left of its two new faults. Without it, any loop that gathers lacks a lost worker's samples. The wrong pairs need a list that the script has cut for
 its own rank, and a sum of the script's own was wrong before too, by a whole share where it is now wrong by a batch.

@@ -84,6 +84,8 @@ class _Place:
     """Workers that each hold a part of a metric, without which its sums would be wrong."""
     is_summed: bool = False
     """One of those sums has been made."""
+    recounts: tuple[str, ...] = ()
+    """Workers for whose loss the others read some of a validation's batches a second time."""
 
 
 def _repeatable(
@@ -267,6 +269,13 @@ class Collectives:
         earlier = frozenset() if place.is_summed else place.holders
         self._place = replace(place, holders=earlier.union(holders), is_summed=False)
 
+    def note_recount(self, lost: Iterable[str]) -> None:
+        """For wrappers: until a save or the top of the loop, the next sum raises.
+
+        One of zeros, such as a flag to stop, can have counted nothing twice, and passes.
+        """
+        self._place = replace(self._locate(), recounts=tuple(lost))
+
     def note_forward(self) -> None:
         """For wrappers: stands for `begin_step`, in a script that never calls that."""
         if not self._set_up.has_top:
@@ -390,7 +399,7 @@ class Collectives:
             SaveFailed: On every worker, if `write` or the disk failed. Nothing has been removed.
         """
         self._saved_in = self._place.round
-        self._place = replace(self._place, holders=frozenset())
+        self._place = replace(self._place, holders=frozenset(), recounts=())
         if is_result:
             self._has_result, self._has_lost_result = False, True
 
@@ -501,6 +510,16 @@ class Collectives:
         self.members = tuple(answer.parts)
         if self._place.holders and kind.startswith(_COMBINING) and not kind.endswith(ROLL_CALL):
             self._check_holders(kind, answer)
+        lost = self._place.recounts
+        if lost and kind.startswith("sum") and any(map(any, answer.parts.values())):
+            self._place = replace(self._place, recounts=())
+            raise WorkerMissing(
+                f"{self.name}: {some_of(lost)} went in a validation, and the others read some of "
+                f"its batches twice, so a {kind} may be wrong. To survive that, sum what "
+                "gather_for_metrics() returns, or catch ringsum.WorkerMissing around the loop and "
+                "its sums, and validate again",
+                lost,
+            )
         return answer.parts
 
     def _note_values(self, data: bytes, kind: str) -> None:
@@ -689,7 +708,7 @@ class Collectives:
             self.on_top()
             self._set_up.check_turns()
             keeper.stop(is_training=True)
-            self._place = replace(self._locate(), since_top=0, holders=frozenset())
+            self._place = replace(self._locate(), since_top=0, holders=frozenset(), recounts=())
 
     def _is_setting_up_again(self, ring: Ring) -> bool:
         has_stepped = self._set_up.has_ended or not (self._is_pinned or ring.last_outcome is None)

@@ -19,6 +19,7 @@ class Mending(Recut):
 
     The gather that first lacks a worker ends before that worker's rows. The batches from there on
     are dealt out among the rest. So the script gets each sample once, and in the usual order.
+    A sum that a worker keeps for itself has the batches that were cut off twice, and so is refused.
     """
 
     _passes: ClassVar[list[int]] = []
@@ -50,6 +51,7 @@ class Mending(Recut):
         # With the first part gone, no rows could be given that keep the order.
         if all_can_mend and self._is_open and self._gathers == 1 and there[0] and not all(there):
             self._kept, self._left = there.index(False), [r for r in self.ranks if r in parts]
+            self._job.collectives.note_recount(f"w{r}" for r in self.ranks if r not in parts)
         if self._kept is None:
             return parts
         return {rank: parts[rank] for rank in self.ranks[: self._kept] if rank in parts}

@@ -1,13 +1,15 @@
 """Has an evaluation's loader give other samples than its rank's own."""
 
 import copy
+import gc
 import math
 import os
 import sys
+import weakref
 import zlib
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
-from itertools import islice
+from itertools import count, islice
 from typing import Any
 
 import torch
@@ -17,6 +19,10 @@ from torch.utils._pytree import tree_leaves
 from ringsum.integrations.job import Job, overriding, portable
 from ringsum.settings import _LAUNCHERS
 from ringsum.torch.reading import ranked_layers
+from ringsum.torch.support import Unsupported
+
+_COUNTERS = (type(iter(range(0))), count)
+_passes: "weakref.WeakSet[Iterator[Any]]" = weakref.WeakSet()
 
 
 class Recut:
@@ -93,7 +99,19 @@ def recut_in_each_pass(kind: Any) -> None:
         if not (recut := vars(loader).get("_recut")):
             return usual_batches(loader)
         recut.begin_pass()
-        return recut.read(usual_batches, loader)
+
+        def checked() -> Iterator[Any]:
+            """Whatever the pass is zipped with would stay as it was cut for this worker's rank."""
+            is_checked = False
+            for batch in recut.read(usual_batches, loader):
+                if not is_checked and 0 < len(recut.ranks) < dist.get_world_size():
+                    _refuse_a_zip(reference())
+                    is_checked = True
+                yield batch
+
+        reference = weakref.ref(own := checked())
+        _passes.add(own)
+        return own
 
     def length(loader: Any) -> Any:
         if not (recut := vars(loader).get("_recut")):
@@ -104,6 +122,18 @@ def recut_in_each_pass(kind: Any) -> None:
         return recut.length or usual_length(loader)
 
     kind.__iter__, kind.__len__ = batches, length
+
+
+def _refuse_a_zip(batches: Any) -> None:
+    """Unless it has only counters and other passes. A `zip` keeps its iterators in a tuple."""
+    for parts in [each for each in gc.get_referrers(batches) if type(each) is tuple]:
+        is_zip = zip in map(type, gc.get_referrers(parts))
+        if is_zip and not all(isinstance(each, _COUNTERS) or each in _passes for each in parts):
+            raise Unsupported(
+                "a worker is gone, so the others are dealt other batches of this evaluation "
+                "loader, and what it is zipped with would no longer match them. Keep the "
+                "labels in the dataset, or in a loader that is prepared too"
+            )
 
 
 def cut(sampler: Any, rank: int, size: int) -> dict[str, int]:

@@ -555,8 +555,12 @@ def accelerate_loses_workers_in_validations(deaths, habit="", processes=0):
             if habit != "sum":
                 seen += accelerator.gather_for_metrics(accelerator.pad_across_processes(batch))
                 labels += accelerator.gather_for_metrics(batch.tolist(), use_gather_object=True)
+        assert not accelerator.check_trigger()
         if habit in ("sum", "both"):
-            return int(accelerator.reduce(torch.tensor(own)))
+            try:
+                return int(accelerator.reduce(torch.tensor(own)))
+            except ringsum.WorkerMissing:
+                return validate(accelerator, validation, {})
         assert seen == labels and turns == (length or len(validation))
         return labels
 
@@ -660,20 +664,42 @@ def accelerate_loses_a_worker_with_other_passes_open(habit):
     run(work, 3)
 
 
-def accelerate_loses_a_worker_in_a_zipped_validation():
+def accelerate_loses_a_worker_in_a_zipped_validation(when, habit):
     """Each rank has the labels of its own batches, in nothing that was prepared."""
 
     def work():
         accelerator, model, steps = accelerated()
         validation = accelerator.prepare(DataLoader(range(24), 2))
         labels = torch.arange(24).view(-1, 2)[RANK::3]
+
+        def pairs():
+            if habit == "zip":
+                return tqdm(zip(validation, labels, strict=False))
+            return ((batch, labels[turn]) for turn, batch in enumerate(validation))
+
+        def is_right(pair):
+            return torch.equal(*accelerator.gather(pair))
+
+        next(steps)
+        with torch.no_grad():
+            assert [*map(is_right, pairs())] == [True] * 4
         next(steps)
         if RANK == 1:
             fail_once("validation")
+        if when == "before":
+            next(steps), next(steps)
+        rights = []
         with torch.no_grad():
-            pairs = [accelerator.gather(pair) for pair in zip(validation, labels, strict=False)]
-        wrong = sum(not batch.equal(label) for batch, label in pairs)
-        Path(f"wrong-{RANK}").write_text(str(wrong))
+            try:
+                for pair in islice(pairs(), 4):
+                    rights.append(is_right(pair))
+            except ringsum.torch.Unsupported as error:
+                assert "labels in the dataset" in str(error)
+        Path(f"wrong-{RANK}").write_text(str(rights.count(False)))
+        next(steps), next(steps)
+        with torch.no_grad():
+            turns = zip(range(99), validation, validation, strict=False)
+            assert [x for _, batch, _ in turns for x in accelerator.gather(batch)] == [*range(24)]
         model.collectives.declare_result()
 
     run(work, 3)

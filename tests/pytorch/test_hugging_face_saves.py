@@ -140,7 +140,7 @@ def test_a_scripts_own_validation_has_the_samples_of_a_worker_that_is_lost(run, 
         pytest.param({0: 2}, "", 0, marks=UNDER_WAY),
         pytest.param({1: 2}, "len", 0, marks=UNDER_WAY),
         pytest.param({1: 2}, "sum", 0, marks=UNDER_WAY),
-        pytest.param({1: 0}, "both", 0, marks=UNDER_WAY),
+        ({1: 0}, "both", 0),
     ],
     ids=["twice", "last", "padding", "first", "len", "sum", "both"],
 )
@@ -165,9 +165,14 @@ def test_a_loss_in_a_validation_leaves_other_loaders_and_later_gathers_alone(run
     run("accelerate_loses_a_worker_with_other_passes_open", habit)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing shows the zip")
-def test_a_validation_that_loses_a_worker_keeps_in_step_with_what_it_is_zipped_with(run, tmp_path):
-    run("accelerate_loses_a_worker_in_a_zipped_validation")
+UNSEEN = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing shows it")
+
+
+@pytest.mark.parametrize(
+    ("when", "habit"), [("in", "zip"), ("before", "zip"), pytest.param("in", "index", marks=UNSEEN)]
+)
+def test_a_validation_without_a_worker_gives_no_batch_anothers_labels(run, tmp_path, when, habit):
+    run("accelerate_loses_a_worker_in_a_zipped_validation", when, habit)
     if wrong := int((tmp_path / "wrong-0").read_text()):
         pytest.fail(f"{wrong} turns had the labels of other samples")
 

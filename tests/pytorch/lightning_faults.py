@@ -14,7 +14,7 @@ from lightning.pytorch.callbacks import BasePredictionWriter, EarlyStopping, Mod
 from ringsum import Unfinished, WorkerMissing
 from ringsum.integrations.job import overriding
 from ringsum.integrations.lightning import RingsumStrategy
-from torch.utils.data import DataLoader, IterableDataset
+from torch.utils.data import DataLoader, IterableDataset, SubsetRandomSampler
 
 
 class Module(lightning.LightningModule):
@@ -251,6 +251,63 @@ def validation_in_fabric():
             note("mean", fabric.all_reduce(torch.cat([*validation]).float().mean()).item())
 
     assert run(work, 3, min_workers=2) == [0, 0, -9]
+
+
+def fabric_validates_in_a_random_order_after_a_restart():
+    from ringsum.integrations.fabric import RingsumStrategy
+
+    def work(rank):
+        (fabric := lightning.Fabric(strategy=RingsumStrategy(), accelerator="cpu")).launch()
+        torch.manual_seed(0)
+        model = torch.nn.Linear(4, 4)
+        model, optimizer = fabric.setup(model, torch.optim.SGD(model.parameters(), 0.01))
+        orders = {"shuffle": True}, {"sampler": SubsetRandomSampler(range(24))}
+        loaders = fabric.setup_dataloaders(*(DataLoader(range(24), 4, **each) for each in orders))
+        for step in model.steps(10**4):
+            if (rank, step) == (1, 3) and once("killed"):
+                die()
+            fabric.backward(model(torch.ones(4)).sum())
+            optimizer.step()
+            is_back = step > 3 and len(model.last_step.members) == 3
+            if step < 2 or is_back:
+                with torch.no_grad():
+                    for loader in loaders:
+                        seen = fabric.all_gather(torch.cat([*loader]))
+                        note("samples", len(seen.unique()))
+            if is_back:
+                break
+            time.sleep(0.02)
+
+    assert run(work, 3, restarts=True, min_workers=2) == [0, 0, 0]
+    assert {*notes("samples")} == {24}
+
+
+def lightning_evaluates_in_a_random_order_after_a_restart():
+    class Scoring(Module):
+        def on_train_batch_end(self, *_):
+            if (self.global_rank, self.global_step) == (1, 4) and once("killed"):
+                die()
+            members = self.trainer.strategy.model.last_step.members
+            self.trainer.should_stop = self.global_step > 4 and len(members) == 3
+            time.sleep(0.02)
+
+        def validation_step(self, ids):
+            note("samples", len(self.all_gather(ids).unique()))
+
+        def predict_step(self, ids):
+            note("predicted", ids.tolist())
+
+    def work(_):
+        torch.manual_seed(0)
+        loader = DataLoader(range(24), 24, sampler=SubsetRandomSampler(range(24)))
+        trainer = trainer_of(max_epochs=1, val_check_interval=1, num_sanity_val_steps=0)
+        trainer.fit(module := Scoring(), rows(30_000), loader)
+        trainer.validate(module, loader, verbose=False)
+        trainer.predict(module, loader)
+
+    assert run(work, 3, restarts=True, min_workers=2) == [0, 0, 0]
+    assert {*notes("samples")} == {24}
+    assert sorted(each for ids in notes("predicted") for each in ids) == [*range(24)]
 
 
 def scores_after_a_copy():

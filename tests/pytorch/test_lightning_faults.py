@@ -16,6 +16,8 @@ from test_lost_writers import check
         "sigterm",
         "validations_of_streams",
         "unranked_checkpoints",
+        "fabric_validates_in_a_random_order_after_a_restart",
+        "lightning_evaluates_in_a_random_order_after_a_restart",
     ],
 )
 def test_a_job_of_lightnings_has_the_right_outcome(tmp_path, case):

@@ -3,10 +3,11 @@
 import os
 import secrets
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Executor
 from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import cached_property, partial
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -170,7 +171,7 @@ class RingsumStrategy(Following, fabric.strategies.DDPStrategy):
         sampler = batches.sampler if type(batches) is BatchSampler else sampler
         is_known = getattr(type(sampler), "__iter__", None) in KNOWN_ORDERS
         if is_known and sampler.num_replicas == self.world_size:
-            dataloader._recut = Recut(self._job, sampler)  # Fabric's wrapper copies it.
+            dataloader._recut = _InOneOrder(self._job, sampler)  # Fabric's wrapper copies it.
         return dataloader
 
     def get_module_state_dict(self, module: nn.Module) -> Any:
@@ -198,6 +199,43 @@ class RingsumStrategy(Following, fabric.strategies.DDPStrategy):
         if _is_resumable(state):
             self._job.load_state_dict(ours)
         return remainder
+
+
+class _InOneOrder(Recut):
+    """Each worker cuts its part from an order that it draws itself. A restart sets back Fabric's
+    count of passes and PyTorch's generator, so an evaluation's order goes by the job's step.
+
+    No call can agree on it, since a script may read the loader on one worker alone.
+    """
+
+    _ordered_at = 0
+
+    def read(self, usual: Callable[[Any], Any], loader: Any) -> Iterator[Any]:
+        if not (self._was_evaluation and self._read_at):
+            yield from usual(loader)
+            return
+        if self._ordered_at != self._read_at:
+            self._ordered_at = loader._num_iter_calls = self._read_at
+        batches, order = usual(loader), wrapped_order(self._sampler)
+        with overriding(order, reset=partial(self._draw, order.reset)) if order else nullcontext():
+            first = [*islice(batches, 1)]
+        yield from first
+        yield from batches
+
+    def _draw(self, usual: Callable[[], None]) -> None:
+        """The first draw leaves the generator where DDP would."""
+        before = torch.get_rng_state()
+        usual()
+        if not before.equal(torch.get_rng_state()):
+            with torch.random.fork_rng(devices=[]):
+                torch.default_generator.manual_seed(self._sampler.seed + self._sampler.epoch)
+                usual()
+
+
+def wrapped_order(sampler: Any) -> Any:
+    """What lists a sampler of the script's own at each `reset()`, for Lightning to cut. Or None."""
+    is_wrapped = isinstance(sampler.dataset, fabric.utilities.distributed._DatasetSamplerWrapper)
+    return sampler.dataset if is_wrapped else None
 
 
 class _NoSync(fabric.strategies.strategy._BackwardSyncControl):

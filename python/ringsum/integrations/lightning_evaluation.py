@@ -12,7 +12,7 @@ from torch.utils import data
 
 from ringsum.errors import WorkerMissing
 from ringsum.integrations import shares
-from ringsum.integrations.fabric import KNOWN_ORDERS
+from ringsum.integrations.fabric import KNOWN_ORDERS, wrapped_order
 from ringsum.integrations.job import Job, overriding
 from ringsum.integrations.lightning_names import fabric, pl
 from ringsum.torch.reading import is_stream
@@ -101,6 +101,8 @@ class _Pass(ExitStack):
         self._loaders = self._loop._combined_loader.flattened
         self._movable = {at: each for at, each in enumerate(self._loaders) if _is_movable(each)}
         self._ranks = ranks = self._job.present("evaluators")
+        for order in filter(None, (wrapped_order(_sampler(x)) for x in self._movable.values())):
+            self._agree_on(order)
         if not 0 < len(ranks) < dist.get_world_size():
             return
         followers = self._that_follow_their_rank()
@@ -116,6 +118,19 @@ class _Pass(ExitStack):
         for index, loader in followers.items():
             self.enter_context(_told(loader, place, len(ranks)))
             batches[index] = len(_listed(loader))
+
+    def _agree_on(self, order: Any) -> None:
+        """All cut the first worker's list, since a restarted one's generators are elsewhere.
+        Each still draws its own, to leave them where DDP would."""
+        agreed, calls = list[Any](), self._job.collectives
+
+        def reset(usual: Callable[[], None]) -> None:
+            usual()
+            if not agreed:
+                agreed.extend(calls.broadcast_object(order._sampler_list, what="samples' order"))
+            order._sampler_list = agreed
+
+        self._wrap(order, "reset", reset)
 
     def _that_follow_their_rank(self) -> dict[int, Any]:
         """The loaders whose samplers are the script's own, as lhotse's, and which are seen to give
@@ -282,6 +297,11 @@ class _Prediction(_Pass):
         self._is_spare = bool(self._ranks) and dist.get_rank() not in self._ranks
         if self._is_spare:
             self._loop.max_batches[:] = [0] * len(self._loaders)
+
+    def _agree_on(self, order: Any) -> None:
+        """At once, since a worker that has no batch to predict never draws."""
+        super()._agree_on(order)
+        order.reset()
 
     def _end(self, usual: Callable[[], Any]) -> Any:
         self._cover_the_lost()

@@ -25,10 +25,12 @@ A restarted worker in such a job replays with whole backward passes, as the othe
 pass. From a process's first replay on, `torch.autograd._engine_run_backward` is wrapped.
 
 **Attack.** A compiled model works. A compiled loss with donated buffers raised, since the pass to the cut always kept its graph. It now does so only if
-asked. **Open:** with `allow_unused=True` it must be kept for a second pass, so PyTorch raises. Both are cases of
+asked. With `allow_unused=True` it was still kept for a second pass, so PyTorch raised. Both are cases of
 `test_autograd_grad_goes_beyond_a_cut_through_a_loss_that_cannot_keep_its_graph`.
 
-**Second attack.** `retain_graph=True` gives the right values, and an unused input still raises. **Open:** a call that keeps no graph raises if it has inputs on both
-sides of the cut, since its first pass frees what the second needs: `test_autograd_grad_takes_inputs_from_both_sides_of_a_cut`. Keeping that graph would break every
-compiled loss again. A call that finds all its inputs before the cut, as through a penalty on the weights or in a second derivative, lacks the part beyond it.
+**Second attack.** `retain_graph=True` gives the right values, and an unused input still raises. A call that kept no graph raised if it had inputs on both
+sides of the cut, since its first pass freed what the second needed: `test_autograd_grad_takes_inputs_from_both_sides_of_a_cut`. A call that finds all its inputs before the cut, as through a penalty on the weights or in a second derivative, lacks the part beyond it.
 That is a replay's own gradient, which counts in no step.
+
+**Both are fixed.** The first pass only served to learn which inputs were missing. A walk of the graph now tells that, and behind which cuts they lie. So each side of a cut is passed once,
+and no graph is kept unasked. It costs that walk, in a replay only.

@@ -636,10 +636,7 @@ def test_autograd_grad_is_right_beyond_a_cut_and_a_backward_pass_lets_the_graph_
     assert len(reached) == 2 and layer.weight.grad is None and not cutter.cuts()
 
 
-KEEPS_GRAPH = pytest.mark.xfail(strict=True, raises=RuntimeError, reason="it takes two passes")
-
-
-@pytest.mark.parametrize("allow_unused", [False, pytest.param(True, marks=KEEPS_GRAPH)])
+@pytest.mark.parametrize("allow_unused", [False, True])
 def test_autograd_grad_goes_beyond_a_cut_through_a_loss_that_cannot_keep_its_graph(allow_unused):
     def as_if_compiled(_):
         if torch._C._autograd._get_current_graph_task_keep_graph():
@@ -650,7 +647,6 @@ def test_autograd_grad_goes_beyond_a_cut_through_a_loss_that_cannot_keep_its_gra
     assert torch.autograd.grad(loss, weight, allow_unused=allow_unused)[0].tolist() == [3, 3]
 
 
-@KEEPS_GRAPH
 def test_autograd_grad_takes_inputs_from_both_sides_of_a_cut():
     weight, cutter = torch.ones(2, requires_grad=True), GraphCutter()
     output = cutter.cut(3 * weight, (), print)

@@ -178,24 +178,44 @@ def _mend_cuts() -> None:
         if not cuts or options.get("accumulate_grad", True):
             return usual(*args, **options)
         outputs, given, keeps, creates, inputs, allows_unused = args
+        missing = {*map(_node_of, inputs)} - _nodes_behind(outputs)
+        cuts = [each for each in cuts if missing and missing & _nodes_behind([each[2]])]
+        if not cuts:
+            return usual(*args, **options)
 
-        def gradients(outputs: Any, given: Any, inputs: Any, keeps: bool) -> list[Any]:
+        def gradients(outputs: Any, given: Any, inputs: Any) -> list[Any]:
             return [*usual((*outputs,), (*given,), keeps, creates, (*inputs,), True, **options)]
 
-        found = gradients(outputs, given, inputs, keeps or allows_unused)
-        if any(each is None for each in found):
-            at_cuts = gradients(outputs, given, [x for _, x, _ in cuts], keeps or allows_unused)
-            if met := [(*cut, x) for cut, x in zip(cuts, at_cuts, strict=True) if x is not None]:
-                owners, _, uncut, onward = zip(*met, strict=True)
-                for at, more in enumerate(gradients(uncut, onward, inputs, keeps)):
-                    if more is not None:
-                        found[at] = more if found[at] is None else found[at] + more
-                        owners[0].is_graph_needed = True
+        # Each side is passed once, so no graph is kept that the script has not asked for.
+        found = gradients(outputs, given, [*inputs, *(leaf for _, leaf, _ in cuts)])
+        found, at_cuts = found[: len(inputs)], found[len(inputs) :]
+        if met := [(*cut, x) for cut, x in zip(cuts, at_cuts, strict=True) if x is not None]:
+            owners, _, uncut, onward = zip(*met, strict=True)
+            for at, more in enumerate(gradients(uncut, onward, inputs)):
+                if more is not None:
+                    found[at] = more if found[at] is None else found[at] + more
+                    owners[0].is_graph_needed = True
         if not allows_unused and any(each is None for each in found):
-            return usual(outputs, given, keeps, creates, inputs, False, **options)  # It raises.
+            raise RuntimeError(
+                "One of the differentiated Tensors appears to not have been used in the graph. "
+                "Set allow_unused=True if this is the desired behavior."
+            )
         return (*found,)
 
     vars(torch.autograd)["_engine_run_backward"] = run
+
+
+def _node_of(end: Any) -> Any:
+    """In autograd's graph, of a tensor or a `GradientEdge`. A leaf's id stands for its node."""
+    return (end.grad_fn or id(end)) if isinstance(end, Tensor) else end.node
+
+
+def _nodes_behind(ends: Iterable[Any]) -> set[Any]:
+    seen, nodes = set[Any](), {*map(_node_of, ends)}
+    while nodes := nodes - seen - {None}:
+        seen |= nodes | {id(node.variable) for node in nodes if hasattr(node, "variable")}
+        nodes = {each for node in nodes for each, _ in getattr(node, "next_functions", ())}
+    return seen
 
 
 def set_gradients(

@@ -202,3 +202,4 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | Have two tests keep one Collectives, and count only members' saves | A second `Collectives` is now refused, so the short view's test no longer asks for its first sum twice. A joiner now calls its own `save_state`, which is no member's. |
 | The simulator's ledger keeps the debts of a worker that stays, when a view announces its damage | [It struck out a debt that was owed](bugs/the-ledger-takes-word-of-damage-for-a-write-off.md). It now demands that such a residual is delivered. **Not yet checked by another.** |
 | A tie of two members beside a silent third keeps both, where it kept one | [The old expectation was the bug](bugs/a-tie-lets-the-wrong-member-go-on.md). **Not yet checked by another.** |
+| The zipped validation may raise, and the validation with a sum of its own validates again on `WorkerMissing` | [Both were expected to fail, and the fix is an error](bugs/a-validation-that-is-dealt-anew-misleads-the-script.md). No wrong pair and the whole count are still demanded. The first is now `test_a_validation_without_a_worker_gives_no_batch_anothers_labels`, with two more cases. Not yet checked by another. |

@@ -29,8 +29,11 @@ HELD_OUT = SAMPLES[:24]
 RANK = None
 
 
-def run(work, workers, *, restarts=False, **settings):
-    """Returns once all have ended but those that a fault has stopped. None may fail."""
+def run(work, workers, *, restarts=False, wakes=False, **settings):
+    """Returns once all have ended but those that a fault has stopped. None may fail.
+
+    With `wakes`, those are then woken, and must end well too.
+    """
     run.jobs += 1
     settings |= {"coordinator": URL, "workers": workers, "job": f"job{run.jobs}", "bits": 32}
     settings |= {"threads": 1, "state_dir": Path("state").absolute()}
@@ -51,7 +54,9 @@ def run(work, workers, *, restarts=False, **settings):
     for rank in range(workers):
         start(rank)
     try:
-        while any(restarts or not Path(f"down-{pid}").exists() for pid in ranks):
+        while any(restarts or not Path(f"down-{pid}").exists() for pid in ranks) or (
+            wakes and wake_all()
+        ):
             pid, status = os.waitpid(-1, os.WNOHANG)
             if not pid:
                 time.sleep(0.02)
@@ -378,6 +383,21 @@ def a_successor_is_lost_in_the_last_step():
     assert (steps_in("best"), steps_in("final")) == (1, 3)
 
 
+def a_worker_wakes_after_the_last_save_and_the_end(rank):
+    """Rank 0 is frozen as it writes, and any other just before it would have asked who has."""
+
+    def work():
+        accelerator, model, steps = accelerated()
+        next(steps)
+        model.module.on_state_dict = lambda: rank or RANK or fail_once("frozen", "SIGSTOP")
+        accelerator.save_model(model, "final")
+        if rank == RANK:
+            fail_once("frozen", "SIGSTOP")
+
+    run(work, 3, wakes=True)
+    assert steps_in("final") == 1
+
+
 def accelerate_saves_after_its_end():
     def work():
         accelerator, model, steps = accelerated()
@@ -578,8 +598,12 @@ def accelerate_loses_workers_in_validations(deaths, habit="", processes=0):
             if habit != "sum":
                 seen += accelerator.gather_for_metrics(accelerator.pad_across_processes(batch))
                 labels += accelerator.gather_for_metrics(batch.tolist(), use_gather_object=True)
+        assert not accelerator.check_trigger()
         if habit in ("sum", "both"):
-            return int(accelerator.reduce(torch.tensor(own)))
+            try:
+                return int(accelerator.reduce(torch.tensor(own)))
+            except ringsum.WorkerMissing:
+                return validate(accelerator, validation, {})
         assert seen == labels and turns == (length or len(validation))
         return labels
 
@@ -683,20 +707,42 @@ def accelerate_loses_a_worker_with_other_passes_open(habit):
     run(work, 3)
 
 
-def accelerate_loses_a_worker_in_a_zipped_validation():
+def accelerate_loses_a_worker_in_a_zipped_validation(when, habit):
     """Each rank has the labels of its own batches, in nothing that was prepared."""
 
     def work():
         accelerator, model, steps = accelerated()
         validation = accelerator.prepare(DataLoader(range(24), 2))
         labels = torch.arange(24).view(-1, 2)[RANK::3]
+
+        def pairs():
+            if habit == "zip":
+                return tqdm(zip(validation, labels, strict=False))
+            return ((batch, labels[turn]) for turn, batch in enumerate(validation))
+
+        def is_right(pair):
+            return torch.equal(*accelerator.gather(pair))
+
+        next(steps)
+        with torch.no_grad():
+            assert [*map(is_right, pairs())] == [True] * 4
         next(steps)
         if RANK == 1:
             fail_once("validation")
+        if when == "before":
+            next(steps), next(steps)
+        rights = []
         with torch.no_grad():
-            pairs = [accelerator.gather(pair) for pair in zip(validation, labels, strict=False)]
-        wrong = sum(not batch.equal(label) for batch, label in pairs)
-        Path(f"wrong-{RANK}").write_text(str(wrong))
+            try:
+                for pair in islice(pairs(), 4):
+                    rights.append(is_right(pair))
+            except ringsum.torch.Unsupported as error:
+                assert "labels in the dataset" in str(error)
+        Path(f"wrong-{RANK}").write_text(str(rights.count(False)))
+        next(steps), next(steps)
+        with torch.no_grad():
+            turns = zip(range(99), validation, validation, strict=False)
+            assert [x for _, batch, _ in turns for x in accelerator.gather(batch)] == [*range(24)]
         model.collectives.declare_result()
 
     run(work, 3)

@@ -124,6 +124,11 @@ def test_a_stalled_writers_save_pretrained_spoils_no_later_model(run, tmp_path):
         pytest.fail("the job succeeded, and an earlier model has replaced the last")
 
 
+@pytest.mark.parametrize("rank", [0, 2])
+def test_a_worker_that_wakes_after_the_end_does_not_say_that_a_saved_model_is_lost(run, rank):
+    run("a_worker_wakes_after_the_last_save_and_the_end", rank)
+
+
 @pytest.mark.parametrize("workers", [2, 3])
 @pytest.mark.parametrize("framework", ["accelerate", "trainer"])
 def test_a_worker_restarts_in_a_job_that_was_resumed(run, framework, workers):
@@ -152,7 +157,7 @@ def test_a_scripts_own_validation_has_the_samples_of_a_worker_that_is_lost(run, 
         pytest.param({0: 2}, "", 0, marks=UNDER_WAY),
         pytest.param({1: 2}, "len", 0, marks=UNDER_WAY),
         pytest.param({1: 2}, "sum", 0, marks=UNDER_WAY),
-        pytest.param({1: 0}, "both", 0, marks=UNDER_WAY),
+        ({1: 0}, "both", 0),
     ],
     ids=["twice", "last", "padding", "first", "len", "sum", "both"],
 )
@@ -177,9 +182,14 @@ def test_a_loss_in_a_validation_leaves_other_loaders_and_later_gathers_alone(run
     run("accelerate_loses_a_worker_with_other_passes_open", habit)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing shows the zip")
-def test_a_validation_that_loses_a_worker_keeps_in_step_with_what_it_is_zipped_with(run, tmp_path):
-    run("accelerate_loses_a_worker_in_a_zipped_validation")
+UNSEEN = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing shows it")
+
+
+@pytest.mark.parametrize(
+    ("when", "habit"), [("in", "zip"), ("before", "zip"), pytest.param("in", "index", marks=UNSEEN)]
+)
+def test_a_validation_without_a_worker_gives_no_batch_anothers_labels(run, tmp_path, when, habit):
+    run("accelerate_loses_a_worker_in_a_zipped_validation", when, habit)
     if wrong := int((tmp_path / "wrong-0").read_text()):
         pytest.fail(f"{wrong} turns had the labels of other samples")
 

@@ -79,7 +79,7 @@ class Task:
     failed: Sequence[str] = ()
     """The workers of those `tries`."""
     is_inexact: bool = False
-    """Its stream has had another order in this epoch, or was cut otherwise, and so may repeat."""
+    """Its lane has had another order in this epoch, or was cut otherwise, and so may repeat."""
     marked: int = 0
     mark: int = 0
     """The number of a stream's batch that has counted lately, and a checksum of it, or 0."""
@@ -110,6 +110,8 @@ class Lanes:
         """The `order` of the epoch before."""
         self._ends: dict[str, int] = {}
         """For some lanes, a batch that they do not have."""
+        self._longest: dict[str, int] = {}
+        """For unnamed lanes that have been read to their ends, the most batches that they had."""
         self._arrivals: set[str] = set()
         """Workers that came with no task, and have yet to count. No batch made them restart."""
         self._start_epoch()
@@ -228,6 +230,7 @@ class Lanes:
                 if members is not None:
                     task.is_reseeded = note == ANEW
                 if note == LAST:
+                    self._measure(task)
                     self._end(task)
             else:
                 task.waited, self._has_waited = task.waited + 1, True
@@ -244,7 +247,7 @@ class Lanes:
             self._go_on_with_own_lanes()
 
     def cut_epoch_short(self) -> None:
-        is_cut = self._has_waited and self.batches_per_epoch
+        is_cut, self._lost = self._has_waited and self.batches_per_epoch, self.lost
         self._planned += min(self.position, self.steps_per_epoch) if is_cut else self.position
         self.epoch, self.last_order = self.epoch + 1, self.order
         self._start_epoch()
@@ -270,6 +273,7 @@ class Lanes:
         ours, founders = self._ours, sorted(self._ours.ranks, key=by_number)
         self.load_state_dict(state)
         theirs, position, self.workers = self.layout, self.position, founders
+        self._longest = self._longest if theirs == ours else {}
         if not position:
             self.length = self.length if theirs.ranks == ours.ranks else ours.batches
             self._start_epoch()
@@ -280,13 +284,13 @@ class Lanes:
                 "the checkpoint's epoch had other workers or batches, which cannot be named again. "
                 "The rest of it is as long as it was, and may repeat some samples and miss others"
             )
-            self._lost += sum(map(self._lag, self.plan)) * (not theirs.is_named)
+            self._lost += sum(map(self._lag, self.plan))
             scaled = self.length and self.length * len(theirs.ranks) // len(ours.ranks)
             self.length = ours.batches or scaled
             self._start_epoch(self._front * len(theirs.ranks))
             self.position = position
             for task in self.plan:
-                task.is_inexact = ours.kind == "stream"
+                task.is_inexact = True
         self._note_reseeds()
 
     def fingerprint(self) -> bytes:
@@ -300,6 +304,7 @@ class Lanes:
             "layout": dataclasses.asdict(self.layout),
             "plan": [[*(vars(task) | {"failed": [*task.failed]}).values()] for task in self.plan],
             "ends": dict(self._ends),
+            "longest": dict(self._longest),
             "last_order": self.last_order,
             "workers": [*self.workers],
             "repeated_calls": [*self.repeated_calls],
@@ -312,6 +317,7 @@ class Lanes:
         self._ends, self.workers = dict(state["ends"]), [*state["workers"]]
         self.last_order, self._arrivals = state.get("last_order"), {*state.get("arrivals", ())}
         self.repeated_calls = [*state.get("repeated_calls", ())]
+        self._longest = dict(state.get("longest", {}))
 
     def _start_epoch(self, done: int = 0) -> None:
         """`done` batches are left out, as if they had been handed round by rank."""
@@ -335,6 +341,7 @@ class Lanes:
     def _note_reseeds(self) -> None:
         for task in self.plan:
             task.is_reseeded = self.layout.kind == "stream" and task.next > 0
+            task.is_inexact |= self.layout.kind == "random" and task.next > 0
 
     def _left(self, task: Task, length: int | None) -> int:
         end = min(self._ends.get(task.lane, 1 << 60), length or 1 << 60)
@@ -343,6 +350,19 @@ class Lanes:
     def _lag(self, task: Task) -> int:
         length = self.length if self._ends and self.length else self._front
         return max(0, min(self._front, length) - task.next)
+
+    def _measure(self, task: Task) -> None:
+        if not (self.layout.is_named or task.is_inexact):
+            self._longest[task.lane] = max(task.next, self._longest.get(task.lane, 0))
+
+    def _owed(self, task: Task) -> int:
+        """The most that is left of an unnamed lane, once another has ended.
+
+        One that nobody has measured may have the odd sample of an even split, and so a batch more.
+        """
+        length = self.length or 0
+        longest = self._longest.get(task.lane) or self.layout.batches or length + 1
+        return max(0, max(length, longest) - task.next)
 
     def _end(self, task: Task) -> None:
         self.plan.remove(task)
@@ -361,6 +381,7 @@ class Lanes:
         elif self.layout.is_repeatable:
             self._blame(task)
         else:
+            task.is_inexact |= self.layout.kind == "random" and task.next > 0
             self._let_go(lag := self._lag(task), f"{task.worker} restarted, and cannot seek")
             task.next, task.is_reseeded, task.tries = task.next + lag, True, task.tries + 1
 
@@ -398,6 +419,8 @@ class Lanes:
     def _go_on_with_own_lanes(self) -> None:
         for task in [*self.plan]:
             if task.is_reseeded and task.next >= (self.length or math.inf):
+                if left := self._owed(task):
+                    self._let_go(left, f"the lane of {task.worker} ends with the others")
                 self._end(task)
         known = {*self._ends, *(task.lane for task in self.plan)}
         self.plan += [Task(name, name, self._front) for name in self.workers if name not in known]
@@ -408,7 +431,7 @@ class Lanes:
         if self._ends and len(going) < SMALLEST_STEP * len(self.workers) and not is_longer:
             if self.plan:
                 names = ", ".join(task.worker for task in self.plan)
-                left = sum(self._left(task, self.length) for task in self.plan)
+                left, self.plan = sum(max(1, self._owed(task)) for task in self.plan), []
                 self._let_go(left, f"epoch {self.epoch} ends without the last ones of {names}")
             self.cut_epoch_short()
 
@@ -440,4 +463,6 @@ class Lanes:
         for task, names in zip([*self.plan], helpers, strict=True):
             step, task.stride = task.stride, task.stride * (len(names) + 1)
             for at, name in enumerate(names, 1):
-                self.plan.append(Task(name, task.lane, task.next + at * step, task.stride))
+                helper = Task(name, task.lane, task.next + at * step, task.stride)
+                helper.is_inexact = task.is_inexact
+                self.plan.append(helper)

@@ -594,6 +594,8 @@ class Loader:
                 # Or it would be evicted, and its batch blamed for that.
                 if reader.seek(lanes, task, model.ring._step_timeout / 2):
                     real, is_last = reader.look(lanes, task, count)
+                    # The others must hear of another order, even if that costs an empty step.
+                    is_last &= task.is_inexact or not reader.is_anew
                     note = LAST if is_last else ANEW * reader.is_anew
                     mark = reader.mark() if real and self._name in lanes.markers else 0
             model._notes, model._is_empty = lanes.write(self._name, note, mark), not real

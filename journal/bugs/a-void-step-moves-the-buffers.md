@@ -20,5 +20,4 @@ The attack also found that the script's own write to a buffer in that step was u
 and a worker that has one is preferred to one with a spare batch: `test_a_void_step_keeps_what_the_script_wrote_to_a_buffer[before]`.
 Attacked with BatchNorm on six workers, one lost: plain, with accumulation, with activation checkpointing (reentrant, not, and round the wrapper), and through `model.module` alone. All five ended alike, with the buffers of before.
 
-**Open.** A write after that pass is still undone, as the form `[after]` shows. By reading, a spare batch already undid any write in a step without members.
-The second clone brought one fault, `test_a_void_step_undoes_a_pass_that_goes_round_the_wrapper_first`: a training pass through `model.module` *before* the wrapper's first now outlasts a void step, alike on all workers. It used to be undone.
+That second clone was a wrong guess too, and [has been replaced](a-void-step-undoes-the-scripts-writes.md).

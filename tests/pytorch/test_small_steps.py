@@ -1,5 +1,8 @@
 """No step but a run's last is so small that its gradient is mostly noise."""
 
+import copy
+from itertools import islice
+
 import numpy as np
 import pytest
 import test_right_data
@@ -7,6 +10,7 @@ import torch
 from ringsum.torch import DataParallel, Loader
 from ringsum.torch.dealing import ABSENT_STEPS, Dealer, Rules
 from test_right_data import Marks, names, train, vanish
+from torch.utils.checkpoint import checkpoint
 from torch.utils.data import DataLoader
 
 start = test_right_data.start
@@ -64,10 +68,7 @@ def test_a_void_step_moves_no_buffer(job, start, monkeypatch, lost):
         job.each(range(6), run)
 
 
-UNDONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for a pass's")
-
-
-@pytest.mark.parametrize("when", ["before", pytest.param("after", marks=UNDONE)])
+@pytest.mark.parametrize("when", ["before", "after"])
 def test_a_void_step_keeps_what_the_script_wrote_to_a_buffer(job, start, monkeypatch, when):
     monkeypatch.setattr(test_right_data, "Marks", Counting)
 
@@ -90,7 +91,6 @@ def test_a_void_step_keeps_what_the_script_wrote_to_a_buffer(job, start, monkeyp
         assert min(job.each(range(6), run)[1:]) > 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for the script's write")
 def test_a_void_step_undoes_a_pass_that_goes_round_the_wrapper_first(job, start, monkeypatch):
     monkeypatch.setattr(test_right_data, "Marks", Counting)
 
@@ -148,3 +148,89 @@ def test_an_epoch_ends_though_too_few_workers_ever_count(others):
         assert dealer._voids <= ABSENT_STEPS + 1
     assert sorted(counted + dealer.dropped) == [*range(640)]
     assert voids <= ABSENT_STEPS or others == "late"
+
+
+class Layered(Marks):
+    def __init__(self):
+        super().__init__()
+        self.norm = torch.nn.BatchNorm1d(1)
+        self.register_buffer("heat", torch.zeros(()))
+
+    def forward(self, samples):
+        normed = checkpoint(self.norm, samples.float().repeat(2)[:, None], use_reentrant=False)
+        return super().forward(samples) + normed.square().sum()
+
+
+def test_a_void_step_tells_a_layers_own_passes_from_the_scripts_writes(job, start, monkeypatch):
+    """The layer is called by the script, by the model, and again in the backward pass."""
+    monkeypatch.setattr(test_right_data, "Marks", Layered)
+
+    def run(rank):
+        loader, passes = Loader(model := models[rank], DataLoader(range(57), 8)), []
+        for _ in loader.epochs(1):
+            for batch in loader:
+                if rank == 0 and model.step == 1:
+                    return vanish(model)
+                model.module.norm(torch.rand(2, 1))
+                loss = model(batch)
+                model.module.heat.data += 1
+                loss.backward()
+                test_right_data.optimizer_of(model).step()
+                passes.append(int(model.module.norm.num_batches_tracked))
+            model.collectives.barrier()
+        return passes, int(model.module.heat)
+
+    with start(6, min_workers=4, straggler_wait=float("inf")) as models:
+        assert job.each(range(6), run)[1:] == [([3, 3, 6], 3)] * 5
+
+
+@pytest.mark.parametrize("how", ["break", "close"])
+def test_a_step_that_is_never_made_leaves_no_hook_on_the_model(start, monkeypatch, how):
+    """An export might try to compile it."""
+    monkeypatch.setattr(test_right_data, "Marks", Counting)
+    with start(1) as (model,):
+        monkeypatch.setattr(Dealer, "least", 16)
+        next(batches := iter(Loader(model, DataLoader(range(57), 8))))
+        copied = copy.deepcopy(model.module)
+        batches.close() if how == "break" else model.close()
+        for module in (model.module, copied):
+            module(torch.tensor([0]))
+        assert not (model.module._forward_hooks or model.module._forward_pre_hooks)
+
+
+@pytest.mark.parametrize("how", ["compiled", "vmap"])
+def test_a_layer_that_is_watched_for_a_void_step_may_be_transformed(start, monkeypatch, how):
+    graphs = []
+
+    class Scaled(Marks):
+        def __init__(self):
+            super().__init__()
+            self.norm = torch.nn.Sequential(torch.nn.BatchNorm1d(1).eval())
+
+    def backend(graph, _):
+        graphs.append(graph)
+        return graph
+
+    monkeypatch.setattr(test_right_data, "Marks", Scaled)
+    monkeypatch.setattr(Dealer, "least", 16)
+    with start(1) as (model,):
+        norm, inputs = model.module.norm, torch.ones(2, 1)
+        if how == "compiled":
+            norm = torch.compile(norm, backend=backend, fullgraph=True)
+        elif how == "vmap":
+            norm, inputs = torch.vmap(norm), inputs[None]
+        for batch in islice(Loader(model, DataLoader(range(57), 8)), 4):
+            norm(inputs)
+            train(model, batch)
+    assert len(graphs) == (how == "compiled")
+
+
+def test_a_step_of_spare_batches_keeps_what_the_script_wrote_to_a_buffer(start, monkeypatch):
+    monkeypatch.setattr(test_right_data, "Marks", Layered)
+    with start(1) as (model,):
+        for batch in (loader := Loader(model, DataLoader(range(3)))):
+            model.module.heat += 1
+            train(model, batch)
+            monkeypatch.setattr(model, "_is_behind", lambda: model.step == 1)
+        assert loader.state_dict()["steps"] == 4
+        assert (model.module.heat, model.module.norm.num_batches_tracked) == (4, 6)

@@ -24,6 +24,7 @@ from ringsum.torch import private
 from ringsum.torch.exchange import is_void
 from ringsum.torch.packing import bytes_of, checksum
 from ringsum.torch.support import Unsupported
+from ringsum.torch.undoing import Undo
 
 logger = logging.getLogger("ringsum")
 
@@ -59,23 +60,14 @@ class Buffers:
         """The count of senders, a digest, a byte for each buffer if it is there, and the rest."""
         self._last_counted: Sequence[str] = ()
         self._at_forward: list[torch.Tensor] | None = None
-        self._before_spare: Array | None = None
-        """The buffers of the last step, if this one's forward passes are on a spare batch."""
-        self._before_void: dict[str, torch.Tensor] = {}
-        """The same, if this step may turn out void. They stay on their device."""
-        self._has_passed = False
+        self._is_spare = False
+        """This step's forward passes are on a spare batch."""
+        self.undo = Undo(module, self._shared)
 
     def note_batch(self, *, is_spare: bool, may_be_void: bool = False) -> None:
         """A step's first. A worker with a spare one may be a member, to send a Loader's note."""
-        is_kept = is_spare and self._shared
-        self._before_spare = self._encode() if is_kept else None
-        tensors = self.shared() if may_be_void and not is_spare else {}
-        self._before_void, self._has_passed = _clones(tensors), False
-
-    def note_pass(self) -> None:
-        """What the script has written since it took its batch outlasts a void step."""
-        if self._before_void and not self._has_passed:
-            self._before_void, self._has_passed = _clones(self.shared()), True
+        self._is_spare = is_spare and bool(self._shared)
+        self.undo.begin(self.shared() if may_be_void or is_spare else {})
 
     def note_forward(self) -> None:
         """DDP broadcasts them before a step's first forward pass. They must be alike already."""
@@ -118,7 +110,7 @@ class Buffers:
         """The first member sends, unless it has just been skipped and so may be again."""
         members = ring.members
         sender = next((name for name in self._last_counted if name in members), members[0])
-        sends = sender == ring.name and self._before_spare is None
+        sends = sender == ring.name and not self._is_spare
         return {"(buffers)": self._encode()} if sends else {}
 
     def _encode(self) -> Array:
@@ -145,12 +137,9 @@ class Buffers:
         if not self._shared:
             return
         digest, self._at_forward = self._digest(), None
-        kept, self._before_spare = self._before_spare, None
-        before, self._before_void = self._before_void, {}
+        is_spare, self._is_spare = self._is_spare, False
         is_undone = isinstance(outcome, Step) and is_void(outcome)
-        if is_restored := bool(is_undone and before and not is_stale):
-            self._write(before)
-            kept = self._encode()
+        self._write(before := self.undo.end(is_undone=(is_undone or is_spare) and not is_stale))
         if isinstance(outcome, Step) and outcome.sums["(buffers)"][0] == 1 and not is_undone:
             sums = outcome.sums["(buffers)"]
             if collectives._worker in members and digest and sums[1] not in (0, digest):
@@ -163,10 +152,11 @@ class Buffers:
         else:
             # A copy has the buffers of after a forward pass, which its worker may have made again.
             has_counted = collectives._worker in members if isinstance(outcome, Step) else True
-            fitness = (not is_stale, is_restored, has_counted and kept is None, kept is not None)
+            is_restored = bool(before) and not is_spare
+            fitness = (not is_stale, is_restored, has_counted and not is_spare, is_spare)
 
             def own() -> bytes:
-                return (self._encode() if kept is None or is_stale else kept).tobytes()
+                return self._encode().tobytes()
 
             with collectives.over_present():
                 fit = collectives.gather_bytes(bytes(fitness), BUFFERS)
@@ -180,22 +170,19 @@ class Buffers:
         joined = torch.from_numpy(raw[len(self._sizes) :][: sum(sizes.values())])
         parts = joined.to(next(iter(tensors.values())).device).split([*sizes.values()])
         pairs = ((name, part) for name, part in zip(sizes, parts, strict=False) if name in tensors)
-        self._write({name: part.clone().view(tensors[name].dtype) for name, part in pairs})
+        self._write({name: part.clone() for name, part in pairs})
 
     def _write(self, values: dict[str, torch.Tensor]) -> None:
+        """Takes their bytes."""
         for name, buffer in self.shared().items():
             if name in values:
                 # Through `data`, so that a graph that is kept for a second pass stays valid.
                 with torch.inference_mode(buffer.is_inference()):
-                    buffer.data.copy_(values[name].reshape(buffer.shape))
+                    buffer.data.copy_(values[name].view(buffer.dtype).reshape(buffer.shape))
 
     def shared(self) -> dict[str, torch.Tensor]:
         """Those that have their first size."""
         return {k: v for k, v in _tensors(self._shared).items() if v.nbytes == self._sizes[k]}
-
-
-def _clones(tensors: dict[str, torch.Tensor]) -> dict[str, torch.Tensor]:
-    return {name: tensor.detach().clone() for name, tensor in tensors.items()}
 
 
 def _has_statistics(layer: nn.Module) -> bool:

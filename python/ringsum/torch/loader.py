@@ -275,6 +275,7 @@ class Loader:
         finally:
             self._is_iterating = self._is_saved_open = False
             self._model._refusal = None
+            self._model._buffer_sync.undo.hook(is_on=False)
             if self._reader is not None and self._epoch_has_ended:
                 self._reader.close()
             self._end_look()

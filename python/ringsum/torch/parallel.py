@@ -372,6 +372,7 @@ class DataParallel(nn.Module):
         """
         for hook in self._hooks:
             hook.remove()
+        self._buffer_sync.undo.end()
         self._progress.detach()
         ending.close(self.ring)
         self._signals.close()
@@ -579,10 +580,8 @@ class DataParallel(nn.Module):
             self._signals.release()
             if self._replica.is_half_loaded:
                 self.ring._reload()
-            if torch.is_grad_enabled() or self.module.training:
-                self._buffer_sync.note_pass()
-                if self._replica.is_checked:
-                    self._buffer_sync.note_forward()
+            if (torch.is_grad_enabled() or self.module.training) and self._replica.is_checked:
+                self._buffer_sync.note_forward()
         if torch.is_grad_enabled() and not private.is_running():
             self._pass = None
             self._repeats.note_forward()
@@ -593,10 +592,12 @@ class DataParallel(nn.Module):
             # Until a backward pass, other weights may be there only to be evaluated.
             if self._replica.has_made_a_pass and not self.ringsum_state.has_other_weights():
                 self._look_for_missed()
+        self._buffer_sync.undo.before_call()
         return self._buffer_sync.marks()
 
     @torch.compiler.disable
     def _after_forward(self, outputs: Any, inputs: Any, marks: dict[str, tuple[int, int]]) -> Any:
+        self._buffer_sync.undo.after_call()
         self._buffer_sync.check_unchanged(marks)
         self._progress.needs_graph |= self._graph_cutter.is_graph_needed
         if self._takes_part or self._progress.needs_graph:

@@ -426,6 +426,28 @@ def version(tensor: Tensor) -> int:
     return 0 if tensor.is_inference() else tensor._version
 
 
+def is_traced() -> bool:
+    """Whether a compiler or `torch.func` is making the call, with tensors of its own."""
+    if torch.compiler.is_compiling() or torch.jit.is_tracing():
+        return True
+    return torch._C._are_functorch_transforms_active()
+
+
+def set_call_hooks(layer: torch.nn.Module, hooks: Sequence[Callable[..., None]] | None) -> None:
+    """One before its call and one after, even if it raises.
+
+    A handle would give them a new key each time, and a compiler would begin again for each key.
+    """
+    tables: list[Any] = [layer._forward_pre_hooks, layer._forward_hooks]
+    for at, table in enumerate([*tables, layer._forward_hooks_always_called]):
+        if hooks is None:
+            table.pop(-1, None)
+        else:
+            table[-1] = (*hooks, True)[at]
+    if hooks is not None:
+        tables[0].move_to_end(-1, last=False)  # Another may write to a buffer, as a norm's does.
+
+
 def rows_of(sparse: Tensor) -> Tensor:
     """Without coalescing it, so some may repeat."""
     return sparse._indices()[0]

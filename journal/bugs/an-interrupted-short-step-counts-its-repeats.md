@@ -14,12 +14,11 @@ script has cleared them. Unless it takes another batch first, its passes are the
 **Test.** `tests/pytorch/test_interrupted_short_step.py`, which interrupts each pass at three places.
 
 **Cost.** Between the repeats and the first real gradient, that one `.grad` is zeros and not `None`, or clearing it would not show.
-A script that takes its batches ahead, and throws away a part of a short step's gradient without making those passes again, loses as many more
-batches of that step as it has repeats. The gradients of a sharded model are not watched.
+The gradients of a sharded model are not watched.
 
 **Attack.** 48 random scripts of one worker, with several interrupts in a step, clipping between passes, extra forward passes and sparse gradients. A model with only
-sparse gradients was not watched, and now is: `test_the_repeats_of_a_sparse_gradient_are_taken_back`. By reading, the cost above also falls on a script that
-clears `.grad` and retries only the pass that failed. Such a script throws away earlier batches in any step.
+sparse gradients was not watched, and now is: `test_the_repeats_of_a_sparse_gradient_are_taken_back`. A script that
+clears `.grad` and retries only the pass that failed lost batches by this fix, which [is mended](a-retried-pass-loses-later-batches.md).
 
 A second attack had three workers with unequal last steps, each interrupted at another pass, with dense and sparse gradients, and with batches taken ahead.
 Every sample counted once. The audit's seed 23 passes.

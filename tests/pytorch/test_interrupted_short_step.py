@@ -133,3 +133,32 @@ def test_a_script_that_makes_no_pass_of_a_repeat_loses_no_real_batch(start):
                 optimizer_of(model).step()
                 optimizer_of(model).zero_grad()
         assert model.module.weight[:7].tolist() == [-1] * 7
+
+
+@pytest.mark.parametrize("set_to_none", [True, False])
+@pytest.mark.parametrize("clears", [True, False])
+@pytest.mark.parametrize("ahead", [0, 4], ids=["each in turn", "all first"])
+@pytest.mark.parametrize("real", [1, 2, 3])
+def test_a_script_that_retries_only_the_pass_that_failed_loses_no_later_batch(
+    start, real, ahead, clears, set_to_none
+):
+    """As under DDP, it loses the batches whose gradients it clears."""
+    places = [(at, stop) for at in range(4) for stop in ("forward", "backward")]
+    with start(1) as (model,):
+        loader = Loader(model, DataLoader(Stream(range(4 + real))), accumulation=4)
+        for epoch in loader.epochs(len(places)):
+            batches, model.module.weight.data[:] = iter(loader), 0
+            for stops in ({}, dict([places[epoch]])):
+                held = [*islice(batches, ahead)]
+                for index in range(4):
+                    held += islice(batches, index == len(held))
+                    try:
+                        make_pass(model, held[index], index == 3, stops.get(index))
+                    except Interrupt:
+                        optimizer_of(model).zero_grad(set_to_none) if clears else None
+                        make_pass(model, held[index], index == 3)
+                optimizer_of(model).step()
+                optimizer_of(model).zero_grad(set_to_none)
+            assert [*batches] == []
+            kept = [-(at >= places[epoch][0] or not clears) for at in range(4 - real, 4)]
+            assert model.module.weight[4 : 4 + real].tolist() == kept, places[epoch]

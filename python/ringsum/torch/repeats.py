@@ -2,7 +2,8 @@
 
 They come first. Usually their passes are over when the script takes the first real batch. If it
 takes its batches ahead, its passes are counted instead, once it is seen to make one for each batch.
-So they are if it clears `.grad` and makes the step's passes again, as it does after Ctrl-C.
+So they are if it clears `.grad` and makes the step's passes again, as it does after Ctrl-C. It may
+instead go on from the pass that failed, which shows only at the step's last pass.
 """
 
 from collections.abc import Callable, Sequence
@@ -41,6 +42,10 @@ class Repeats:
         """This step's batches so far, and whether it took one before the last one's pass."""
         self._taking_back: tuple[int, Callable[[], None]] | None = None
         """After how many passes, and how."""
+        self._thrown_away = 0
+        """This step's passes whose gradients the script has cleared."""
+        self._aside: dict[Tensor, Tensor] = {}
+        """The gradient of later passes, which are on repeats only if it has begun again."""
         self._witness: _Witness | None = None
         self._layout = torch.strided
         """Of the witness's gradient. A sparse one would turn dense if added to dense zeros."""
@@ -54,6 +59,7 @@ class Repeats:
 
     def end_step(self) -> None:
         self._is_short, self._is_due, self._taking_back, self._witness = False, False, None, None
+        self._thrown_away, self._aside = 0, {}
 
     def note_batch(self) -> None:
         """A script that has cleared its gradients, and takes another batch, repeats no pass."""
@@ -61,6 +67,7 @@ class Repeats:
         self._taken += 1
         if self._has_cleared():
             self._watch(None)
+            self._aside = {}
 
     def take_back(self, repeats: int, forget: Callable[[], None]) -> None:
         """The script has had so many, and now takes a real batch."""
@@ -72,6 +79,8 @@ class Repeats:
 
     def note_gradient(self, leaf: Tensor, only_accumulates: bool) -> None:
         self._has_gradient |= only_accumulates
+        if self._aside and not only_accumulates and self._passes + 1 < self._batches:
+            self._put_back()
         if self._is_short and leaf.grad is not None and private.is_plain(leaf):
             self._layout = leaf.grad.layout
             self._watch(leaf)
@@ -80,19 +89,34 @@ class Repeats:
         self._passes, self._has_gradient = self._passes + self._has_gradient, False
         if self._has_cleared():
             self._watch(None)
+            self._thrown_away, self._aside = self._thrown_away + self._passes, {}
             self._passes, self._is_due = 0, self._taking_back is not None
-        if self._is_due and self._taking_back and self._passes == self._taking_back[0]:
+        if not (self._is_due and self._taking_back):
+            return
+        repeats, forget = self._taking_back
+        if self._passes == repeats:
             self._is_due = False
-            self._forget(self._taking_back[1])
+            self._forget(forget, keeps=self._thrown_away > 0)
+        elif 0 < self._passes == repeats - self._thrown_away:
+            self._forget(forget)  # These were repeats, wherever it went on.
+
+    def _put_back(self) -> None:
+        """Too few passes have come for the script to have begun again."""
+        with torch.no_grad():
+            while self._aside:
+                leaf, gradient = self._aside.popitem()
+                leaf.grad = gradient if leaf.grad is None else leaf.grad.add_(gradient)
 
     def _has_cleared(self) -> bool:
         if self._witness is None or self._witness.is_untouched():
             return False
         return all(map(_is_clear, self._summed))
 
-    def _forget(self, forget: Callable[[], None]) -> None:
+    def _forget(self, forget: Callable[[], None], *, keeps: bool = False) -> None:
         leaf = self._witness.leaf if self._witness else None
         self._watch(None)
+        if keeps:
+            self._aside = {x: x.grad.detach().clone() for x in self._summed if x.grad is not None}
         forget()
         self._watch(leaf)
 

@@ -5,7 +5,7 @@ from itertools import count
 
 import pytest
 import test_right_data
-from ringsum.torch import Loader
+from ringsum.torch import Loader, Unsupported
 from test_right_data import Shuffled, train
 from test_right_data_variants import is_open
 from torch.utils.data import DataLoader, DistributedSampler
@@ -98,15 +98,32 @@ def test_a_break_at_the_last_batch_ends_the_epoch_and_a_kept_iterator_may_end_th
     assert not owed[0]
 
 
-@is_open("it makes the very calls of a script that loops over range(loader.epoch, n)")
-def test_a_script_that_logs_the_loaders_epoch_and_counts_by_a_constant_loses_no_epoch(start):
-    state, steps = last_steps_state(start), []
-    with start(1) as (model,):
-        (loader := Loader(model, DataLoader(range(2)))).load_state_dict(state)
-        print("resumed in epoch", loader.epoch)
-        for _ in range(state["steps"] // 2, 2):
-            steps += [train(model, batch) for batch in loader]
-    assert len(steps) == 2
+ALIKE = is_open("in every run, it makes the calls of a script that loops over range(loader.epoch, n)")
+
+
+@pytest.mark.parametrize("kind", ["plain", "stream"])
+@pytest.mark.parametrize("logs", ["on resuming", pytest.param("always", marks=ALIKE)])
+def test_a_script_that_logs_the_loaders_epoch_and_counts_by_a_constant_loses_no_epoch(
+    start, logs, kind
+):
+    """It is refused before any step, also if it has been resumed from mid-epoch before."""
+
+    def run(state=None):
+        with start(1) as (model,):
+            loader, _ = make(model, kind)
+            if state:
+                loader.load_state_dict(state)
+            if state or logs == "always":
+                print("in epoch", loader.epoch)
+            epochs = range(state["steps"] // 2 if state else 0, 2)
+            try:
+                return [train(model, x) or loader.state_dict() for _ in epochs for x in loader]
+            except Unsupported as error:
+                assert "loader.epochs(n)" in str(error) and not model.module.weight.any()
+                return None
+
+    steps = run(run(run()[0])[0])
+    assert steps is None or len(steps) == 2
 
 
 @is_open("it makes the very calls of a script that has run the epoch's end after its break")

@@ -28,7 +28,7 @@ leaves `epochs()` and only then saves runs that end again, as it would from any 
 
 **Given up.** Each pair makes the same calls in the same order, and needs opposite answers.
 
-- `for e in range(loader.epoch, n)`, and a script that logs `loader.epoch` and then counts from `step // 1000`, with no
+- `for e in range(loader.epoch, n)`, and a script that logs `loader.epoch` [in every run](a-logged-epoch-loses-an-epoch.md) and then counts from `step // 1000`, with no
   `set_epoch`. The second loses an epoch. Refusing both would refuse the documented loop. An `int` that notes its use
   does not help, since `range` calls no method of one, and neither do `%d` and `json`. An object with `__index__` shows
   `range`, but was tried and breaks `json`, `Generator.manual_seed` and `torch.load` of a checkpoint that holds it. The old bug was worse, since it met the documented loop. Test:

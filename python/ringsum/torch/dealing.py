@@ -238,6 +238,8 @@ class Dealer:
         """The script has not said which epoch is its last, so any may be."""
         self.repeated_calls: list[int] = []
         """For a restarted worker: the set-up's calls that have come again at an epoch's top."""
+        self.counts_apart = False
+        """The job began its first epoch without asking which that was, and so counts them."""
 
     @property
     def workers(self) -> list[str]:
@@ -375,6 +377,7 @@ class Dealer:
             "first_miss": dict(self._first_miss),
             "unproven": sorted(self._unproven),
             "repeated_calls": list(self.repeated_calls),
+            "counts_apart": self.counts_apart,
             "tries": [list(each) for each in self._tries.items()],
             "misses": [list(each) for each in self._misses.items()],
             "voids": self._voids,
@@ -403,6 +406,7 @@ class Dealer:
         self._misses, self.surplus = dict(state["misses"]), state["surplus"]
         self._unproven, self._voids = set(state.get("unproven", ())), state.get("voids", 0)
         self.repeated_calls = list(state.get("repeated_calls", ()))
+        self.counts_apart = state.get("counts_apart", False)
 
     def _next_workers(self) -> list[str]:
         latest = max(self._last_seen.values())

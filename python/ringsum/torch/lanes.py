@@ -105,6 +105,8 @@ class Lanes:
         self.is_open_ended = False
         self.repeated_calls: list[int] = []
         """For a restarted worker: the set-up's calls that have come again at an epoch's top."""
+        self.counts_apart = False
+        """The job began its first epoch without asking which that was, and so counts them."""
         self._has_waited = False
         self.last_order: int | None = None
         """The `order` of the epoch before."""
@@ -308,6 +310,7 @@ class Lanes:
             "last_order": self.last_order,
             "workers": [*self.workers],
             "repeated_calls": [*self.repeated_calls],
+            "counts_apart": self.counts_apart,
             "arrivals": sorted(self._arrivals),
         }
 
@@ -318,6 +321,7 @@ class Lanes:
         self.last_order, self._arrivals = state.get("last_order"), {*state.get("arrivals", ())}
         self.repeated_calls = [*state.get("repeated_calls", ())]
         self._longest = dict(state.get("longest", {}))
+        self.counts_apart = state.get("counts_apart", False)
 
     def _start_epoch(self, done: int = 0) -> None:
         """`done` batches are left out, as if they had been handed round by rank."""

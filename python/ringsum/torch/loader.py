@@ -254,6 +254,8 @@ class Loader:
         self._epoch_has_ended, self._is_look = False, not self._model._replica.started
         self._epoch_of_step = epoch = self._dealer.epoch
         self._check_top(epoch)
+        if not (epoch or self._loads or self._joined_late):
+            self._dealer.counts_apart = not self._is_asked
         # Zero may be a script that never calls set_epoch(), which gets a new order all the same.
         if isinstance(self._dealer, Dealer) and (told := getattr(self._distributed, "epoch", 0)):
             self._dealer.set_epoch(told)
@@ -453,8 +455,8 @@ class Loader:
                 return True
             if told == ended + 1 and not (reader and reader.counts):
                 return False
-        # With `len()` it may have worked out a count of its own, and read ours only to log it.
-        counts_by_ours = self._is_asked and not self._is_measured
+        # It may have a count of its own, as by `len()`, and read ours only to log it.
+        counts_by_ours = self._is_asked and not (self._is_measured or dealer.counts_apart)
         return counts_by_ours or self._model._progress.passes is not None or None
 
     def _check_iterator(self) -> None:

@@ -98,7 +98,9 @@ def test_a_break_at_the_last_batch_ends_the_epoch_and_a_kept_iterator_may_end_th
     assert not owed[0]
 
 
-ALIKE = is_open("in every run, it makes the calls of a script that loops over range(loader.epoch, n)")
+ALIKE = is_open(
+    "in every run, it makes the calls of a script that loops over range(loader.epoch, n)"
+)
 
 
 @pytest.mark.parametrize("kind", ["plain", "stream"])

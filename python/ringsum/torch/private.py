@@ -428,7 +428,7 @@ def version(tensor: Tensor) -> int:
 
 def is_traced() -> bool:
     """Whether a compiler or `torch.func` is making the call, with tensors of its own."""
-    if torch.compiler.is_compiling() or torch.jit.is_tracing():
+    if torch.compiler.is_compiling() or torch._C._is_tracing():
         return True
     return torch._C._are_functorch_transforms_active()
 
@@ -439,7 +439,8 @@ def set_call_hooks(layer: torch.nn.Module, hooks: Sequence[Callable[..., None]] 
     A handle would give them a new key each time, and a compiler would begin again for each key.
     """
     tables: list[Any] = [layer._forward_pre_hooks, layer._forward_hooks]
-    for at, table in enumerate([*tables, layer._forward_hooks_always_called]):
+    tables.append(layer._forward_hooks_always_called)
+    for at, table in enumerate(tables):
         if hooks is None:
             table.pop(-1, None)
         else:

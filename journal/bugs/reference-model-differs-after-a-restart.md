@@ -1,6 +1,6 @@
 # A second model that was loaded after wrapping differed after a restart
 
-**Fixed** for a second model, and for plain and flat clones. **Given up** for other copies.
+**Fixed** for a second model, and for plain, flat and sharded clones. **Given up** for other copies.
 
 ## How it showed
 
@@ -19,8 +19,14 @@ those that `torch.load` read or the model was asked to load are passed over, as 
 
 A clone is known by its number of values, so it may be flat, or be `parameters_to_vector`.
 
-**Given up:** a copy that is sharded, transposed, a part or in NumPy, and a loop whose top ringsum does not see. The search was widened as far as values
-can be matched, and `gc` does not list arrays at all. To watch reads of the parameters in a restart's set-up would refuse every script that logs
+A sharded clone, or a sharded second model, is known by this process's part. It used to be read in silence, and the cause was only that its size was taken for the
+whole's: `test_a_restart_that_clones_its_shards_is_refused_if_it_reads_them`.
+
+**Open:** a copy that is gathered from shards, or transposed. Either could be matched by one more sample, which has not been tried.
+
+**Given up:** a copy that is a part or in NumPy, and a loop whose top ringsum does not see. A search for arrays among the referents of every object was tried. It finds
+globals, but misses a function's local dict of them, and also finds what a loop that logs histograms of a bfloat16 model leaves behind. So to raise would bar that script's
+restarts. An array cannot be made to raise when read: with its `dtype` changed, `np.save` and `tobytes` still pass. To watch reads of the parameters in a restart's set-up would refuse every script that logs
 their norms or histograms there, since `p.detach().numpy()` is the same call for both. Without a top, a clone of the set-up is like one of the first turn.
 
 ## Test

@@ -89,10 +89,12 @@ class Copies:
         """Whenever the set-up goes on with a model that may have been fetched anew."""
         names = {parameter: name for name, parameter in self._parameters.items() if joined_late}
         for parts in (*self._vectors, *([parameter] for parameter in names)):
-            ends = [*accumulate(part.numel() for part in parts)]
-            for part, end in zip(parts, ends, strict=True):
-                if part in names:
-                    place = slice(end - part.numel(), end)
+            # The copy of a sharded one keeps this process's part in a plain tensor.
+            sizes = [private.local(part).numel() for part in parts]
+            ends = [*accumulate(sizes)]
+            for part, size, end in zip(parts, sizes, ends, strict=True):
+                if part in names and size:
+                    place = slice(end - size, end)
                     self._given.setdefault(ends[-1], []).append((names[part], place, _sample(part)))
 
     def note_loop(self, tracked: Iterable[Any], innocent: Iterable[Any]) -> None:

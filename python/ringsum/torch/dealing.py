@@ -334,6 +334,15 @@ class Dealer:
         self._start_pass(_Deal(0, self._founders), position)
         self._is_order_open = True
 
+    def recount(self, steps: int) -> None:
+        """After `resume`, if a framework counts otherwise. The place in the data stays."""
+        self.steps, self._last_seen = steps, dict.fromkeys(self._founders, steps)
+        # The framework's short step has moved.
+        if self.position:
+            self._deal_the_rest(self._founders, may_wait=False)
+        else:
+            self._start_pass(self._deal)
+
     def resume(self, state: Mapping[str, Any]) -> None:
         """From a checkpoint, which other workers may have made, with other batches."""
         ours = self.rules

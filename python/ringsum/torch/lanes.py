@@ -52,6 +52,17 @@ class Layout:
     """The attributes in which a ranked sampler keeps the number of workers, and what follows."""
     digest: int
     """Of rank 0's first batches, or of how a stream is cut into them."""
+    batch_size: int = dataclasses.field(default=0, compare=False)
+    """If the loader has one."""
+
+    def in_batches_of(self, other: "Layout", count: int) -> int:
+        """So many of our batches as the other's, as far as their sizes can be told."""
+        if self.batch_size and other.batch_size:
+            return count * self.batch_size // other.batch_size
+        ours, theirs = (
+            (x.batches or 0) * (1 if x.kind == "whole" else len(x.ranks)) for x in (self, other)
+        )
+        return count * theirs // ours if ours and theirs else count
 
     @property
     def is_named(self) -> bool:
@@ -270,6 +281,10 @@ class Lanes:
         self.position = position
         self._note_reseeds()
 
+    def recount(self, steps: int) -> None:
+        """After `resume`, if a framework counts otherwise. The place in the data stays."""
+        self.steps = steps
+
     def resume(self, state: Mapping[str, Any], can_name: Callable[[Layout], bool]) -> None:
         """From a checkpoint, which other workers may have made. Ours `can_name` their batches."""
         ours, founders = self._ours, sorted(self._ours.ranks, key=by_number)
@@ -284,12 +299,12 @@ class Lanes:
         elif theirs != ours:
             logger.warning(
                 "the checkpoint's epoch had other workers or batches, which cannot be named again. "
-                "The rest of it is as long as it was, and may repeat some samples and miss others"
+                "It goes on at the same share, and may repeat some samples and miss others"
             )
             self._lost += sum(map(self._lag, self.plan))
-            scaled = self.length and self.length * len(theirs.ranks) // len(ours.ranks)
-            self.length = ours.batches or scaled
-            self._start_epoch(self._front * len(theirs.ranks))
+            whole = theirs.in_batches_of(ours, (self.length or 0) * len(theirs.ranks))
+            self.length = ours.batches or whole // len(ours.ranks) or None
+            self._start_epoch(theirs.in_batches_of(ours, self._front * len(theirs.ranks)))
             self.position = position
             for task in self.plan:
                 task.is_inexact = True

@@ -338,8 +338,14 @@ class Loader:
 
     def _resume_in(self, epoch: int, position: int = 0) -> None:
         """For a framework's checkpoint, whose epochs may have been of another length."""
+        dealer = self._dealer
         if self.has_length:
-            self.resume_at(epoch * self.steps_per_epoch + position)
+            steps = epoch * self.steps_per_epoch + position
+            # A limit ends the data's epoch with the framework's.
+            is_kept = self._loads and not (dealer._limit and dealer.epoch != epoch)
+            if is_kept and steps != dealer.steps and not (self._has_dealt or self._joined_late):
+                dealer.recount(steps)
+            self.resume_at(steps)
         elif not (self._loads or self._joined_late):
             self.resume_at(position)
             self._dealer.epoch = epoch
@@ -586,6 +592,8 @@ class Loader:
         assert reader is not None
         if self._tail == "fixed":
             lanes.order = lanes.epoch
+            if lanes.position and self.has_length:
+                reader.keep_order(lanes.epoch, is_told=not lanes.steps % self.steps_per_epoch)
         elif not lanes.position or lanes.order is None:
             lanes.order = reader.order if lanes.layout.is_named or reader.counts else None
         task = lanes.task_of(self._name)
@@ -764,8 +772,8 @@ class EndlessLoader(Loader):
         epochs, position = divmod(dealer.steps, dealer.steps_per_epoch)
         if not position and dealer.epoch < epochs:
             logger.warning(
-                "faults have cost the run %.3g of its %d epochs of data, since its number of steps "
-                "is fixed. A run that resumes goes on with those samples",
+                "faults have cost the run %.3g of its %d epochs of data, or a resume has, since "
+                "its number of steps is fixed. A run that resumes goes on with those samples",
                 *(epochs - self.progress, epochs),
             )
 

@@ -11,6 +11,7 @@ import zlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from functools import cached_property, partial
 from itertools import chain, islice, takewhile, tee
 from typing import Any
@@ -101,6 +102,8 @@ class Reader:
     def agree(self, collectives: Collectives, accumulation: int, is_whole: bool | None) -> Layout:
         """A restarted worker is given the first workers' answers, and need not look itself."""
         ours: dict[str, Any] = {"accumulation": accumulation, "batches": self.length}
+        size = getattr(self._loader, "batch_size", None)
+        ours["batch_size"] = size if type(size) is int else 0
         ours |= {"own": self._own, "rows": 0, "ignores": None, **_NOT_SEEN}
         if self.sampler is None:
             cut = [getattr(self._loader, name, None) for name in ("batch_size", "num_workers")]
@@ -118,7 +121,15 @@ class Reader:
         if layout.batches == 0:
             raise ValueError("the loader has too few batches for a step")
         self.counts = next(iter(theirs.values()))["counts"] if layout.is_repeatable else 0
-        return layout
+        return replace(layout, batch_size=max(each["batch_size"] for each in theirs.values()))
+
+    def keep_order(self, epoch: int, *, is_told: bool) -> None:
+        """A framework sets the next epoch at its own epoch's start, which a fault puts in our pass.
+
+        It `is_told` then, though it may not show that. A worker that takes a copy is told later.
+        """
+        if self._order is not _END and (is_told or self.order != self._order):
+            self.set_epoch(epoch if self._order is None else self._order)
 
     def can_name(self, layout: Layout) -> bool:
         """Whether the sampler gives the batches that it gave to a checkpoint's workers."""
@@ -143,7 +154,7 @@ class Reader:
             at = task.next if next(names, _END) is _END else at + 1
             if time.monotonic() > deadline:
                 break
-        self._sought = lane, at, names
+        self._sought, self._order = (lane, at, names), self.order
         return at == task.next
 
     def read_towards(
@@ -209,6 +220,8 @@ class Reader:
         self._unloaded: Iterator[Any] = iter(())
         self._names: list[Any] = []
         self._batches: list[Any] = []
+        self._order: Any = _END
+        """As it was when this pass was last read, if it has been."""
         self.is_anew = False
         self._put_back()
 
@@ -221,7 +234,7 @@ class Reader:
                 self._batches.append(name)
             self._names.append(self._next + len(self._names) if self.sampler is None else name)
         self._batches += islice(self._unloaded, max(0, batches - len(self._batches)))
-        self._place = place
+        self._place, self._order = place, self.order
 
     def _passed(self, lanes: Lanes, task: Task) -> int | None:
         """The task's batches since the last look, unless it has to be opened again."""

@@ -1,0 +1,131 @@
+"""The data keeps its place through a resize, and while a framework's epochs run ahead of it."""
+
+import random
+from collections import Counter
+from itertools import islice
+
+import pytest
+import test_right_data
+from ringsum.torch import Loader
+from ringsum.torch.loader import EndlessLoader
+from test_right_data import Stream, train
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
+
+start = test_right_data.start
+
+
+def endless(model, plain, accumulation=1):
+    settings = {"accumulation": accumulation, "sharding": "padded", "is_whole": True}
+    loader = EndlessLoader(model.collectives, plain, **settings)
+    loader.follow(model)
+    return loader
+
+
+def counted_in(steps, model, loader):
+    """The samples that counted."""
+    counted, batches = [], iter(loader)
+    for _ in range(steps):
+        for index in reversed(range(loader._dealer.batch_count)):
+            batch, model.require_backward_grad_sync = next(batches), not index
+            model(batch).backward() if index else train(model, batch)
+        counted += loader.counted
+    return counted
+
+
+@pytest.mark.parametrize("accumulation", [1, 2])
+@pytest.mark.parametrize("is_listed", [False, True], ids=["plain", "list"])
+@pytest.mark.parametrize(("before", "after"), [(2, 3), (3, 2), (2, 2)])
+def test_a_frameworks_count_does_not_move_the_place_that_was_loaded(
+    job, start, before, after, is_listed, accumulation
+):
+    """On as many workers, Lightning has stopped in mid-epoch, and resumes in the next."""
+
+    def run(workers, state=None):
+        def work(rank):
+            sampler = DistributedSampler(range(30), workers, rank)
+            order = {"batch_sampler": [[x] for x in range(30)]} if is_listed else {}
+            plain = DataLoader(range(30), **order or {"sampler": sampler})
+            loader = endless(models[rank], plain, accumulation)
+            if state is None:
+                steps = loader.steps_per_epoch + 2
+                return counted_in(steps, models[rank], loader), loader.state_dict()
+            loader.load_state_dict(state)
+            loader._resume_in(*(place := (2, 0) if before == after else (1, 2)))
+            assert loader.place() == place
+            counted = []
+            while loader._dealer.epoch == 1:
+                counted += counted_in(1, models[rank], loader)
+            return counted, None
+
+        with start(workers) as models:
+            results = job.each(range(workers), work)
+        return [sample for counted, _ in results for sample in counted], results[0][1]
+
+    first, state = run(before)
+    assert Counter(first + run(after, state)[0]) == dict.fromkeys(range(30), 2)
+
+
+class Cut:
+    """It cuts its batches from the order as it goes."""
+
+    def __init__(self):
+        self.set_epoch(0)
+
+    def set_epoch(self, epoch):
+        self.epoch, self.order = epoch, random.Random(epoch).sample(range(12), 12)
+
+    def __len__(self):
+        return 12
+
+    def __iter__(self):
+        return (self.order[at] for at in range(12))
+
+
+class CutStream(Cut, IterableDataset):
+    def set_epoch(self, epoch):
+        self.order = random.Random(epoch).sample(range(12), 12)
+
+
+@pytest.mark.parametrize("kind", ["sampler", "stream"])
+def test_a_framework_does_not_reshuffle_an_epoch_that_a_fault_has_made_late(start, kind):
+    source, counted = Cut() if kind == "sampler" else CutStream(), []
+    plain = DataLoader(range(12), sampler=source) if kind == "sampler" else DataLoader(source)
+    with start(1) as (model,):
+        loader = endless(model, plain)
+        for epoch in range(3):
+            source.set_epoch(epoch)
+            for batch in islice(loader, 12):
+                model._is_idle = model.step in (2, 4, 6, 8, 10)
+                train(model, batch)
+                counted += batch.tolist() * len(loader.counted)
+    assert sorted(counted[:12]) == sorted(counted[12:24]) == [*range(12)]
+
+
+@pytest.mark.parametrize("kind", ["trimmed", "list", "stream"])
+@pytest.mark.parametrize(("before", "after"), [((2, 2), (1, 4)), ((1, 4), (2, 2))])
+def test_a_resize_with_another_batch_size_goes_on_at_the_same_share(
+    job, start, before, after, kind
+):
+    def run(workers, size, state=None):
+        def work(rank):
+            sampler = DistributedSampler(range(48), workers, rank, drop_last=True)
+            batches = [[*range(at, at + size)] for at in range(0, 48, size)]
+            plain = {
+                "trimmed": DataLoader(range(48), size, sampler=sampler),
+                "list": DataLoader(range(48), batch_sampler=batches),
+                "stream": DataLoader(Stream(range(rank, 48, workers)), size),
+            }[kind]
+            loader, seen = Loader(models[rank], plain), []
+            if state:
+                loader.load_state_dict(state)
+            for batch in islice(loader, None if state else 4):
+                train(models[rank], batch)
+                seen += batch.tolist() * bool(loader.counted)
+            return seen, loader.state_dict()
+
+        with start(workers) as models:
+            results = job.each(range(workers), work)
+        return [sample for seen, _ in results for sample in seen], results[0][1]
+
+    first, state = run(*before)
+    assert sorted(first + run(*after, state)[0]) == [*range(48)]

@@ -3,11 +3,14 @@
 import random
 from collections import Counter
 from itertools import islice
+from types import SimpleNamespace
 
 import pytest
 import test_right_data
-from ringsum.torch import Loader
+from ringsum.torch import Loader, Unsupported
+from ringsum.torch.lanes import Lanes
 from ringsum.torch.loader import EndlessLoader
+from ringsum.torch.reading import Reader
 from test_right_data import Stream, train
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
@@ -129,3 +132,34 @@ def test_a_resize_with_another_batch_size_goes_on_at_the_same_share(
 
     first, state = run(*before)
     assert sorted(first + run(*after, state)[0]) == [*range(48)]
+
+
+@pytest.mark.parametrize("is_seeded", [False, True])
+@pytest.mark.parametrize("kind", ["own", "whole"])
+def test_a_restart_whose_sampler_has_another_order_counts_that_or_is_refused(kind, is_seeded):
+    """Its list was shuffled once, as it was made."""
+
+    def reader(seed):
+        return Reader(DataLoader(range(12), sampler=random.Random(seed).sample(range(12), 12)), 1)
+
+    def recall(said, _):
+        answers.append(said)
+        return {"w0": answers[0]}
+
+    answers, is_whole = [], kind == "whole"
+    set_up = SimpleNamespace(is_complete=False, ring=None)
+    collectives = SimpleNamespace(_set_up=set_up, gather_bytes=recall, name="w0")
+    lanes = Lanes(reader(0).agree(collectives, 1, is_whole), 1, False)
+    assert lanes.layout.kind == kind
+    lanes.skip(5)
+    set_up.is_complete, restarted = True, reader(0 if is_seeded else 1)
+    if is_whole and not is_seeded:
+        with pytest.raises(Unsupported, match="Seed"):
+            restarted.agree(collectives, 1, is_whole)
+        return
+    restarted.agree(collectives, 1, is_whole)
+    restarted.look(lanes, lanes.plan[0], 1)
+    assert restarted.is_anew != is_seeded
+    lanes.cut_epoch_short()
+    restarted.look(lanes, lanes.plan[0], 1)
+    assert not restarted.is_anew

@@ -27,7 +27,7 @@ logger = logging.getLogger("ringsum")
 
 LAST, RESTARTED, ANEW = 1, 2, 3
 """A worker's note in a step: it has no batch after these, it is a new process and gives none, or
-these are of a stream that may have another order than it had."""
+these are of a lane that may have another order than it had."""
 SEEKING = 3
 """Of a named sampler, which is never `ANEW`: it gives none, and is on its way to the next."""
 NOTE_FLOATS = 96

@@ -70,8 +70,12 @@ class Reader:
         """Whether the stream is next opened by reading up to its place, and not with another seed.
         By default it is, unless it says that it may begin again."""
         self.is_anew = False
-        """The stream was opened in mid-epoch in another order, so its batches only stand in for
+        """It was opened in mid-epoch in another order, so its batches only stand in for
         those that it owed."""
+        self._is_reordered = False
+        """The sampler has another order than in this worker's first process."""
+        self._order: Any = _END
+        """Its `order` when this pass was last read, if it has been."""
         self._spare: list[Any] = []
         self._place: tuple[int, str, int] | None = None
         self._sought: tuple[tuple[int, str], int, Iterator[Any]] | None = None
@@ -100,7 +104,7 @@ class Reader:
             self._seeded.epoch = epoch
 
     def agree(self, collectives: Collectives, accumulation: int, is_whole: bool | None) -> Layout:
-        """A restarted worker is given the first workers' answers, and need not look itself."""
+        """A restarted worker is given the first workers' answers, and looks only at its own order."""
         ours: dict[str, Any] = {"accumulation": accumulation, "batches": self.length}
         size = getattr(self._loader, "batch_size", None)
         ours["batch_size"] = size if type(size) is int else 0
@@ -114,6 +118,7 @@ class Reader:
             ours["rows"] = shards.digest(self._loader.dataset) if is_sized else 0
             if (indices := ours.pop("indices")) and is_whole is None and self._ranked is None:
                 ours["ignores"] = shards.ignores_first(self._loader, indices)
+        has_looked = not collectives._set_up.is_complete
         theirs, workers = compare(collectives, ours)
         if any(each["accumulation"] != accumulation for each in theirs.values()):
             raise Unsupported("the workers' loaders differ in accumulation")
@@ -121,7 +126,20 @@ class Reader:
         if layout.batches == 0:
             raise ValueError("the loader has too few batches for a step")
         self.counts = next(iter(theirs.values()))["counts"] if layout.is_repeatable else 0
+        if layout.is_repeatable and not has_looked and collectives.name in theirs:
+            self._check_order(layout, collectives.name, theirs[collectives.name]["first"])
         return replace(layout, batch_size=max(each["batch_size"] for each in theirs.values()))
+
+    def _check_order(self, layout: Layout, worker: str, first: int) -> None:
+        """One that is shuffled once, as it is made, looks repeatable within a process."""
+        rank = layout.ranks[worker] if layout.kind == "ranked" else None
+        sizes = layout.sizes if layout.kind == "ranked" else {}
+        self._is_reordered = shards.in_a_child(lambda: self._digest(1, sizes, rank)) != first
+        if self._is_reordered and layout.is_named:
+            raise Unsupported(
+                f"{worker} cannot restart, since its sampler has another order than it had, and "
+                "its share would overlap the others'. Seed it alike in every process"
+            )
 
     def keep_order(self, epoch: int, *, is_told: bool) -> None:
         """A framework sets the next epoch at its own epoch's start, which a fault puts in our pass.
@@ -220,8 +238,7 @@ class Reader:
         self._unloaded: Iterator[Any] = iter(())
         self._names: list[Any] = []
         self._batches: list[Any] = []
-        self._order: Any = _END
-        """As it was when this pass was last read, if it has been."""
+        self._order = _END
         self.is_anew = False
         self._put_back()
 
@@ -263,6 +280,13 @@ class Reader:
             return
         if lanes.layout.is_named:
             lanes.forecast = self.length
+        # An epoch that it reads from the start has each batch once, in whatever order.
+        self.is_anew = self._is_reordered = self._is_reordered and task.next > 0
+        if self.is_anew:
+            logger.warning(
+                "this worker's sampler has another order than before its restart. It may repeat "
+                "samples of this epoch, and loader.lost counts the batches it owed. Seed it"
+            )
 
         def names() -> Iterator[Any]:
             """A DataLoader draws its own seed before its sampler draws any."""

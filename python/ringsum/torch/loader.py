@@ -257,6 +257,8 @@ class Loader:
         self._epoch_has_ended, self._is_look = False, not self._model._replica.started
         self._epoch_of_step = epoch = self._dealer.epoch
         self._check_top(epoch)
+        if not (epoch or self._loads or self._joined_late):
+            self._dealer.counts_apart = not self._is_asked
         # Zero may be a script that never calls set_epoch(), which gets a new order all the same.
         if isinstance(self._dealer, Dealer) and (told := getattr(self._distributed, "epoch", 0)):
             self._dealer.set_epoch(told)
@@ -278,6 +280,7 @@ class Loader:
         finally:
             self._is_iterating = self._is_saved_open = False
             self._model._refusal = None
+            self._model._buffer_sync.undo.hook(is_on=False)
             if self._reader is not None and self._epoch_has_ended:
                 self._reader.close()
             self._end_look()
@@ -338,8 +341,14 @@ class Loader:
 
     def _resume_in(self, epoch: int, position: int = 0) -> None:
         """For a framework's checkpoint, whose epochs may have been of another length."""
+        dealer = self._dealer
         if self.has_length:
-            self.resume_at(epoch * self.steps_per_epoch + position)
+            steps = epoch * self.steps_per_epoch + position
+            # A limit ends the data's epoch with the framework's.
+            is_kept = self._loads and not (dealer._limit and dealer.epoch != epoch)
+            if is_kept and steps != dealer.steps and not (self._has_dealt or self._joined_late):
+                dealer.recount(steps)
+            self.resume_at(steps)
         elif not (self._loads or self._joined_late):
             self.resume_at(position)
             self._dealer.epoch = epoch
@@ -455,8 +464,8 @@ class Loader:
                 return True
             if told == ended + 1 and not (reader and reader.counts):
                 return False
-        # With `len()` it may have worked out a count of its own, and read ours only to log it.
-        counts_by_ours = self._is_asked and not self._is_measured
+        # It may have a count of its own, as by `len()`, and read ours only to log it.
+        counts_by_ours = self._is_asked and not (self._is_measured or dealer.counts_apart)
         return counts_by_ours or self._model._progress.passes is not None or None
 
     def _check_iterator(self) -> None:
@@ -586,6 +595,8 @@ class Loader:
         assert reader is not None
         if self._tail == "fixed":
             lanes.order = lanes.epoch
+            if lanes.position and self.has_length:
+                reader.keep_order(lanes.epoch, is_told=not lanes.steps % self.steps_per_epoch)
         elif not lanes.position or lanes.order is None:
             lanes.order = reader.order if lanes.layout.is_named or reader.counts else None
         task = lanes.task_of(self._name)
@@ -597,6 +608,8 @@ class Loader:
                 # Or it would be evicted, and its batch blamed for that.
                 if reader.seek(lanes, task, model.ring._step_timeout / 2):
                     real, is_last = reader.look(lanes, task, count)
+                    # The others must hear of another order, even if that costs an empty step.
+                    is_last &= task.is_inexact or not reader.is_anew
                     note = LAST if is_last else ANEW * reader.is_anew
                     mark = reader.mark() if real and self._name in lanes.markers else 0
             model._notes, model._is_empty = lanes.write(self._name, note, mark), not real
@@ -762,8 +775,8 @@ class EndlessLoader(Loader):
         epochs, position = divmod(dealer.steps, dealer.steps_per_epoch)
         if not position and dealer.epoch < epochs:
             logger.warning(
-                "faults have cost the run %.3g of its %d epochs of data, since its number of steps "
-                "is fixed. A run that resumes goes on with those samples",
+                "faults have cost the run %.3g of its %d epochs of data, or a resume has, since "
+                "its number of steps is fixed. A run that resumes goes on with those samples",
                 *(epochs - self.progress, epochs),
             )
 

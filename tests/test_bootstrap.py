@@ -5,13 +5,16 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from typing import Any
 
+import numpy as np
 import pytest
+import ringsum
 from ringsum.watch import Observer
 from support import until
-from threaded_job import SHAPES, Job, gradient
+from threaded_job import SHAPES, Job, crash, gradient
 from watching import look_until
 
 
@@ -160,3 +163,78 @@ def test_a_founder_that_was_evicted_with_no_model_does_not_hold_up_founding_anew
         until(lambda: "bootstrapped anew" in caplog.text)
         assert [other.result() for other in others] == [None] * 4
     assert loaded == [b"of w0's next life"] * 3
+
+
+def test_a_founder_that_is_still_loading_goes_on_though_the_other_has_closed(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    settings = {"workers": 2, "min_workers": 1, "same_start": True, "save_state": lambda: b"first"}
+
+    def load(_: bytes) -> None:
+        first.result()
+        deadline = time.monotonic() + 2  # Nothing shows that it has looked for w0, and gone on.
+        until(lambda: "has finished" in caplog.text or time.monotonic() > deadline)
+
+    first = job.start(lambda: job.join("w0", {}, load_state=len, **settings).close())
+    assert job.join("w1", {}, load_state=load, **settings).allreduce({}).members == ("w1",)
+
+
+EVICTED_IN_JOIN = """
+import os, signal, sys, ringsum
+model = [b"its own"]
+def save():
+    if model == [b"its own"]:
+        os.kill(os.getpid(), signal.SIGSTOP)
+    return model[0]
+settings = {"name": "w2", "workers": 3, "heartbeat_timeout": 2, "join_timeout": 60}
+settings |= {"save_state": save, "load_state": lambda first: model.insert(0, first)}
+with ringsum.join({}, sys.argv[1], state_dir=sys.argv[2], same_start=True, **settings) as ring:
+    assert model[0] == b"first"
+    assert ringsum.Collectives(ring).gather_bytes(b"", "call").keys() == {"w0", "w1"}
+    while len(ring.allreduce({}).members) < 3:
+        pass
+"""
+
+
+def test_a_collective_does_not_wait_for_a_founder_that_has_missed_the_first_model(job: Job) -> None:
+    """Only a step can give it a copy now, so each would wait for the other."""
+    settings = {"workers": 3, "same_start": True, "heartbeat_timeout": 2}
+    settings |= {"save_state": lambda: b"first", "load_state": len}
+
+    def work(ring: ringsum.Ring) -> None:
+        ringsum.Collectives(ring, timeout=30).gather_bytes(b"", "call")
+        while len(ring.allreduce({}).members) < 3:
+            pass
+
+    command = [sys.executable, "-c", EVICTED_IN_JOIN, job.coordinator.url, str(job.state_dir)]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as last:
+        try:
+            rings = job.each(["w0", "w1"], lambda name: job.join(name, {}, **settings))
+            os.waitpid(last.pid, os.WUNTRACED)
+            last.send_signal(signal.SIGCONT)
+            assert last.stderr and any("w2 evicted" in line for line in last.stderr)
+            job.each(rings, work)
+            assert last.wait() == 0
+        finally:
+            last.kill()
+
+
+def test_a_copy_in_step_0_does_not_go_through_the_scripts_set_up_twice(job: Job) -> None:
+    def set_up(name: str) -> tuple[ringsum.Ring, np.ndarray]:
+        weights = np.ones(4)
+        ring = job.join(name, {}, workers=2, min_workers=2, state=[weights], same_start=True)
+        weights *= 2
+        return ring, weights
+
+    def step(ring: ringsum.Ring) -> None:
+        while not ring.next_step:
+            with contextlib.suppress(ringsum.StepAborted, ringsum.StaleGradient):
+                ring.allreduce({})
+
+    (first, expected), (lost, _) = job.each(["w0", "w1"], set_up)
+    crash(lost)
+    stepping = job.start(step, first)
+    restart, weights = set_up("w1")
+    step(restart)
+    stepping.result()
+    assert [*weights] == [*expected]

@@ -158,3 +158,13 @@ def test_a_numpy_script_that_raises_after_the_last_step_is_not_excused(tmp_path,
     with launch(tmp_path, f"exec '{sys.executable}' train.py '{when}'", "-n3") as launcher:
         assert (launcher.wait(120) == 0) == (when == "in training")
     assert (tmp_path / "final").exists()
+
+
+@pytest.mark.parametrize("when", ["in training", "in its export"])
+def test_nor_is_one_that_catches_its_exception_and_exits_with_an_error(tmp_path, when):
+    """Its ring has been freed by the time that it exits."""
+    ending = "try:\n    sys.exit(main())\nexcept AssertionError:\n    pass\nsys.exit(1)\n"
+    (tmp_path / "train.py").write_text(RAISES.removesuffix("main()\n") + ending)
+    with launch(tmp_path, f"exec '{sys.executable}' train.py '{when}'", "-n3") as launcher:
+        assert launcher.wait(120) == (0 if when == "in training" else 1)
+    assert (tmp_path / "final").exists()

@@ -24,4 +24,13 @@ A worker that raises after the last step, for whatever reason of its own, gives 
 
 ## Attack on the last fix
 
-Only read. A forked child tells of nothing, since it has no ring. A script without PyTorch that catches its exception and calls `sys.exit(1)` before `finish()` still counts as a lost worker.
+Only read. A forked child tells of nothing, since it has no ring.
+
+## A caught exception
+
+That reader also saw that a script without PyTorch which catches its exception, and calls `sys.exit(1)` before `finish()`, still counted as a lost worker.
+It did, and the launcher exited 0. A process that exits now tells the launcher which round it had reached. If that is the job's last, its exit code counts.
+Test: `test_nor_is_one_that_catches_its_exception_and_exits_with_an_error`.
+
+It costs the excuse of a worker that exits so for a reason that is not its own, as by `sys.exit(143)` in a handler of SIGTERM after the last step.
+`os._exit` runs no handler, and counts as a kill does.

@@ -6,5 +6,3 @@ that were listed here now have files of their own.
 - One run under random faults raised `CallMismatch` in a script that makes the same calls everywhere. Several causes of a false mismatch have
   been fixed since, as in [a save](a-save-raises-a-false-mismatch.md) and [a replay](a-replay-skips-a-save-of-one-other.md), but none is shown to be that one.
 - [A joiner once had no state for 120 s](a-joiner-had-no-state.md).
-- Once, a worker that was frozen and evicted inside `join` waited out `join_timeout` for the state, while the others waited for it in the
-  `Loader`'s first gather. It then raised `JoinError`, and they went on.

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from ringsum import _core
 from ringsum.errors import Error, StepAborted, Unfinished
 from ringsum.exchanges import Wait, exchange, some_of
-from ringsum.ring import Ring, _open_rings
+from ringsum.ring import Ring, _open_rings, _rounds_reached
 
 logger = logging.getLogger("ringsum")
 
@@ -114,13 +114,15 @@ def tell_launcher(**facts: object) -> None:
 def find_finishers(verdicts: str) -> set[str]:
     """Those that found that the job had succeeded. None count, if they cannot have known better.
 
-    A script that raises after the last step is no lost worker: nobody does its work for it.
+    A script that raises after the last step is no lost worker: nobody does its work for it. Nor is
+    one that exits there, which is therefore among them.
     """
     told = [json.loads(line) for line in verdicts.splitlines()]
     ends = {each["round"] for each in told if "finished" in each}
     if any("damage" in each or each.get("raised_in") in ends for each in told):
         return set()
-    return {name for each in told for name in each.get("finished", ())}
+    exited = {each["worker"] for each in told if each.get("exited_in") in ends}
+    return exited.union(*(each.get("finished", ()) for each in told))
 
 
 def _note_crash(ring: Ring, error: BaseException | None) -> None:
@@ -185,3 +187,5 @@ def _finish_all() -> None:
         except Unfinished as error:
             logger.error("%s", error)
             fail_at_exit()
+    for name, round in [*_rounds_reached.items()]:  # Only the launcher learns the exit code.
+        tell_launcher(worker=name, exited_in=round)

@@ -75,7 +75,7 @@ class Ring:
         self._must_resume = core.must_resume() and not self.joined_late
         self._draft_is_checkpoint: bool | None = None
         """None unless a save is writing its draft."""
-        self._state = state if self.joined_late else None
+        self._state = state if self.joined_late or core.has_copy() else None
         """The job's model, while a restarted script's set-up may yet write over it."""
         self._copied = self._state.digest() if self._state and self._state.is_plain else None
         self._tensors = sorted(shapes)
@@ -391,6 +391,7 @@ class Ring:
         """What is unclaimed, as the caller will see it."""
         raw = self._core.unclaimed
         assert raw is not None
+        _rounds_reached[self.name] = self._core.rounds_seen()
         if not isinstance(raw, _core.RawError):
             return self._step(raw, began)
         if raw.culprit:
@@ -553,6 +554,8 @@ def _is_no_failure(error: BaseException | None) -> bool:
 
 
 _open_rings: "weakref.WeakSet[Ring]" = weakref.WeakSet()
+_rounds_reached: dict[str, int] = {}
+"""By each worker of this process, whose ring may have been freed by the time that it exits."""
 
 
 @atexit.register
@@ -574,6 +577,7 @@ class _Inherited:
 
 
 def _disown_in_child() -> None:
+    _rounds_reached.clear()
     for ring in _open_rings:
         ring._core = cast(_core.Ring, _Inherited())
 

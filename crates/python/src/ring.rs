@@ -242,6 +242,10 @@ impl Ring {
         (round, copied_at, leader)
     }
 
+    fn has_copy(&self, py: Python<'_>) -> bool {
+        py.detach(|| self.ring.has_copy())
+    }
+
     fn rounds_known(&self, py: Python<'_>) -> u64 {
         py.detach(|| self.ring.rounds_known())
     }

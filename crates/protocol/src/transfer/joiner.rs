@@ -76,6 +76,11 @@ impl Joiner {
         }
     }
 
+    /// Not once we must ask a member whose caller has left `join`: only its next step can serve us.
+    pub fn is_founding(&self) -> bool {
+        self.broadcast.is_some() && !self.search.as_ref().is_some_and(|search| search.is_away)
+    }
+
     /// The first model, if we hold all of it.
     fn first_model(&self) -> Option<&Manifest> {
         let broadcast = self.broadcast.as_ref()?;

@@ -218,6 +218,7 @@ pub struct Transfer {
     at_task_since: Option<Duration>,
     task_limit: Option<Duration>,
     is_half_loaded: bool,
+    has_copy: bool,
     progressed: Option<Duration>,
     outbox: Outbox,
 }
@@ -273,9 +274,14 @@ impl Transfer {
         self.is_half_loaded
     }
 
+    /// Whether the caller has loaded a donor's state, which has been through that script's set-up.
+    pub fn has_copy(&self) -> bool {
+        self.has_copy
+    }
+
     /// Whether we are being given the job's first model, which needs nothing of others' callers.
     pub fn is_founding(&self) -> bool {
-        self.joiner.as_ref().is_some_and(|joiner| joiner.broadcast.is_some())
+        self.joiner.as_ref().is_some_and(Joiner::is_founding)
     }
 
     /// Whether it is our own state that the job is to start from.
@@ -493,6 +499,7 @@ impl Transfer {
             }
             Outcome::Finished => {
                 if let Some(download) = self.joiner.take().and_then(|joiner| joiner.download) {
+                    self.has_copy |= !matches!(download.manifest.holders, Holders::Founders);
                     download.release(&mut self.outbox);
                 }
                 (self.is_half_loaded, self.progressed) = (false, Some(now));

@@ -29,7 +29,7 @@ pub struct Search {
     failures: u32,
     given_up: u32,
     /// The first in the queue is away, so we look round for a member that is idle.
-    is_away: bool,
+    pub is_away: bool,
     probes: usize,
     next_probe: Duration,
     /// A worker of this pass that did not say that it lacks the model.

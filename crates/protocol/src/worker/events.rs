@@ -382,6 +382,13 @@ impl<B: Backend> Worker<B> {
         self.catch_up.is_caught_up(&self.consensus)
     }
 
+    /// Whether the `stored` ring has done nothing without us, though we may have yet to load a model
+    /// that has all come. A founder is in that state when another has already left `join`.
+    pub fn lacks_nothing_of(&self, stored: &View) -> bool {
+        stored.rank_of(self.consensus.me().incarnation).is_some()
+            && (self.is_caught_up() || self.snapshots.machine.is_complete())
+    }
+
     /// Whether the caller has had every committed round, and the next goes on without it.
     pub fn is_sitting_out(&self, now: Duration) -> bool {
         self.seen().round == self.consensus.position().round && self.consensus.is_sitting_out(now)

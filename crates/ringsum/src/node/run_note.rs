@@ -173,7 +173,9 @@ impl Node {
             return;
         }
         let dials = others.into_iter().map(|member| self.rpc.identity.dial(member, Purpose::Call));
-        if join_all(dials).await.iter().all(|dial| matches!(dial, Err(DialError::Gone))) {
+        let are_gone =
+            join_all(dials).await.iter().all(|dial| matches!(dial, Err(DialError::Gone)));
+        if are_gone && !self.state.lock().worker.lacks_nothing_of(stored) {
             let (job, ended) = (&self.config.job, if has_closed { "finished" } else { "failed" });
             self.fail(format!(
                 "job '{job}' has {ended} without this worker, which was away or catching up; its \

@@ -66,6 +66,11 @@ impl Ring {
         self.node.state.lock().worker.seen().round
     }
 
+    /// Whether the caller's model has come from a worker that was training, if only in step 0.
+    pub fn has_copy(&self) -> bool {
+        self.node.state.lock().worker.transfer().has_copy()
+    }
+
     /// How long a step now waits for a late worker, if it may close without one.
     pub fn patience(&self) -> Option<Duration> {
         self.node.state.lock().worker.consensus().patience()

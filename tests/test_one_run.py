@@ -96,11 +96,6 @@ def test_a_requeued_job_does_not_wait_for_its_silent_machines(
         step(job, founding.result())
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=TimeoutError,
-    reason="the store still names the last run's host, which is called three times",
-)
 def test_a_requeued_job_does_not_wait_for_the_silent_host_of_its_last_rendezvous(
     job: Job, monkeypatch: pytest.MonkeyPatch
 ) -> None:

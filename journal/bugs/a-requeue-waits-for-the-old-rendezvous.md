@@ -1,6 +1,6 @@
 # A requeue waits 15 s for a silent host of the last rendezvous
 
-**Open.** Nothing is lost.
+**Fixed**, but **open** if that host had since restarted. Nothing is lost.
 
 ## How it showed
 
@@ -13,10 +13,18 @@ with `requeues=true deaths=6`).
 The store keeps the name of the last rendezvous' host, however old the run is. A newcomer calls that host three times before it takes its place (`stay_enrolled`), and each call to a silent
 machine must time out. Only a host asks whether the last run has ended. In the test, the whole start takes 19 s.
 
-## Left to try
+## Fix
 
-Take the place at once if the host is a member of a run that `has_ended`.
+If the scheduler or the operator has given the last run up, a newcomer takes the place of a host that the run's view lists, at once. Nor does it call that run's
+members again within a second of their silence. It still calls them once, since a member of another Slurm job may answer.
+
+A host that the view no longer lists looks like a newcomer that is busy, and is called three times as before. The store would have to say which run a host is to follow.
 
 ## Test
 
-`test_a_requeued_job_does_not_wait_for_the_silent_host_of_its_last_rendezvous` in `tests/test_one_run.py`, which is expected to fail.
+`test_a_requeued_job_does_not_wait_for_the_silent_host_of_its_last_rendezvous` and `a_requeued_job_calls_its_silent_machines_once`. Expected to fail:
+`so_it_does_if_the_last_host_had_since_restarted`.
+
+## Cost
+
+A run that has been given up has one `heartbeat_timeout` in which to answer, and no longer six.

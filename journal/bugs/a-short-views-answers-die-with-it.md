@@ -15,6 +15,7 @@ The answer was known only to the dead. To make another would give one collective
 ## Fix
 
 Left to try: a short view's root writes each answer to the store before it proposes it, so that whoever takes over can vouch. That makes those collectives need the store, and limits their size.
+It has not been tried. It puts a write to the store, and a new way to fail, into every collective that survives a fault today. It also leaves the case of a view that can step.
 
 ## Test
 

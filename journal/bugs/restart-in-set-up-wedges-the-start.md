@@ -20,7 +20,9 @@ the others.
 ## Cost
 
 One more restart, which is **open**: `test_a_latecomer_to_a_set_up_that_dies_joins_the_next_one` is expected to fail. The script may already have
-used answers of the dead set-up, which the next would not give it.
+used answers of the dead set-up, which the next would not give it. Even a barrier that it has passed orders its work against lines that the others now run again.
+So only a latecomer that waits in its very first call could join the next set-up. That was designed and not built: the call would have to change rings in its middle, and
+still be repeatable after an interrupt, all to save one restart.
 
 ## Attack
 

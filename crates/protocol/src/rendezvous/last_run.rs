@@ -211,6 +211,15 @@ impl LastRun {
         self.has_answered && self.unanswered_for() < 2 * REFUSED_FOR
     }
 
+    /// Whether this very process was in the run, and so will host no other rendezvous.
+    pub fn lists(&self, peer: &Peer) -> bool {
+        self.view.find(&peer.name).is_some_and(|(listed, _)| listed == peer)
+    }
+
+    pub fn was_silent_within(&self, time: Duration, now: Duration) -> bool {
+        matches!(self.last_round, Some((at, Heard::Nothing)) if now < at + time)
+    }
+
     pub fn is_heard(&self) -> bool {
         matches!(self.last_round, Some((_, Heard::Closing)))
     }

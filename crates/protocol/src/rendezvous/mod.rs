@@ -183,7 +183,7 @@ impl Rendezvous {
                 if std::mem::take(&mut self.has_missed_store) && now >= self.doubts_store_until {
                     self.doubts_store_until = now + RING_FINDS_THE_STORE;
                 }
-                self.look_at(view)
+                self.look_at(view, now)
             }
             (State::AskingMembers, Event::Reply(member, reply)) => {
                 self.conclusion(member, reply).unwrap_or_else(|| self.hear(Heard::Closing, now))
@@ -196,10 +196,10 @@ impl Rendezvous {
                 self.is_hosting = host.as_ref() == Some(&self.me.worker);
                 match host {
                     Some(_) if self.is_hosting => self.host(now),
-                    Some(host) => {
+                    Some(host) if !self.written_off().is_some_and(|last| last.lists(&host)) => {
                         self.enrol(Enrolment { host, version, replaces: None, unanswered: 0 })
                     }
-                    None => self.claim_host(version),
+                    _ => self.claim_host(version),
                 }
             }
             (State::Enrolling(enrolment), event) => self.stay_enrolled(enrolment, event),
@@ -259,7 +259,7 @@ impl Rendezvous {
         view.as_ref().is_none_or(|view| Some(view.ring) == known)
     }
 
-    fn look_at(&mut self, view: Option<Arc<View>>) -> Action {
+    fn look_at(&mut self, view: Option<Arc<View>>, now: Duration) -> Action {
         if std::mem::take(&mut self.blames_store) {
             self.waiting_for = "the store has answered, but no worker of the job has".to_owned();
         }
@@ -267,6 +267,10 @@ impl Rendezvous {
             (self.last_run, self.roster.last_run) = (view.map(LastRun::new), None);
         }
         let me = self.me.worker.incarnation;
+        // Each round of calls to silent machines takes a whole timeout.
+        if self.written_off().is_some_and(|last| last.was_silent_within(HOST_LOOKS_EVERY, now)) {
+            return self.read_host();
+        }
         match &mut self.last_run {
             Some(last) if last.view.rank_of(me).is_some() => Action::Finish(Ok(last.view.clone())),
             Some(last) => {
@@ -275,6 +279,13 @@ impl Rendezvous {
             }
             None => self.read_host(),
         }
+    }
+
+    /// The last run, if the scheduler or the operator has said that its silence is its end.
+    fn written_off(&self) -> Option<&LastRun> {
+        let Orders { launch, replace_after, .. } = self.orders;
+        let last = self.last_run.as_ref()?;
+        (launch.follows(last.view.launch) || replace_after.is_zero()).then_some(last)
     }
 
     fn hear(&mut self, heard: Heard, now: Duration) -> Action {
@@ -454,6 +465,45 @@ mod tests {
                 _ => Event::Silent,
             };
         }
+    }
+
+    /// How many timeouts a lone requeued worker waits for, if all its last run's machines are silent.
+    fn timeouts_of_a_requeue(was_host_restarted: bool) -> u32 {
+        let quorum = Quorum { workers: 1, min_workers: 1 };
+        let [first, old, me] = [0, 1, 2].map(|id| candidate("a", id, &[]).worker);
+        let view = Some(Arc::new(bootstrap(&[old.clone().into()], quorum, 1)));
+        let mut host = Some(if was_host_restarted { first } else { old });
+        let mut orders = Orders::default();
+        orders.launch.requeues += 1;
+        let mut rendezvous =
+            Rendezvous::new(me.clone().into(), quorum, JobConfig([].into()), 7).after(orders, None);
+        let (mut event, mut timeouts) = (Event::Waited, 0);
+        loop {
+            event = match rendezvous.advance(event, timeouts * Duration::from_secs(3)) {
+                Action::PeekView => Event::View(view.clone()),
+                Action::ReadHost => Event::Host { version: 0, host: host.clone() },
+                Action::SwapHost { .. } => Event::Swapped(host.replace(me.clone()).is_some()),
+                Action::ReadNote => Event::Note(RunNote::default()),
+                Action::Wait(_) => Event::Waited,
+                Action::Call(..) | Action::Hedge(..) => {
+                    timeouts += 1;
+                    Event::Silent
+                }
+                _ => return timeouts,
+            };
+        }
+    }
+
+    #[test]
+    fn a_requeued_job_calls_its_silent_machines_once() {
+        assert_eq!(timeouts_of_a_requeue(false), 1);
+    }
+
+    /// Expected to fail: see journal/bugs/a-requeue-waits-for-the-old-rendezvous.md.
+    #[test]
+    #[should_panic(expected = "it has waited")]
+    fn so_it_does_if_the_last_host_had_since_restarted() {
+        assert_eq!(timeouts_of_a_requeue(true), 1, "it has waited for that host");
     }
 
     #[test]

@@ -14,7 +14,7 @@ import time
 import traceback
 import zlib
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, TypeVar
@@ -28,6 +28,7 @@ from ringsum.errors import (
     CollectiveTimeout,
     Error,
     SaveFailed,
+    TooFarBehind,
     Unfinished,
     WorkerMissing,
 )
@@ -73,6 +74,8 @@ class _Place:
     """Of its next call. After a copy that is unknown, until it has found the top of the loop."""
     since_top: int | None = None
     """How many calls it has made since the top of the loop, once it has come to that."""
+    is_found: bool = False
+    """After a restart, the others have made one of its calls in this round, so set-up is over."""
     is_leader: bool | None = None
     back: int = 0
     """After a copy, its script may yet be this many rounds before that one."""
@@ -540,7 +543,9 @@ class Collectives:
         if self._astray is not None:
             raise CallMismatch(f"{self._astray}, so its {kind} is none of the others'. Restart it")
         site = _call_site() + (self._set_up.epoch or 0)
-        if (ring := self._set_up.ring) is None or self._is_recalling():
+        if (ring := self._set_up.ring) is not None and self._is_recalling():
+            self._look_for(ring, kind, site)
+        if ring is None or self._is_recalling():
             return self._set_up.recall(kind, site, timeout)
         wait = Wait(for_behind, timeout, self.quorum_timeout, give_up_after)
         since_top = self._place.since_top
@@ -550,14 +555,59 @@ class Collectives:
             answer = self._ask(ring, kind, site, data, wait._replace(for_behind=True))
         if not (_is_premature(answer) and give_up_after):  # One that polls asks again itself.
             self._check_kind(kind, answer, wait)
-        if self._set_up.has_top:
+        if self._set_up.has_top or (self._set_up.has_ended and not self._is_pinned):
             self._set_up.note_call(kind, site)
         if self._place.round == 0 or self._is_pinned:
             self._set_up.record(replace(answer, is_in_loop=self._place.since_top is not None))
         return answer
 
+    def _look_for(self, ring: Ring, kind: str, site: int) -> None:
+        """A restart's call is no part of set-up if the others make it in the round of its copy.
+
+        Its loop may have no mark at the top, or no turn left. Wrappers see to the first.
+        """
+        set_up, is_save = self._set_up, kind.startswith("save of ")
+        if not self._place.round or (self._is_pinned and not is_save):
+            return
+        is_logged, is_repeated = set_up.look_up(kind, site)
+        if is_logged and (self._is_pinned or (set_up.has_top and not is_repeated)):
+            return
+        answer = Answer("", {}, {})
+        with suppress(TooFarBehind):
+            for index, answer in self._overhear(ring, site):
+                if answer.kind == kind and site in answer.sites:
+                    self._place = replace(self._place, index=index, is_found=True)
+                    return
+        if is_repeated:
+            raise CallMismatch(
+                f"{self.name} has restarted, and called a {kind} that the job has made more than "
+                "once, but not in this step, so the answer is not kept. Derive the value from the "
+                "step, or make the call in every step"
+            )
+        if is_save and self._has_lost_result and not (is_logged or answer.that_are("passed")):
+            raise SaveFailed(
+                f"{self.name} has restarted, and no worker is left to say whether the job has made "
+                f"its {kind}. Call collectives.begin_step() before a save that follows the loop",
+                (self.name,),
+                None,
+            )
+
+    def _overhear(self, ring: Ring, site: int) -> Iterator[tuple[int, Answer]]:
+        """The index and answer of each call of this round, and of the first that nobody makes."""
+        round, index = self._place.round, 0
+        listening = Call(exchanges.LISTENING, False, round, site)
+        patient = Wait(True, self.timeout, self.quorum_timeout)
+        while True:
+            began = time.monotonic()
+            answer, after = exchanges.gather(ring, round, index, listening, b"", patient)
+            yield index, answer
+            is_asked_again = _is_premature(answer) and time.monotonic() - began < self.timeout
+            if not (answer.parts or is_asked_again):
+                return
+            index = after
+
     def _is_unfit_to_save(self) -> bool:
-        ask = self.may_hold_set_up()
+        ask = self.may_hold_set_up() or getattr(self._set_up.ring, "_holds_set_up", None)
         return ask is not None and not self._is_recalling() and ask()
 
     def _is_recalling(self) -> bool:
@@ -689,11 +739,15 @@ class Collectives:
             self.on_top()
             self._set_up.check_turns()
             keeper.stop(is_training=True)
-            self._place = replace(self._locate(), since_top=0, holders=frozenset())
+            place = self._locate()
+            # A call that was found may have been an earlier turn's, of an outer loop.
+            index = None if place.is_found else place.index
+            self._place = replace(place, index=index, since_top=0, holders=frozenset())
 
     def _is_setting_up_again(self, ring: Ring) -> bool:
         has_stepped = self._set_up.has_ended or not (self._is_pinned or ring.last_outcome is None)
-        return self._place.is_copy and self._place.since_top is None and not has_stepped
+        place = self._place
+        return place.is_copy and place.since_top is None and not (place.is_found or has_stepped)
 
     def _leader(self) -> str:
         place, ring = self._locate(), self._set_up.ring

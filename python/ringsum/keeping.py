@@ -64,6 +64,8 @@ class Notes:
     """The time of day of the job's first step."""
     has_foreign_group: bool = False
     """The default group of `torch.distributed` is one that no restart can join."""
+    repeated: list[int] = field(default_factory=list)
+    """The entries of the log whose lines the script has come to again."""
 
     def pack(self, log: bytes) -> bytes:
         return b"".join([json.dumps(asdict(self)).encode(), b"\n", log])

@@ -354,12 +354,17 @@ class Ring:
         """Fetches the job's model again if the script has written over it, and says if it has."""
         if self._state is None:
             return False
-        is_spoilt = self._copied is not None and self._copied != self._state.digest()
+        is_spoilt = self._holds_set_up()
         if is_spoilt:
             logger.warning("%s: the job is running, so it overrides the script's state", self.name)
             self._core.reload()
         self._state = None
         return is_spoilt
+
+    def _holds_set_up(self) -> bool:
+        """Whether the script has written over its copy of the job's model."""
+        state = self._state
+        return state is not None and self._copied is not None and self._copied != state.digest()
 
     def _check_nothing_unclaimed(self) -> None:
         if self._core.unclaimed is not None:

@@ -276,9 +276,12 @@ def _agree(change: _Change, path: str, remove: tuple[str, ...], is_doubtful: boo
         follows = calls._leader() != calls._worker
         rank = change.is_withdrawn, change.is_unfit, is_doubtful, is_new, follows
         offer = _Offer(ours, rank, socket.gethostname(), calls.timeout, remove)
+        was_recalling = calls._is_recalling()
         parts = calls._begin_change(pickle.dumps(tuple(offer)), change.what)
         if parts is None:
             return Saved(path)
+        if was_recalling and path:  # It may have found that this save is the job's latest.
+            change.is_unfit = calls._is_unfit_to_save()
         offers = {name: _Offer(*pickle.loads(part)) for name, part in parts.items()}
         writer = min(offers, key=lambda name: offers[name].rank)
         if any(offers[writer].rank[:2]):

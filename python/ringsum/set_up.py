@@ -161,6 +161,16 @@ class SetUp:
                 break
             if entry.kind == kind != BARRIER and site in entry.sites:
                 self.repeated.add(at)
+        if not self.repeated.issubset(self.notes.repeated):
+            self.notes.repeated = sorted(self.repeated.union(self.notes.repeated))
+            self._publish()
+
+    def look_up(self, kind: str, site: int) -> tuple[bool, bool]:
+        """Whether the log has a call from these lines, and whether the job has made it again."""
+        self._fetch()
+        entries = enumerate(self._entries)
+        same = {at for at, entry in entries if entry.kind == kind and site in entry.sites}
+        return bool(same), not same.isdisjoint(self.notes.repeated)
 
     def check_repeated(self, entries: Collection[int], epoch: int) -> None:
         """Given the others' `repeated`, in a script that counts its epochs itself."""
@@ -336,6 +346,7 @@ class SetUp:
             return False
         (notes, log), is_complete = Notes.unpack(found[0]), found[1]
         self.notes.saves = [*{*self.notes.saves, *notes.saves}]
+        self.notes.repeated = sorted({*self.notes.repeated, *notes.repeated})
         self.notes.began = self.notes.began or notes.began
         self.notes.has_foreign_group |= notes.has_foreign_group
         self.is_complete |= is_complete

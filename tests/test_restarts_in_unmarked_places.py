@@ -1,0 +1,110 @@
+"""A restart's first calls may be the job's current ones, though no top of a loop came before."""
+
+import contextlib
+from concurrent.futures import Future
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import pytest
+import ringsum
+from support import until
+from threaded_job import Job, crash
+
+SHAPES = {"w": (4,)}
+ONES = {"w": np.ones(4, np.float32)}
+
+
+class Worker(NamedTuple):
+    ring: ringsum.Ring
+    calls: ringsum.Collectives
+    weights: np.ndarray
+
+    def step(self) -> None:
+        while True:
+            with contextlib.suppress(ringsum.StepAborted):
+                self.weights[...] += self.ring.allreduce(ONES).sums["w"]
+                return
+
+
+def join(job: Job, name: str, min_workers: int) -> Worker:
+    weights = np.zeros(4, np.float32)
+    ring = job.join(name, SHAPES, workers=2, min_workers=min_workers, state=[weights], bits=32)
+    return Worker(ring, ringsum.Collectives(ring), weights)
+
+
+def run_with_a_restart(job: Job, turn_has_a_call: list[bool]) -> list[Future[object]]:
+    """w1 restarts before step 2. It makes its first turn's call in any case."""
+
+    def work(name: str, dies: bool) -> object:
+        worker, answers = join(job, name, 2), {}
+        seed = worker.calls.broadcast(7 + worker.ring.next_step).item()
+        while (step := worker.ring.next_step) < 4:
+            if dies and step == 2:
+                return crash(worker.ring)
+            if turn_has_a_call[step] or not answers:
+                answers[step] = worker.calls.max(100 * step).item()
+            worker.step()
+        return seed, answers
+
+    first = job.start(work, "w0", False)
+    job.start(work, "w1", True).result()
+    return [first, job.start(work, "w1", False)]
+
+
+def test_a_restart_gets_this_steps_answer_to_a_call_before_the_step(job: Job) -> None:
+    first, restart = run_with_a_restart(job, [True] * 4)
+    assert restart.result() == (7, {2: 200, 3: 300})
+    assert first.result() == (7, {0: 0, 1: 100, 2: 200, 3: 300})
+
+
+def test_it_raises_if_the_latest_answer_is_an_earlier_steps(job: Job) -> None:
+    """As at the top of an epoch, in whose middle it has restarted."""
+    _, restart = run_with_a_restart(job, [True, True, False, False])
+    with pytest.raises(ringsum.CallMismatch, match="made more than once"):
+        restart.result()
+
+
+def restart_after_the_last_step(job: Job) -> tuple[Worker, Worker]:
+    first, lost = job.each(["w0", "w1"], lambda name: join(job, name, 1))
+    job.each([first, lost], Worker.step)
+    crash(lost.ring)
+    first.step()
+    coming = job.start(join, job, "w1", 1)
+    until(lambda: [*first.ring.catch_up()] or coming.done())
+    return first, coming.result()
+
+
+def test_a_restart_with_no_step_left_waits_for_the_last_save(job: Job, tmp_path: Path) -> None:
+    def save(worker: Worker) -> tuple[str, bool]:
+        saved = worker.calls.save(lambda to: Path(to).touch(), tmp_path / "last", is_result=True)
+        return saved.writer, (tmp_path / "last").exists()
+
+    assert job.each(restart_after_the_last_step(job), save) == [("w0", True)] * 2
+
+
+@pytest.mark.parametrize("dies", ["in the save", "before it", "after the restart's set-up"])
+def test_it_takes_the_save_over_or_raises_if_the_writer_dies(
+    job: Job, tmp_path: Path, dies: str
+) -> None:
+    first, restart = restart_after_the_last_step(job)
+    admission = job.start(restart.ring._core.next_missed)  # It may also come within `join`.
+    until(lambda: [*first.ring.catch_up()] or admission.done())
+    if dies == "after the restart's set-up":
+        restart.weights[...] = 0
+
+    def save(worker: Worker) -> ringsum.Saved:
+        def write(to: str) -> None:
+            if worker is first:
+                crash(first.ring)
+                raise KeyboardInterrupt
+            np.save(to, worker.weights)
+
+        return worker.calls.save(write, tmp_path / "last.npy", is_result=True)
+
+    crash(first.ring) if dies == "before it" else job.start(save, first)
+    error = job.start(save, restart).exception()
+    if dies == "in the save":
+        assert error is None and [*np.load(tmp_path / "last.npy")] == [3] * 4
+    else:
+        assert isinstance(error, ringsum.SaveFailed) and not (tmp_path / "last.npy").exists()

@@ -76,7 +76,7 @@ class Ring:
         self._has_given_state = False
         self._draft_is_checkpoint: bool | None = None
         """None unless a save is writing its draft."""
-        self._is_first = core.collective_place()[1] is None
+        self._is_first = core.collective_place()[1] is None and not core.has_copy()
         self._state = state
         """The model, until it is known that the script's set-up has not put it out of step."""
         self._at_join = None if self._is_first or state is None else state.digest()
@@ -398,6 +398,11 @@ class Ring:
         self._state = None
         return is_spoilt
 
+    def _holds_set_up(self) -> bool:
+        """Whether the script has written over its copy of the job's model."""
+        state = None if self._is_first else self._state
+        return state is not None and self._may_have_changed(state)
+
     def _may_have_changed(self, state: Access) -> bool:
         return self._at_join is None or self._at_join != state.digest()
 
@@ -431,6 +436,7 @@ class Ring:
         """What is unclaimed, as the caller will see it."""
         raw = self._core.unclaimed
         assert raw is not None
+        _rounds_reached[self.name] = self._core.rounds_seen()
         if not isinstance(raw, _core.RawError):
             return self._step(raw, began)
         if raw.culprit:
@@ -596,6 +602,8 @@ def _is_no_failure(error: BaseException | None) -> bool:
 
 
 _open_rings: "weakref.WeakSet[Ring]" = weakref.WeakSet()
+_rounds_reached: dict[str, int] = {}
+"""By each worker of this process, whose ring may have been freed by the time that it exits."""
 
 
 @atexit.register
@@ -617,6 +625,7 @@ class _Inherited:
 
 
 def _disown_in_child() -> None:
+    _rounds_reached.clear()
     for ring in _open_rings:
         ring._core = cast(_core.Ring, _Inherited())
 

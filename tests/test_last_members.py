@@ -107,7 +107,8 @@ def short_view(job):
             ring.allreduce({"w": np.ones(8, np.float32)})
             sleeper.stdout.readline()
             sleeper.send_signal(signal.SIGSTOP)
-            assert (calls := ringsum.Collectives(ring)).sum(1) == 1
+            calls = ringsum.Collectives(ring)
+            assert calls.sum(1) == 1
             yield ring, sleeper, calls
         finally:
             sleeper.kill()

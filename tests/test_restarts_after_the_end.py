@@ -283,9 +283,21 @@ def test_another_program_is_neither_a_restart_nor_company_for_one(job, out):
     assert contents(out)["best"] == "1"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the restart's own log")
-def test_a_lone_restart_overwrites_no_save_of_another_format(job, out):
+NO_MARKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a log")
+
+
+@pytest.mark.parametrize("marks", ["attributes", pytest.param("none", marks=NO_MARKS)])
+def test_a_lone_restart_overwrites_no_save_of_another_format(job, out, monkeypatch, marks):
+    if marks == "none":
+        monkeypatch.setattr(os, "setxattr", lambda *_: None)
+    try:
+        os.setxattr(out, "user.test", b"1")
+    except OSError:
+        pytest.skip("this file system has no extended attributes")
     end_without_rank_0(job, out)
+    (out / "log").touch()
     env = {"RINGSUM_WORKERS": "3", "RINGSUM_JOIN_TIMEOUT": "0.01"}
-    errors_of(job.coordinator.url, out, "open('best', 'w')", **env)
-    assert contents(out) == {"best": "1"}
+    errors_of(job.coordinator.url, out, "open('log', 'w').write('2'); open('best', 'w')", **env)
+    assert contents(out) == {"best": "1", "log": "2"}
+    errors_of(NO_STORE, out, "os.remove('best')", **env)
+    assert contents(out) == {"best": "1", "log": "2"}

@@ -1,6 +1,6 @@
 # A restart that the store refused deleted the job's result
 
-**Fixed** for what looks like PyTorch's checkpoints, as while the store is down.
+**Fixed** for what looks like a save, as while the store is down.
 
 **How it showed.** A tester of operations restarted rank 0 with a stale password, another secret or none. Its set-up cleared the folder, its `join` then raised, and the others exited 0 with no result.
 

@@ -20,7 +20,7 @@ only the address of a host, and no view, so that host is asked.
 
 **Given up** if the store is empty and no member reaches it. The process then sees just what a first start sees: the same environment, an empty store, and old checkpoints, which that may clear. It cannot wait for
 `join` to tell, since a first start's `join` comes after this line, and the others wait for it. A mark beside the save would tell only that some run wrote it whose members are now silent, as after every requeue. A save of another
-format is not kept during these waits, or every first start would wait to replace its log. Nothing is kept if the coordinator is given only by keyword, which comes after the line.
+format is kept during these waits only by its extended attribute, or every first start would wait to replace its log. Nothing is kept if the coordinator is given only by keyword, which comes after the line.
 
 **Test.** `tests/test_kept_saves.py`, with `test_a_restart_waits_for_the_job_to_refill_a_store_that_is_empty` and `test_a_restart_deletes_no_save_while_the_jobs_members_are_silent`.
 `test_a_restart_deletes_no_save_while_the_store_has_forgotten_the_job` is expected to fail.

@@ -25,6 +25,7 @@ from ringsum.switches import Switch, is_folder
 T = TypeVar("T")
 
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
+_SAVED = "user.ringsum.saved"
 
 
 def new_token() -> str:
@@ -77,6 +78,7 @@ class Draft:
         for folder, _, files in os.walk(self.new.parent, onerror=_raise):
             for each in (*(Path(folder, name) for name in files), Path(folder)):
                 if not each.is_symlink():
+                    _mark(each)
                     _sync(each)
 
     def seal(self) -> None:
@@ -223,6 +225,19 @@ def save_alone(write: Callable[[str], T], path: str) -> T:
     draft.publish()
     delete([draft.folder])
     return value
+
+
+def is_marked(path: Path) -> bool:
+    """Whether a save wrote this file, on a file system that has extended attributes."""
+    with suppress(OSError):
+        return _SAVED in os.listxattr(path)
+    return False
+
+
+def _mark(path: Path) -> None:
+    with suppress(OSError):
+        if path.is_file():
+            os.setxattr(path, _SAVED, b"1")
 
 
 def delete(folders: Iterable[Path]) -> None:

@@ -18,7 +18,7 @@ from enum import Enum
 from pathlib import Path
 from typing import Any
 
-from ringsum import _core, commands
+from ringsum import _core, commands, drafts
 from ringsum.errors import Error, JoinError
 from ringsum.settings import launcher_job, launcher_rank, rank_in
 
@@ -416,9 +416,11 @@ def is_checkpoint(path: Path) -> bool:
 def _looks_saved(path: Path, verb: str) -> bool:
     """With no store to name the saves. A set-up may rightly write its own files beside them."""
     if path.is_dir():
-        return any(each.suffix in _SUFFIXES for each in path.rglob("*"))
+        return any(each.suffix in _SUFFIXES or drafts.is_marked(each) for each in path.rglob("*"))
     is_beside_one = verb in ("delete", "move") and _has_checkpoints(path.parent)
-    return is_beside_one or path.suffix in _SUFFIXES or is_checkpoint(path)
+    return (
+        is_beside_one or path.suffix in _SUFFIXES or drafts.is_marked(path) or is_checkpoint(path)
+    )
 
 
 @functools.lru_cache

@@ -104,7 +104,7 @@ class Reader:
             self._seeded.epoch = epoch
 
     def agree(self, collectives: Collectives, accumulation: int, is_whole: bool | None) -> Layout:
-        """A restarted worker is given the first workers' answers, and looks only at its own order."""
+        """A restarted worker is given the first workers' answers, and only checks its order."""
         ours: dict[str, Any] = {"accumulation": accumulation, "batches": self.length}
         size = getattr(self._loader, "batch_size", None)
         ours["batch_size"] = size if type(size) is int else 0

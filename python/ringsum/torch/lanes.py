@@ -62,7 +62,9 @@ class Layout:
         ours, theirs = (
             (x.batches or 0) * (1 if x.kind == "whole" else len(x.ranks)) for x in (self, other)
         )
-        return count * theirs // ours if ours and theirs else count
+        # Each is too large by less than a batch for each lane, since they go by the longest.
+        are_alike = -len(other.ranks) < ours - theirs < len(self.ranks)
+        return count * theirs // ours if ours and theirs and not are_alike else count
 
     @property
     def is_named(self) -> bool:

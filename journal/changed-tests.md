@@ -197,3 +197,5 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | d421f9f: a damaged word may be told of twice | Laxer, and rightly. A step that commits in the new view swaps in a copy of the word, which that view then clears, so two is the most. The old bug gave one every other step, of 20. By reading. |
 | The recipe's fault test demands an update for each step that had a member, where it demanded one for each step | [A frozen worker may have the only batch of an epoch's last step](bugs/the-recipes-test-counts-an-empty-step.md). The count is still exact, and at most three steps may be empty. The resumes run under the same wrapper, to report theirs. Checked by another: laxer only by those steps, and rightly. Every checkpoint's count is still an equality, so an update that is lost in a step with members, or made in one without, fails. It takes `last_step` at its word for up to three steps; the differential oracle judges who may be left out. |
 | 83bfff8: the replicas that are to be refused wait until both have joined | [A close could overtake the other's join](bugs/a-close-overtakes-a-first-workers-join.md). Checked by another, by reading: as strict, with the same 14 cases and assertions. |
+| A stream that resumes with batches of 3, after two of 2, has three batches left to count as lost, where it had two | The test held [the bug](bugs/a-resize-with-another-batch-size.md): passing over two batches of 3 skipped two samples that had never counted. It is still an equality. |
+| The script that logs the loader's epoch is run from its start, and may be refused before any step | It was expected to fail. An error in place of a silent loss now passes, and an epoch without batches still fails. The form that [is still open](bugs/a-logged-epoch-loses-an-epoch.md) keeps its mark. |

@@ -407,7 +407,7 @@ def test_a_stream_that_resumes_with_other_batches_counts_the_rest_as_lost(start)
             return [train(model, batch) or loader.state_dict() for batch in loader], loader.lost
 
     state = run(2)[0][1]
-    assert [run(batch_size, state)[1] for batch_size in (2, 3)] == [0, 2]
+    assert [run(batch_size, state)[1] for batch_size in (2, 3)] == [0, 3]
 
 
 @pytest.mark.parametrize("takes_all_first", [False, True])

@@ -309,3 +309,80 @@ None was loosened. A step with under an eighth of a full one's samples now fails
 ## 2027-01-06, briefly at b519996
 
 The same checkers, run by a developer after the last two fixes: 53 runs and 1,142 faults. No sum was wrong, and no file was lost. [Two runs failed](bugs/found-by-the-last-runs.md), so **P74 is broken again**.
+
+## 2027-01-06, at 5d994ba
+
+211 runs, 4,696 faults and 44,958 steps, with up to nine jobs on four cores. Seeds were drawn from 979936992, 959156422, 942383560 and 42598135 on, and the eight scenes that were not drawn
+ran once each, from 7731001 on. The kind `talk` is new. The 57 Python tests that are expected to fail, which have the requests and faults behind the known issues, all still fail. The Rust ones were not run.
+
+| kind | runs | faults | also |
+|---|--:|--:|---|
+| `sum` | 38 | 860 | |
+| `talk` | 47 | 1,132 | 99,040 answers, of which 723 were large and 921 were timeouts or missing sources; 1,473 saves, under cuts too |
+| `training` | 36 | 643 | |
+| `saves` | 58 | 1,112 | 899 just before a call on the disk; 3,780 checkpoints read |
+| `scenes` | 32 | 949 | |
+
+Beside those, ten jobs without faults held every value to the bound of P23, with odd shapes, strides, factors and magnitudes from 1e-44 to 1e30. One job each checked draining, `TooFarBehind`, `history=40` and memory.
+
+No record had a wrong sum or gradient, or two answers to one call in a loop. The epoch that missed more samples than `lost` said did not come again. Six runs failed:
+
+| run | what happened | what it is |
+|---|---|---|
+| `talk` 959156436 | A restart raised `CallMismatch`, having formed a second set-up ring beside the running job. | New: the second finding below. |
+| `saves` 979937088 | Rank 0 restarted after the end, and deleted `latest.pt`. | P8. The known issue of `RINGSUM_START_OVER=1`. |
+| `training` 979937047 | An epoch's last step was dealt 9 samples, where a full one has 75. Every sample counted once. | P78, as worded. Three of five workers were left, and the dealer takes its eighth of the workers that it deals to. Seen once. |
+| `talk` 942383596 | The coordinator forgot while one of two workers was down, and the job ended aloud. | X6. The new checker now says so. |
+| `talk` 959156422, 959156426 | A job that needs all its workers did not end after one was killed for good. | A mistake in the new checker, which was mended. |
+
+Five jobs of `sum` ended aloud, as X5 and X6 allow. In 54 runs a worker came back too late, and failed aloud (X14).
+
+### New findings
+
+Each was shown at least three times with workers and store as separate processes, and passes without its trigger. All but the second came from reading the code. All but the last are silent, and no known issue lists any.
+
+| | what happens | promises |
+|--:|---|---|
+| 1 | A second launch under the same name starts in the first one's last seconds. Its set-up is told `joined_late`, and is given the first's answers. It then founds a new run all the same, with weights that it never loaded, and saves over the first's result. All exit 0. NumPy and PyTorch. | P6, P8, P94 |
+| 2 | A restart that cannot find the job at once leaves a thread in the set-up's rendezvous. Once every other rank has such a thread, the next such restart may form a ring with them. It is not `joined_late`, draws its own seed, and deletes the job's saves. A race, shown with two and three workers. | P6, P7, P8, P58 |
+| 3 | A second `Collectives(ring)` is given the first one's answers. Its save to the same path is confirmed, and never written. It takes no fault. | P8, P53, P56 |
+| 4 | In a NumPy loop without `begin_step()`, a restart's collective before the step gets step 0's answer. Its weights part from the job's, and are saved. | P6, P52, P53, P56 |
+| 5 | With a `SharedState` or `save_state`, weights that a restart's set-up loads or broadcasts after `join` replace its copy of the model, unless it calls `load_state_dict`. | P6, P7, P46 |
+| 6 | A first NumPy worker that is paused before it resumes from weights alone loads what the others have saved since, and replays their steps on top. | P6, P7, P46 |
+| 7 | A NumPy restart that is copied the job's last model takes the final save for set-up. It returns with no file, and exits 0 though the writer dies. | P8, P59, P60 |
+| 8 | A NumPy worker that restarts before step 0 makes its set-up's change to the weights twice. | P6, P46 |
+| 9 | A collective of over 64 MB that is interrupted late raises `TooFarBehind` when it is made again. | P56 |
+
+### Verdicts
+
+They rest on these runs, and on the known issues at 5d994ba. A promise that has no check of its own is judged by the checks that imply it, as P2 is by P11.
+
+**Kept (37):** P2, P9 to P12, P14 to P18, P20 to P25, P27 to P31, P39, P42 to P44, P47, P49 to P51, P54, P55, P62, P63, P68, P81, P93, P95.
+
+**Kept in the part that was exercised (21):** P19 (absent tensors and abstentions, by P11 and P23), P32 (as many workers), P33 and P34 (loads in NumPy), P45 (3.14 gradients of 120 MB when healthy, with the process's fixed part; no peak),
+P48 (copies under kills; no damaged chunk), P61 (`DataParallel`), P64 (one stray replica), P67 and P69 (a few errors), P70 (resumes at the saved step), P72 (Ctrl-C in `backward()`), P73 (sockets and files), P75 (epochs' ends and restarts),
+P90 (kills and freezes), P96 (`status`), P97 (forged records and one drill), P99 to P102 (wrong and weak secrets, garbage, forged values).
+
+| broken (39) | by | seen here |
+|---|---|---|
+| P6, P7, P46, P52 | findings 1, 2, 4 to 6 and 8; untracked variables, and sums divided by `world_size` | yes |
+| P8, P59, P60, P87, P91 | findings 1 to 3 and 7; a restart that deletes saves; a script's own files | yes |
+| P53, P56, P58 | findings 2 to 4 and 9; a call that is taken for the repeat of an interrupted one | yes |
+| P94 | finding 1 | yes |
+| P1, P13, P41 | two runs at once after the store forgets | by their test |
+| P3, P26 | damage that is announced for only one of two workers; a residual that was not owed, in the simulator | the first, by its test |
+| P4, P35, P37 | jobs that end after the store forgets, or with the last holder of a step | yes |
+| P36, P65, P66, P83, P85 | workers that come back at the end, or with a later epoch's copy; clones, `autograd.grad` in a replay, and exports that are left to rank 0 | the first; the rest by their tests |
+| P38 | a member that cannot be heard may evict healthy ones | no |
+| P40, P57 | as worded, and on purpose: the lease, and an idle rank 0 that leads. The rules that replace them held where they were met | no |
+| P71 | an epoch counter of the script's own, a save after a `break`, a warm start | by their tests |
+| P74, P76, P77, P79 | streams and samplers of a script's own miss or repeat samples | yes |
+| P78 | the step of 9 samples, above | yes |
+| P84 | Lightning's and Trainer's last epoch lacks what faults cost | yes |
+| P86 | under Accelerate and Fabric a validation lacks a lost worker's samples | by their tests |
+| P89, P92 | what a replica's script reads from `RANK` | by their tests |
+
+**Not exercised (6):** P80, P82, P88, P103, and P5 and P98, which the documents admit to be broken.
+
+Nothing here tested a power cut, a real NFS, cuts under PyTorch, a GPU or a ring of over 18. The plants were not run again. `talk` was shown to fail: without its `begin_step()` it catches finding 4.
+No rule of the earlier checkers changed.

@@ -14,6 +14,7 @@ other worker would, unless its script has changed the copy. The workers also pub
 So does a save of the result, if nobody is left to ask. A call that was logged before a marked top, and never repeated, is answered from the log as before.
 
 A restart that has yet to be admitted when all members die cannot take over. It raises, and the job resumes from its checkpoint. The tester's second script now ends so.
+By reading, one case is left: the others all die after the restart is admitted, and before they have ever repeated the call. Nothing then tells it from set-up.
 
 **Test.** `tests/test_restarts_in_unmarked_places.py`.
 

@@ -80,3 +80,18 @@ def test_a_set_up_goes_on_past_a_restart_that_came_before_its_first_barrier(job:
         assert ringsum.Collectives(other).gather_bytes(b"7", "seed") == {"w1": b"7"}
         assert latecomer.recall("seed", 0, 60).parts == {"w1": b"7"}
         latecomer.close()
+
+
+def test_a_restart_that_has_found_its_job_waits_for_no_second_set_up(
+    job: Job, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """It finds the job only once it has come to the set-up's rendezvous."""
+    observer = Observer(job.coordinator.url, "job" + set_up.SUFFIX)
+
+    def is_waiting() -> bool:
+        rendezvous = observer.look().rendezvous
+        return bool(rendezvous and rendezvous.present)
+
+    monkeypatch.setattr(set_up.SetUp, "_has_begun", lambda _: is_waiting())
+    assert set_up.SetUp(None, settings_of(job, "w1")).ring is None
+    until(lambda: not is_waiting())

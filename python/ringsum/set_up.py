@@ -294,8 +294,10 @@ class SetUp:
             return None
         # Ctrl-C can break the locks of `threading` and of futures, and not these.
         joined: queue.SimpleQueue[Ring | Exception] = queue.SimpleQueue()
+        cancel = _core.Cancel()
 
         def join_small_ring() -> None:
+            cancel.apply_to_this_thread()
             try:
                 joined.put(_join(jobs[1], settings))
             except Exception as error:
@@ -319,6 +321,7 @@ class SetUp:
                         logger.warning("%s: %s", self.name, _IS_OVER)
         finally:
             if found is None:
+                cancel.set()  # Or the others' restarts would form a second small ring with it.
                 _thread.start_new_thread(close_small_ring, ())
         if isinstance(found, JoinError) and self._has_missed_the_end():
             raise JoinError(f"{found}; {_IS_OVER}")

@@ -1,6 +1,8 @@
 //! What crosses between a blocking call and Python: interrupts, the model's state, and errors.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use pyo3::prelude::*;
 use pyo3::{PyTraverseError, PyVisit};
@@ -41,10 +43,38 @@ impl Callbacks {
     }
 }
 
+thread_local! {
+    static CANCEL: OnceCell<Arc<AtomicBool>> = const { OnceCell::new() };
+}
+
+/// Ends the calls of a thread that no signal reaches.
+#[pyclass(frozen, module = "ringsum._core")]
+#[derive(Default)]
+pub struct Cancel(Arc<AtomicBool>);
+
+#[pymethods]
+impl Cancel {
+    #[new]
+    fn new() -> Self {
+        Self::default()
+    }
+
+    fn apply_to_this_thread(&self) {
+        CANCEL.with(|cancel| _ = cancel.set(self.0.clone()));
+    }
+
+    fn set(&self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
 struct Interpreter<S>(S);
 
 impl<S: SharedState> Caller for Interpreter<S> {
     fn check_interrupt(&mut self) -> Result<(), CallerError> {
+        if CANCEL.with(|cancel| cancel.get().is_some_and(|is_set| is_set.load(Relaxed))) {
+            return Err(Arc::new(exceptions::Error::new_err("the call was cancelled")));
+        }
         attached(|py| py.check_signals())
     }
 

@@ -22,6 +22,8 @@ A restart that joins has a new incarnation, so its entry means nothing later. A 
 In `tests/test_restarts_after_the_end.py`: `test_a_restart_that_inherits_leave_to_start_over_deletes_no_save`, `test_another_launchers_restart_deletes_no_save_of_a_run_that_it_had_closed`,
 `test_a_lone_restart_deletes_no_save_if_none_closed_or_if_many_did`, `test_what_a_live_worker_has_started_is_no_company_for_a_later_restart`, `test_another_program_is_neither_a_restart_nor_company_for_one`.
 
+That seed was run again. The restart came after the end once more, and raised at that line.
+
 ## Cost
 
 A worker's import reads the view and writes one key. It waits up to 5 s for a store that is silent, and 0.5 s for a silent predecessor. The next job's deletions wait for the slowest import.

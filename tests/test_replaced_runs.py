@@ -1,5 +1,7 @@
 """A run that another has replaced may live on, as after a requeue, and must spoil no save."""
 
+import threading
+
 import pytest
 import ringsum
 from ringsum import replaced
@@ -52,7 +54,9 @@ def test_with_no_store_a_run_replaces_its_own_saves_and_waits_at_others(
     group.remove([out / "old"])
     assert contents(out) == {"last": "2"}
     (out / "draft").write_text("100")
-    (out / "draft").replace(out / "last")
+    # An earlier test's leader may live on in this thread, and would take the rename for its own.
+    (next_run := threading.Thread(target=(out / "draft").replace, args=[out / "last"])).start()
+    next_run.join()
     hear_from_the_store(monkeypatch, None, None, True)
     with pytest.raises(ringsum.SaveFailed, match="another run has taken"):
         save("3")

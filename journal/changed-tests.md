@@ -207,3 +207,4 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | A stream that resumes with batches of 3, after two of 2, has three batches left to count as lost, where it had two | The test held [the bug](bugs/a-resize-with-another-batch-size.md): passing over two batches of 3 skipped two samples that had never counted. It is still an equality. |
 | The script that logs the loader's epoch is run from its start, and may be refused before any step | It was expected to fail. An error in place of a silent loss now passes, and an epoch without batches still fails. The form that [is still open](bugs/a-logged-epoch-loses-an-epoch.md) keeps its mark. |
 | The next run's rename in `test_with_no_store_a_run_replaces_its_own_saves_and_waits_at_others` is made by another thread | It failed whenever an earlier test's leader had not yet been collected, whose audit hook took the rename for this process's. It demands the same. Not yet checked by another. |
+| In `a_stalled_writer_calls_save_pretrained` a successor's `on_save` of step 1 returns at once | [It is now run again](bugs/what-a-callback-exports-is-not-confirmed.md), and would have played the stalled writer's part too, and killed the last worker. The stall, the late write and the check are the same. Not yet checked by another. |

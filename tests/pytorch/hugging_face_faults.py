@@ -446,6 +446,8 @@ def a_stalled_writer_calls_save_pretrained():
     class Export(TrainerCallback):
         def on_save(self, args, state, control, model, **_):
             if state.is_world_process_zero and state.global_step == 1:
+                if Path("fault-export").exists():
+                    return  # Its successor.
                 fail_once("export", "SIGSTOP")
                 model.save_pretrained("latest", is_main_process=True)
                 Path("late").touch()

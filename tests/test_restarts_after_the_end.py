@@ -283,10 +283,7 @@ def test_another_program_is_neither_a_restart_nor_company_for_one(job, out):
     assert contents(out)["best"] == "1"
 
 
-NO_MARKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a log")
-
-
-@pytest.mark.parametrize("marks", ["attributes", pytest.param("none", marks=NO_MARKS)])
+@pytest.mark.parametrize("marks", ["attributes", "none"])
 def test_a_lone_restart_overwrites_no_save_of_another_format(job, out, monkeypatch, marks):
     if marks == "none":
         monkeypatch.setattr(os, "setxattr", lambda *_: None)

@@ -22,7 +22,9 @@ The hook also hears of `os.system` and `subprocess`, and `commands.py` reads the
 
 **Given up** for a script of another program, native code, and lines before the import. No audit hook hears of those, and Landlock cannot be lifted once the set-up is over. To hold a hard link to each save, and put
 back what has gone, needs a place on the same file system that the program will spare, and `rm -r` of the run's folder may leave none that the user can write to. It would not undo a write in place, nor save a draft that is being
-written, and would bring back what the job had meanwhile rotated away. That was reasoned, and not built.
+written, and would bring back what the job had meanwhile rotated away. A prototype, which linked each save into the folder above at the first program and put back what had gone, bore that out.
+It undid `rm -rf` of the saves' folder. It lost the save when the folder above went too, when the program truncated the file, and when the restart died before it had put anything back. It also did harm of its own:
+it put an older `best.pt` in the place of one that had been saved since the link, which hid that loss, and after a harmless program it brought back a checkpoint that the job had removed.
 
 ## Test
 

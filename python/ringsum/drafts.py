@@ -26,6 +26,8 @@ T = TypeVar("T")
 
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 _SAVED = "user.ringsum.saved"
+_SAVED_NS, _MILLISECOND_NS = 7, 1_000_000
+"""With no extended attributes, as on NFS 3, a save's time ends in these nanoseconds."""
 
 
 def new_token() -> str:
@@ -219,7 +221,9 @@ def is_plain_file(name: str) -> bool:
     return is_alone and is_ours and found.st_size > 0  # An empty one may be `mkstemp`'s.
 
 
-def save_alone(write: Callable[[str], T], path: str) -> T:
+def save_alone(
+    write: Callable[[str], T], path: str, on_whole: Callable[[Path], None] = lambda _: None
+) -> T:
     """With nobody to agree with. `path` is then whole or untouched, but nobody takes over."""
     draft = Draft(path, new_token())
     try:
@@ -230,14 +234,17 @@ def save_alone(write: Callable[[str], T], path: str) -> T:
     except BaseException:
         delete([draft.folder])
         raise
+    on_whole(draft.whole)
     draft.publish()
     delete([draft.folder])
     return value
 
 
 def is_marked(path: Path) -> bool:
-    """Whether a save wrote this file, on a file system that has extended attributes."""
+    """Whether a save wrote this file, where the file system can keep a mark."""
     with suppress(OSError):
+        if path.stat().st_mtime_ns % _MILLISECOND_NS == _SAVED_NS:
+            return path.is_file()
         return _SAVED in os.listxattr(path)
     return False
 
@@ -246,6 +253,11 @@ def _mark(path: Path) -> None:
     with suppress(OSError):
         if path.is_file():
             os.setxattr(path, _SAVED, b"1")
+    with suppress(OSError):
+        if path.is_file() and not is_marked(path):
+            found = path.stat()
+            time = found.st_mtime_ns + (_SAVED_NS - found.st_mtime_ns) % _MILLISECOND_NS
+            os.utime(path, ns=(found.st_atime_ns, time))
 
 
 def delete(folders: Iterable[Path]) -> None:

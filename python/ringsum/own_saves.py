@@ -45,6 +45,8 @@ _LEAST_BYTES = 256
 _EVENTS = frozenset({"open", "os.truncate", "os.remove", "os.rename"})
 _PROCESS = drafts.new_token()
 _thread = threading.local()
+_written: set[str] = set()
+"""Each path that this process has given to `torch.save`, in any thread or round."""
 
 
 def note_leader(calls: "Collectives") -> None:
@@ -56,6 +58,8 @@ def note_leader(calls: "Collectives") -> None:
 def open_archive(usual: Opener, file: Any) -> AbstractContextManager[Any]:
     calls, name = _leader(), getattr(file, "name", file)
     if calls is None or not isinstance(name, str | int) or not calls._may_write_as_leader():
+        if isinstance(name, str) and not _is_hidden(name):
+            _written.add(os.path.realpath(name))
         return usual(file)
     if not isinstance(file, str):
         return _stamped(usual(file), calls)
@@ -165,11 +169,20 @@ class _Write:
         later = [token for token, round in others.items() if round > self._round]
         if any(map(draft.has_sealed, later)) or _is_later(draft.path, self._calls):
             return False
+        if self._may_be_the_next_runs() and replaced.objection(self._calls, lambda: True):
+            return False
         fenced = draft.fence(token for token, round in others.items() if round < self._round)
         replaced.note_left(draft.path, draft.new)
         draft.put_in_place()
         drafts.delete(fenced)
         return True
+
+    def _may_be_the_next_runs(self) -> bool:
+        """A new checkpoint that is not this process's, though its run has had no other leader."""
+        calls, path = self._calls, self._draft.path
+        is_alone = calls._has_always_led and not calls._saves_unasked
+        is_foreign = str(path) not in _written and replaced.may_be_anothers(path)
+        return is_alone and is_foreign and is_checkpoint(path)
 
 
 def _writer(calls: "Collectives") -> str:

@@ -139,10 +139,7 @@ def test_a_leader_of_a_replaced_run_spoils_no_file_of_the_next(job, leader, out,
     assert torch.load(out / "last") == 2 and leader._damage
 
 
-NEVER_WRITTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be its run's")
-
-
-@pytest.mark.parametrize("name", ["last", pytest.param("best", marks=NEVER_WRITTEN)])
+@pytest.mark.parametrize("name", ["last", "best"])
 def test_a_replaced_leader_with_no_store_spoils_no_file_of_the_next(leader, out, monkeypatch, name):
     monkeypatch.setattr(replaced, "_ask", lambda _: None)
     leader.timeout = 0.01
@@ -154,6 +151,25 @@ def test_a_replaced_leader_with_no_store_spoils_no_file_of_the_next(leader, out,
     next_run.join()
     save(leader, 2, out / name)
     assert torch.load(out / name) == 100
+
+
+def test_with_no_store_a_leader_replaces_what_its_own_threads_saved(leader, out, monkeypatch):
+    monkeypatch.setattr(replaced, "_ask", lambda _: None)
+    leader.timeout = 0.01
+    (thread := threading.Thread(target=torch.save, args=(1, out / "best"))).start()
+    thread.join()
+    save(leader, 2, out / "best")
+    assert torch.load(out / "best") == 2 and not leader._damage
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be its predecessor's")
+def test_a_replaced_successor_with_no_store_spoils_no_file_of_the_next(rivals, out, monkeypatch):
+    monkeypatch.setattr(replaced, "_ask", lambda _: None)
+    rivals[1].timeout = 0.01
+    (next_run := threading.Thread(target=through_a_draft, args=(100, out / "best"))).start()
+    next_run.join()
+    save(rivals[1], 2, out / "best")
+    assert torch.load(out / "best") == 100
 
 
 @contextmanager

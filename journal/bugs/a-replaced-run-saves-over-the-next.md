@@ -1,6 +1,6 @@
 # A replaced run put an old step over the next run's result
 
-**Fixed** for `save()`. **Open** in part for a run that also cannot reach the store.
+**Fixed**. **Given up** in part for a run that also cannot reach the store.
 
 ## How it showed
 
@@ -15,19 +15,22 @@ A ring that has stopped its steps still carries collectives, and only a leader's
 
 `replaced.py`. The writer asks the store once its draft exists, and before it fences or renames. A run that begins after that answer lists the draft, and takes it away.
 With no answer the writer goes on if no unknown draft lay beside its own, and the name is free, holds what this process left there, or is older than this process. Otherwise it waits for the store.
-A leader's own `torch.save` waits only at a file that it wrote and another has changed. Trainer's and Accelerate's `save_model()` ask once, after the write and before the renames.
+`accelerator.save()` does the same. `save_model()` and `save_pretrained` ask after the write, and with no answer wait if another run has marked the folder since this process began.
+A leader's own `torch.save` waits at a file that it wrote and another has changed. If its run has had no other leader, it also waits at a checkpoint that is newer than its process and not that one's.
 
-## Open
+## Given up
 
-With no store, the old run may still remove or replace its own saves, from which the new one may have resumed. A leader's own `torch.save` may replace a name that it never wrote, and `save_model()` any name.
-Only the store tells such a run from one in an outage, which must go on saving. Left to try: put removals off until the store answers, and have the new run leave a mark beside what it saves.
-`accelerator.save()` does not ask at all.
+With no store, the old run may still remove or replace its own saves, from which the new one may have resumed. A leader that has taken over may `torch.save` over a name that it never wrote.
+Only the store tells such a run from one in an outage, which must go on saving. Both were tried with a wait for the store. Each rotation in a plain outage then stalled for half of the timeout and removed nothing,
+and a successor lost its first save over each file of its predecessor's. A run that has only read a checkpoint leaves nothing on the disk to go by.
+
+`save_model()`, `save_pretrained` and `accelerator.save()` take no other run's draft away, so a writer that freezes between the store's answer and its rename is not stopped.
 
 ## Test
 
-`tests/test_replaced_runs.py` and `test_a_replaced_leader_with_no_store_spoils_no_file_of_the_next`, each with one case that is expected to fail. They stand in for the store's answers.
+`tests/test_replaced_runs.py`, `test_a_replaced_run_of_accelerate_spoils_no_file_of_the_next`, and the tests `..._with_no_store_...` of a leader's own saves. One for each case above is expected to fail. They stand in for the store's answers.
 
 ## Cost
 
 One read of the store for each save and each removal, or 1 s while it is down. In an outage, a save over what another writer left, or over a folder that the script has since added to, waits for the store.
-After half of the collectives' timeout it fails, and keeps its draft.
+After half of the collectives' timeout it fails, and keeps its draft. `save_model()` and `accelerator.save()` then raise, and a leader's `torch.save` is passed over, which fails the job.

@@ -1,17 +1,31 @@
-# Under Trainer and Accelerate, `save_pretrained` and what `on_save` adds are not confirmed
+# Under Trainer and Accelerate, `save_pretrained` and what `on_save` adds were not confirmed
 
-**Open.** Reproduced, and no fix has been built.
+**Fixed** for a `PreTrainedModel`'s `save_pretrained`, and for a writer that is lost in `on_save`. Other writes remain [files of the script's own](a-stalled-writer-spoils-a-newer-checkpoint.md).
 
-## How it shows
+## How it showed
 
-A developer's tests show both, at exit 0. A writer that dies in `on_save` leaves a confirmed checkpoint without the callback's file (`test_what_on_save_adds_to_a_checkpoint_outlives_its_writer`).
-One that stalls there, and wakes after a later save, puts its `save_pretrained` over that (`test_a_stalled_writers_save_pretrained_spoils_no_later_model`). Both are expected to fail.
+A developer's tests showed both, at exit 0. A writer that died in `on_save` left a confirmed checkpoint without the callback's file.
+One that stalled there, and woke after a later save, put its `save_pretrained` over that.
 
 ## Cause
 
 They are the script's own writes, made by one worker after the save is confirmed. safetensors writes in native code, which no audit hook hears.
 
-## Left to try
+## Fix
 
-- Send `save_pretrained` through `lone_saves.write_into`, as `save_model()` goes. It would leave a hidden mark in every export, and its `push_to_hub` and its removal of old shards would see the draft.
-- Agree after `on_save` that its writer lived, and else fail the job. To call it again on a successor would run every callback twice there. To fail would end a job whose callbacks only log, as the default ones do.
+`save_pretrained` writes through `lone_saves.write_into`, as `save_model()` does. It takes no turn of its own, since the other workers do not count it. The removal of old shards has moved there too.
+It goes as before with `push_to_hub`, in another thread or process, after `close()`, and in a restart's set-up. PEFT's and diffusers' methods of that name are not touched.
+
+If a callback of the script's has an `on_save`, all agree afterwards that the writer came through (`on_save.py`). If it did not, another worker runs those callbacks again as the writer, from the attributes
+that they had before, and then puts back the ones that it had. A barrier does nothing there. If that run raises, as at any other collective, training goes on, and the job fails at its end if that checkpoint is still there.
+
+## Test
+
+In `tests/pytorch/test_hugging_face_saves.py`: `test_what_on_save_adds_to_a_checkpoint_outlives_its_writer`, `test_on_save_is_repeated_...`, `test_a_stalled_writers_save_pretrained_spoils_no_later_model`
+and `test_save_pretrained_removes_its_old_shards_and_no_others`.
+
+## Cost
+
+An export is synced, needs room for its draft, asks the store once, and holds a small hidden file. In `on_save`, an unguarded `save_pretrained` writes on the writer and on rank 0, where it wrote on all.
+With a callback of the script's, each checkpoint has one more gather, in which all wait for the writer's `on_save`, as under DDP.
+After a lost writer, one worker runs `on_save` twice. What that changes outside the callback's own attributes, and their lists, dicts and sets, is changed twice there.

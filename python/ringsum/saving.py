@@ -241,6 +241,24 @@ class _Removal(_Change):
         draft.remove()
 
 
+class _Task(_Change):
+    def __init__(self, calls: "Collectives", work: Callable[[], None], what: str) -> None:
+        super().__init__(calls, what)
+        self._work, self.is_unfit = work, calls._is_unfit_to_save()
+
+    def prepare(self, token: str, remove: Sequence[str]) -> Any:
+        self.calls._is_writing = True
+        try:
+            self.on_each(self._work)
+        finally:
+            self.calls._is_writing = False
+
+
+def run_on_one(calls: "Collectives", work: Callable[[], None], what: str) -> None:
+    """All call it. One after another does the work, until one lives to say so. It has no fence."""
+    _agree(_Task(calls, work, what), "", (), False)
+
+
 def save(
     calls: "Collectives",
     write: Callable[[str], object],

@@ -469,6 +469,98 @@ def a_stalled_writer_calls_save_pretrained():
     Path("steps").write_text(str(steps_in("latest")))
 
 
+def writers_die_in_an_on_save_that_counts(habit):
+    class Export(TrainerCallback):
+        def __init__(self):
+            self.steps = []
+
+        def on_save(self, args, state, control, **_):
+            self.steps.append(state.global_step)
+            if state.is_world_process_zero:
+                if state.global_step == 2:
+                    fail_once("first")
+                    fail_once("second")
+                Path(f"extra-{state.global_step}").write_text(str(self.steps))
+            if habit == "barrier":
+                trainer.accelerator.wait_for_everyone()
+            else:
+                trainer.accelerator.gather(torch.ones(1))
+
+    def work():
+        nonlocal trainer
+        trainer = trainer_with(Export(), max_steps=3, save_steps=1)
+        trainer.train()
+        trainer.save_model("final")
+        if habit == "gather":
+            with pytest.raises(ringsum.Unfinished, match="checkpoint-2 may lack"):
+                trainer.model_wrapped.close()
+
+    trainer = None
+    run(work, 4)
+    assert Path("extra-2").read_text() == "[1, 2]" and Path("extra-3").read_text() == "[1, 2, 3]"
+
+
+def a_writer_restarts_in_on_save():
+    class Export(TrainerCallback):
+        def on_save(self, args, state, control, **_):
+            if state.is_world_process_zero:
+                if state.global_step == 2:
+                    fail_once("export")
+                Path(f"out/checkpoint-{state.global_step}/extra").touch()
+
+    def work():
+        trainer_with(Export(), max_steps=4, save_steps=1).train()
+
+    run(work, 2, restarts=True, min_workers=2)
+    assert all(Path(f"out/checkpoint-{step}/extra").exists() for step in (1, 2, 3, 4))
+
+
+def save_pretrained_replaces_shards():
+    def work():
+        accelerator, model, steps = accelerated()
+        for step in islice(steps, 2):
+            accelerator.unwrap_model(model).save_pretrained(Path("final"))
+            if step == 1 and not RANK:
+                for name in "model", "model.fp16":
+                    Path(f"final/{name}-00001-of-00002.safetensors").touch()
+
+    run(work, 2)
+    visible = {path.name for path in Path("final").glob("[!.]*")} - {"config.json"}
+    assert visible == {"model.safetensors", "model.fp16-00001-of-00002.safetensors"}
+    assert steps_in("final") == 2
+
+
+def accelerate_saves_in_a_run_that_may_be_replaced(saver):
+    """With no store it replaces its own saves, but not one that another run may have made."""
+
+    def work():
+        accelerator, model, steps = accelerated()
+        model.collectives.timeout, answer = 1.0, None
+        ringsum.replaced._ask = lambda _: answer
+        Path("out").mkdir()
+        file = Path("out/model.safetensors")
+        save = {
+            "save": lambda: accelerator.save(model.module.state_dict(), file, True),
+            "save_model": lambda: accelerator.save_model(model, "out"),
+            "save_pretrained": lambda: model.module.save_pretrained("out"),
+        }[saver]
+        for step in islice(steps, 2):
+            save()
+            assert steps_in("out") == step
+        for path in Path("next"), Path("out/.ringsum-abcd-100-2"):
+            path.write_text("done")
+        Path("next").replace(file)
+        for answer, why in (None, "does not answer"), (True, "has taken"):  # noqa: B007
+            with pytest.raises(ringsum.Error, match=why):
+                save()
+            assert file.read_text() == "done"
+        answer = False
+        save()
+
+    run(work, 1)
+    assert steps_in("out") == 2
+
+
 def rank_0_alone_was_to_save():
     def work():
         options = {"max_steps": 2, "eval_strategy": "steps", "eval_steps": 2}

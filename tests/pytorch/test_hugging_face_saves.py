@@ -107,17 +107,30 @@ def test_a_trainer_script_whose_last_save_is_rank_0s_alone_fails_without_it(run,
         pytest.fail("the job succeeded, and rank 0's file is missing")
 
 
-OWN_FILES = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is unconfirmed")
+@pytest.mark.parametrize("saver", ["save", "save_model", "save_pretrained"])
+def test_a_replaced_run_of_accelerate_spoils_no_file_of_the_next(run, saver):
+    run("accelerate_saves_in_a_run_that_may_be_replaced", saver)
 
 
-@OWN_FILES
+def test_save_pretrained_removes_its_old_shards_and_no_others(run):
+    run("save_pretrained_replaces_shards")
+
+
+@pytest.mark.parametrize("habit", ["barrier", "gather"])
+def test_on_save_is_repeated_from_where_it_was_or_the_job_fails(run, habit):
+    run("writers_die_in_an_on_save_that_counts", habit)
+
+
+def test_on_save_is_repeated_though_its_writer_restarts(run):
+    run("a_writer_restarts_in_on_save")
+
+
 def test_what_on_save_adds_to_a_checkpoint_outlives_its_writer(run, tmp_path):
     run("a_writer_dies_in_on_save")
     if not (tmp_path / "out/checkpoint-1/extra").exists():
         pytest.fail("the job succeeded, and the callback's file is missing")
 
 
-@OWN_FILES
 def test_a_stalled_writers_save_pretrained_spoils_no_later_model(run, tmp_path):
     run("a_stalled_writer_calls_save_pretrained")
     if (tmp_path / "steps").read_text() != "2":

@@ -26,7 +26,8 @@ from accelerate.utils import DistributedType, concatenate, recursively_apply, se
 from torch.optim import Optimizer
 from torch.utils.data import BatchSampler, DataLoader
 
-from ringsum import drafts
+from ringsum import drafts, replaced
+from ringsum.errors import Error
 from ringsum.integrations import folders
 from ringsum.integrations.job import Job, Registered, overriding, portable
 from ringsum.integrations.left_to_rank_0 import watch, watched
@@ -311,7 +312,15 @@ class Accelerator(Gathering):
         if not (is_main and is_path):
             write(f, *args, **kwargs)
         elif not self._job.skips_an_old_save(f):
-            drafts.save_alone(lambda draft: write(draft, *args, **kwargs), os.path.realpath(f))
+            calls, path = self._job.collectives, Path(os.path.realpath(f))
+
+            def fill(draft: str) -> None:
+                write(draft, *args, **kwargs)
+                is_in_doubt = partial(replaced.may_be_anothers, path)
+                if why := self._job.is_open and replaced.objection(calls, is_in_doubt):
+                    raise Error(f"{calls.name} may not save {f}: {why}")
+
+            drafts.save_alone(fill, str(path), partial(replaced.note_left, path))
 
     @watch.excusing()
     def load_state(self, *args: Any, **kwargs: Any) -> None:

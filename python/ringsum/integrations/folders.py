@@ -31,6 +31,8 @@ class Plan(NamedTuple):
     remove: tuple[str, ...] = ()
     merges: bool = False
     best: str | None = None
+    has_callbacks: bool = False
+    """Of the script's own, which may add to the checkpoint."""
 
 
 def save(

@@ -77,6 +77,11 @@ class Job:
         return self.collectives.joined_late if self.model is None else self.model.ring.joined_late
 
     @property
+    def is_open(self) -> bool:
+        """After `close()` the next job may rightly have taken this one's place in the store."""
+        return self.model is not None and not self.model.ring._is_closed
+
+    @property
     def awaits_copy(self) -> bool:
         """Whether the job's model will yet replace whatever the script loads. After its first
         backward pass a restarted worker loads what the others do, though it may never count."""

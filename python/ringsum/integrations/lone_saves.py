@@ -12,18 +12,21 @@ import os
 import re
 import secrets
 import shutil
+import sys
 import tempfile
+import threading
+import weakref
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import partial, wraps
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import torch
 from torch.optim import Optimizer
 
-from ringsum import replaced
+from ringsum import own_saves, replaced
 from ringsum.drafts import _sync, save_alone
 from ringsum.errors import CallMismatch, CollectiveTimeout, Error, SaveFailed, Unfinished
 from ringsum.integrations.folders import alone, link_or_copy
@@ -38,10 +41,13 @@ _LOST = (
     "the worker that was to save the model in {} has gone, and the weights have changed since. "
     "That folder may hold an earlier model, or none"
 )
+_SHARD = re.compile(r"-\d{5}-of-\d{5}(?=\.(safetensors|bin)$)")
+_own_runs: set[str] = set()
+"""A process may have one Trainer after another."""
 
 
 class Turn(NamedTuple):
-    """Orders a run's saves to one folder. An odd `call` is a successor's."""
+    """Orders a run's saves to one folder. An odd `call` is a successor's, and 0 is an export's."""
 
     run: str
     round: int
@@ -77,6 +83,8 @@ class LoneSaves:
     def begin(self, optimizers: Sequence[Optimizer]) -> None:
         """All call it as they set up."""
         self._run = self._job.collectives.broadcast_object(self._run, what="the run's token")
+        _own_runs.add(self._run)
+        _fence_save_pretrained(self)
         for optimizer in optimizers:
             optimizer.register_step_pre_hook(lambda *_: self._before_update())
 
@@ -85,10 +93,9 @@ class LoneSaves:
         job, key = self._job, os.path.abspath(folder)
         if job.skips_an_old_save(folder):
             return False
-        write = partial(self._write_unless_replaced, write)
-        last = self._turns.get(key)
-        call = last.call + 2 if last and last.round == job.round else 0
-        turn = self._turns[key] = Turn(self._run, job.round, call)
+        write = partial(self._write_unless_replaced, write, Path(key))
+        last = self._last_turn(key)
+        turn = self._turns[key] = last._replace(call=last.call + 2)
         buffers = [each.clone() for each in self._buffers()]
         step = None if job.model is None else job.model.last_step
         callers = frozenset(() if step is None else (*step.members, *step.skipped))
@@ -103,10 +110,29 @@ class LoneSaves:
                 request.is_written = write_into(Path(folder), turn, write)
         return request.is_written
 
-    def _write_unless_replaced(self, write: Callable[[str], object], draft: str) -> None:
-        """Marks order only one run's saves. Nobody awaits this writer, so it cannot wait."""
+    def export(self, write: Callable[[str], object], folder: str) -> None:
+        """By this worker alone. It takes no new turn, since the others could not count that."""
+        write = partial(self._write_unless_replaced, write, Path(folder))
+        if not write_into(Path(folder), self._last_turn(folder), write):
+            why = "%s: it leaves %s as it is, since a later model has been saved there"
+            logger.warning(why, self._job.collectives.name, folder)
+
+    def _last_turn(self, folder: str) -> Turn:
+        first = Turn(self._run, self._job.round, 0)
+        return max(first, self._turns.get(folder, first), key=lambda turn: turn[1:])
+
+    def _write_unless_replaced(
+        self, write: Callable[[str], object], folder: Path, draft: str
+    ) -> None:
+        """Marks order only one run's saves. Another's may be a later run's, or a stale one's."""
+
+        def is_in_doubt() -> bool:
+            marks = folder.glob(".ringsum-*-*-*[0-9]")
+            foreign = (each for each in marks if each.name.split("-")[1] not in _own_runs)
+            return any(map(replaced.may_be_anothers, foreign))
+
         write(draft)
-        if why := replaced.objection(self._job.collectives, lambda: False):
+        if why := replaced.objection(self._job.collectives, is_in_doubt):
             raise Error(f"{self._job.collectives.name} may not save the model: {why}")
 
     def _before_update(self) -> None:
@@ -214,6 +240,34 @@ class LoneSaves:
         return 0 if self._job.model is None else digest(self._job.model.parameters())
 
 
+def _fence_save_pretrained(saves: LoneSaves) -> None:
+    """safetensors writes in native code, which no audit hook hears, so it is given a draft."""
+    if (module := sys.modules.get("transformers.modeling_utils")) is None:
+        return
+    kind = module.PreTrainedModel
+    usual = getattr(kind.save_pretrained, "_unfenced", kind.save_pretrained)
+    latest, trainer = weakref.ref(saves), (os.getpid(), threading.get_ident())
+
+    @wraps(usual)
+    def save_pretrained(model: Any, save_directory: Any, *args: Any, **kwargs: Any) -> Any:
+        def write(folder: Any) -> Any:
+            return usual(model, folder, *args, **kwargs)
+
+        saves, folder = latest(), os.path.abspath(save_directory)
+        # Another thread may write an earlier round's weights. A push is named by its folder.
+        is_plain = trainer == (os.getpid(), threading.get_ident()) and len(args) < 3
+        is_plain &= not (kwargs.get("push_to_hub") or kwargs.get("distributed_checkpoint"))
+        if saves is None or not is_plain or own_saves._is_hidden(folder) or os.path.isfile(folder):
+            return write(save_directory)
+        job, is_main = saves._job, args[0] if args else kwargs.get("is_main_process", True)
+        ask = getattr(model, "should_save_on_this_rank", lambda _: is_main and job.writes_unasked())
+        has_turn = job.is_open and not job.awaits_copy
+        return saves.export(write, folder) if has_turn and ask(is_main) else write(save_directory)
+
+    vars(save_pretrained)["_unfenced"] = usual
+    kind.save_pretrained = save_pretrained
+
+
 def write_into(folder: Path, turn: Turn, write: Callable[[str], object]) -> bool:
     """Each file is replaced whole, and never by that of an earlier turn, which is told False.
 
@@ -245,6 +299,13 @@ def write_into(folder: Path, turn: Turn, write: Callable[[str], object]) -> bool
         for index in indexes:
             for spare in folder.glob(f"{_SPARE}{glob.escape(index.name)}-*"):
                 spare.rename(draft / spare.name)
+        # As `save_pretrained` does where it finds shards of another count.
+        names = {each.name for each in entries}
+        wholes = {_SHARD.sub("", name) for name in names}
+        for name in {*filter(_SHARD.search, os.listdir(folder))} - names:
+            if _SHARD.sub("", name) in wholes:
+                with suppress(FileNotFoundError):
+                    (folder / name).rename(draft / name)
         (folder / _mark(turn)).write_text(_DONE)
         return True
     except Exception:

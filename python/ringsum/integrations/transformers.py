@@ -38,7 +38,7 @@ from transformers.trainer_pt_utils import LabelSmoother, LengthGroupedSampler
 
 from ringsum.collectives import Collectives
 from ringsum.exchanges import TooLarge
-from ringsum.integrations import folders
+from ringsum.integrations import folders, on_save
 from ringsum.integrations.accelerate import (
     Gathering,
     check_accelerator,
@@ -138,7 +138,10 @@ class Trainer(transformers.Trainer):
         self._weight: float | None = None
         """This worker's tokens in the step, if its gradient is weighed by them."""
         handler, self._has_written = self.callback_handler, False
-        handler.on_save = partial(self._as_writer, lambda: self._has_written, handler.on_save)
+        handler.on_save = partial(self._on_save, handler.on_save)
+        self._plan = folders.Plan("")
+        self._incomplete: list[str] = []
+        """The checkpoints whose `on_save` no writer has come through."""
 
     def train(self, resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any) -> Any:
         if self._job.joined_late:
@@ -339,6 +342,19 @@ class Trainer(transformers.Trainer):
         elif self._has_trained:
             self._job.can_vouch = False
 
+    def _on_save(self, usual: Any, args: Any, state: Any, control: Any, **more: Any) -> Any:
+        handler, plan, self._plan = self.callback_handler, self._plan, folders.Plan("")
+        repeat = on_save.Repeat(self._job, handler.callbacks)
+        control = self._as_writer(lambda: self._has_written, usual, args, state, control, **more)
+
+        def again() -> None:
+            with overriding(handler, callbacks=repeat.callbacks):
+                self._as_writer(lambda: True, usual, args, state, copy.copy(control), **more)
+
+        if plan.has_callbacks and not repeat.confirm(self._has_written, again):
+            self._incomplete.append(plan.path)
+        return control
+
     def _as_writer(self, writes: Callable[[], bool], method: Any, *args: Any, **kwargs: Any) -> Any:
         """What is written under `is_world_process_zero` does not need rank 0 alive."""
         is_zero = writes()
@@ -457,7 +473,7 @@ class Trainer(transformers.Trainer):
 
         saved, plan = folders.save(self._job, self._plan_checkpoint(trial), write_own, write)
         state.best_model_checkpoint, self._has_written = plan.best, saved.is_writer
-        self._saved_step = state.global_step
+        self._saved_step, self._plan = state.global_step, plan
         self._job.note_writer(saved.writer if saved.is_writer else None)
         if self.args.push_to_hub:
             self._as_writer(lambda: saved.is_writer, self._push_from_checkpoint, plan.path)
@@ -473,7 +489,8 @@ class Trainer(transformers.Trainer):
         surplus = folders.surplus(
             folders.checkpoints_in(run), path, best, self.args.save_total_limit
         )
-        return folders.Plan(path, surplus, best=best)
+        has_callbacks = bool(on_save.of_the_script(self.callback_handler.callbacks))
+        return folders.Plan(path, surplus, best=best, has_callbacks=has_callbacks)
 
     def _keep_only_the_best(self) -> None:
         """As Trainer does at the end, where rank 0 would delete whatever it found."""
@@ -500,7 +517,7 @@ class Trainer(transformers.Trainer):
         stack.enter_context(overriding(type(self.args), should_save=writes))
         stack.enter_context(overriding(PartialState, is_main_process=writes))
         anywhere = {"should_save_on_this_rank": lambda _, is_main_process: is_main_process}
-        stack.enter_context(overriding(transformers.PreTrainedModel, **anywhere))
+        stack.enter_context(overriding(transformers.PreTrainedModel, **anywhere if writes else {}))
         return stack
 
 
@@ -643,6 +660,9 @@ class _Follower(transformers.TrainerCallback):
     def on_train_end(self, args: Any, state: TrainerState, *_: Any, **__: Any) -> None:
         self._loader.warn_of_samples_left()
         self._trainer._keep_only_the_best()
+        for path in filter(os.path.isdir, self._trainer._incomplete):
+            why = f"has found that {path} may lack what on_save adds, whose writer was lost"
+            self._trainer._job.collectives._damage = why
         self._trainer._has_trained = True
         with watch.excusing():
             state.is_world_process_zero = self._trainer.is_world_process_zero()

@@ -199,3 +199,4 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | 83bfff8: the replicas that are to be refused wait until both have joined | [A close could overtake the other's join](bugs/a-close-overtakes-a-first-workers-join.md). Checked by another, by reading: as strict, with the same 14 cases and assertions. |
 | A stream that resumes with batches of 3, after two of 2, has three batches left to count as lost, where it had two | The test held [the bug](bugs/a-resize-with-another-batch-size.md): passing over two batches of 3 skipped two samples that had never counted. It is still an equality. |
 | The script that logs the loader's epoch is run from its start, and may be refused before any step | It was expected to fail. An error in place of a silent loss now passes, and an epoch without batches still fails. The form that [is still open](bugs/a-logged-epoch-loses-an-epoch.md) keeps its mark. |
+| The check of the promises no longer excuses a `lost` that is two batches short for a sampler of one's own | Stricter: [that is fixed](bugs/lost-understates.md). |

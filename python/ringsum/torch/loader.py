@@ -2,6 +2,7 @@
 
 import inspect
 import logging
+import math
 import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -641,12 +642,16 @@ class Loader:
         assert self._reader is not None
         ring = self._model.ring
         seconds = min(ring._step_timeout, self._model.collectives.timeout) / 2
-        deadline = time.monotonic() + seconds
+        deadline, awaited_since = time.monotonic() + seconds, math.inf
 
         def is_late() -> bool:
+            nonlocal awaited_since
             if self._model._is_behind() or (self._joined_late and time.monotonic() > deadline):
                 return True
-            return ring._core.seconds_awaited() > ring._step_timeout
+            # The ring counts anew whenever it has tried to go on without this worker.
+            if awaited := ring._core.seconds_awaited():
+                awaited_since = min(awaited_since, time.monotonic() - awaited)
+            return time.monotonic() - awaited_since > ring._step_timeout
 
         return self._reader.read_towards(lanes, task, seconds, is_late)
 

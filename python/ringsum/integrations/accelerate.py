@@ -24,7 +24,7 @@ from accelerate.logging import MultiProcessAdapter
 from accelerate.state import GradientState, PartialState
 from accelerate.utils import DistributedType, concatenate, recursively_apply, send_to_device
 from torch.optim import Optimizer
-from torch.utils.data import BatchSampler, DataLoader
+from torch.utils.data import BatchSampler, DataLoader, RandomSampler, SequentialSampler
 
 from ringsum import drafts
 from ringsum.integrations import folders
@@ -32,7 +32,7 @@ from ringsum.integrations.job import Job, Registered, overriding, portable
 from ringsum.integrations.left_to_rank_0 import watch, watched
 from ringsum.integrations.lone_saves import LoneSaves
 from ringsum.integrations.mending import Mending
-from ringsum.integrations.shares import recut_in_each_pass
+from ringsum.integrations.shares import recut_in_each_pass, rows_of
 from ringsum.torch import DataParallel, Loader, Unsupported
 from ringsum.torch.loader import is_plain
 from ringsum.torch.prefetch import loading_settings
@@ -350,9 +350,18 @@ class Accelerator(Gathering):
             seed = self._job.collectives.broadcast_object(_seed_of(usual), what="the loader's seed")
             settings = {"seed": seed, "is_whole": True}
         elif is_batched:
-            loader = unprepared(usual)
+            loader = unprepared(usual, self._job)
         elif is_stream(loader):
-            loader = DataLoader(unprepared(usual).dataset, None, **loading_settings(loader))
+            loader = DataLoader(
+                unprepared(usual, self._job).dataset, None, **loading_settings(loader)
+            )
+        elif self.num_processes > 1 and type(loader.sampler) in (SequentialSampler, RandomSampler):
+            rows = self._job.collectives.gather_objects(rows_of(loader), what="the loader's rows")
+            if len(rows) > 1 and len({*rows.values()}) == 1:
+                raise Unsupported(
+                    "Accelerate cannot shard a loader with batch_size=None, so every worker would "
+                    "train on every batch. Give it sampler=DistributedSampler(dataset)"
+                )
         ours = kind(
             model,
             loader,
@@ -436,8 +445,17 @@ def check_buffers(module: torch.nn.Module, broadcasts: bool | None) -> None:
         )
 
 
-def unprepared(prepared: Any) -> "DataLoader[Any]":
-    """This worker's shard, as a plain loader. A newcomer beyond the first workers has another's."""
+def unprepared(prepared: Any, job: Job) -> "DataLoader[Any]":
+    """This worker's shard, as a plain loader. A newcomer beyond the first workers has another's.
+
+    Accelerate would send rank 0's generators before each pass. Here they are sent once.
+    """
+    generators = {"generator": prepared.synchronized_generator, "torch": torch.default_generator}
+    for kind, generator in generators.items():
+        if kind in (prepared.rng_types or ()) and generator is not None:
+            own = generator.get_state().tolist()
+            state = job.collectives.broadcast_object(own, what="the loader's generator")
+            generator.set_state(torch.tensor(state, dtype=torch.uint8))
     loader: DataLoader[Any] = prepared.base_dataloader
     for shard in (loader.dataset, loader.sampler, loader.batch_sampler):
         if isinstance(shard, _SHARDS):

@@ -68,6 +68,8 @@ class Job:
         """The names of those that the last validation took over only some of its samples."""
         self._wrote_at: int | None = None
         """The last round in which this worker was chosen to write."""
+        self.were_copies: dict[int, bool] = {}
+        """Whether all ranks had the rows that this one has, by `shares.rows_of`."""
         self._missing: tuple[int, set[int]] = (-1, set())
         """A step, and the ranks that have been missing from a gather since it."""
 

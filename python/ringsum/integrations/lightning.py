@@ -26,6 +26,7 @@ from ringsum.integrations.left_to_rank_0 import watch, watched
 from ringsum.integrations.lightning_checkpoints import Keeper, Requeuing
 from ringsum.integrations.lightning_evaluation import ignore_partial_scores, share_among_the_living
 from ringsum.integrations.lightning_names import fabric, pl
+from ringsum.integrations.shares import whole_ones
 from ringsum.torch import DataParallel, Unsupported
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.packing import checksum
@@ -184,6 +185,9 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
 
     def on_train_start(self) -> None:
         trainer = self._trainer()
+        # While all are there, since a worker that is left alone has none to compare with.
+        validations = trainer.fit_loop.epoch_loop.val_loop._combined_loader
+        whole_ones(self._job, [] if validations is None else validations.flattened)
         for timer in (each for each in trainer.callbacks if isinstance(each, Timer)):
             # A restarted worker is told when the first workers began.
             began = time.time() - timer.time_elapsed()

@@ -89,6 +89,7 @@ class _Pass(ExitStack):
         """Those that can be cut anew, by index."""
         self._uncut: dict[int, Any] = {}
         """Those that cannot, and lack the samples of ranks that are gone."""
+        self._whole: set[int] = set()
         self._wrap(loop, "setup_data", self._share)
 
     def _wrap(self, owner: object, name: str, method: Callable[..., Any]) -> None:
@@ -100,6 +101,7 @@ class _Pass(ExitStack):
             return
         self._loaders = self._loop._combined_loader.flattened
         self._movable = {at: each for at, each in enumerate(self._loaders) if _is_movable(each)}
+        self._whole = shares.whole_ones(self._job, self._loaders)
         self._ranks = ranks = self._job.present("evaluators")
         for order in filter(None, (wrapped_order(_sampler(x)) for x in self._movable.values())):
             self._agree_on(order)
@@ -172,7 +174,7 @@ class _Pass(ExitStack):
     def _check_can_cover(self, ranks: Sequence[int], covered: Container[int]) -> None:
         gone = sorted({*range(dist.get_world_size())} - {*ranks})
         fixed = {at: each for at, each in enumerate(self._loaders) if at not in covered}
-        self._uncut = {at: each for at, each in fixed.items() if gone and not _is_whole(each)}
+        self._uncut = {at: each for at, each in fixed.items() if gone and at not in self._whole}
         if self._uncut and self._loop.trainer.state.fn != pl.trainer.states.TrainerFn.FITTING:
             names = tuple(f"w{rank}" for rank in gone)
             raise WorkerMissing(f"{_UNCUT.format(gone)}, or run it as a job of its own", names)
@@ -198,25 +200,11 @@ class _Evaluation(_Pass):
         self._has_called = False
 
     def _share(self, set_up: Callable[[], None]) -> None:
-        """A loader can be read for others if each worker finds the next one's first batch in it."""
         super()._share(set_up)
-        if not self._uncut:
-            return
-        own, ranks = dist.get_rank(), self._ranks
-        others = [ranks[ranks.index(own) - 1] if own in ranks else own, self._gone()[0]]
-        firsts = {
-            index: [shares.first_batch_as(rank, loader) for rank in (own, *others)]
-            for index, loader in self._uncut.items()
-        }
-        parts = self._job.gather(firsts, "evaluators' first batches").values()
-        for index in self._uncut if parts else ():
-            owns, neighbours, lost = zip(*(part[index] for part in parts), strict=True)
-            if None in owns or owns != (*neighbours[1:], neighbours[0]):
-                continue
-            if len(owns) > 1 and len({*owns, *lost}) == 1:
-                self._covered.add(index)  # Every worker has all of it.
-            elif len({*lost}) == 1 and lost[0] not in (None, *owns):
-                self._readable.add(index)
+        if self._uncut:
+            self._covered, self._readable = shares.stand_ins(
+                self._job.gather, self._uncut, self._ranks
+            )
 
     def _gone(self) -> list[int]:
         return sorted({*range(dist.get_world_size())} - {*self._ranks})
@@ -399,10 +387,6 @@ def _part(loader: Any, rank: int, size: int) -> set[str]:
 
 def _listed(loader: Any) -> list[Any]:
     return [each for each in _index_sampler(loader)]  # `list` would ask for a length.
-
-
-def _is_whole(loader: Any) -> bool:
-    return type(_sampler(loader)) in (data.SequentialSampler, data.RandomSampler)
 
 
 @contextmanager

@@ -7,7 +7,7 @@ import os
 import sys
 import weakref
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from itertools import count, islice
 from typing import Any
@@ -15,10 +15,12 @@ from typing import Any
 import torch
 import torch.distributed as dist
 from torch.utils._pytree import tree_leaves
+from torch.utils.data import BatchSampler, DataLoader, RandomSampler, SequentialSampler
 
 from ringsum.integrations.job import Job, overriding, portable
 from ringsum.settings import _LAUNCHERS
-from ringsum.torch.reading import ranked_layers
+from ringsum.torch import shards
+from ringsum.torch.reading import is_stream, ranked_layers
 from ringsum.torch.support import Unsupported
 
 _COUNTERS = (type(iter(range(0))), count)
@@ -143,6 +145,63 @@ def cut(sampler: Any, rank: int, size: int) -> dict[str, int]:
     samples = len(sampler.dataset)
     own = samples // size if sampler.drop_last else math.ceil(samples / size)
     return {"rank": rank, "num_replicas": size, "num_samples": own, "total_size": own * size}
+
+
+def rows_of(loader: Any) -> int | None:
+    """A digest of its dataset, if it reads all of that."""
+    if not isinstance(loader, DataLoader) or is_stream(loader):
+        return None
+    batches: Any = getattr(loader.batch_sampler, "_batch_sampler", loader.batch_sampler)
+    outer = loader.sampler if batches is None else batches
+    sampler: Any = outer.sampler if type(outer) is BatchSampler else outer
+    if type(sampler) not in (SequentialSampler, RandomSampler):
+        return None
+    return hash((len(sampler), shards.digest(loader.dataset)))
+
+
+def whole_ones(job: Job, loaders: Sequence[Any]) -> set[int]:
+    """The indexes of those with which every rank reads the same rows, and not a shard of its own.
+
+    What was seen while more ranks were there is remembered.
+    """
+    own = {at: rows for at, each in enumerate(loaders) if (rows := rows_of(each)) is not None}
+    said = {at: (rows, job.were_copies.get(rows)) for at, rows in own.items()}
+    parts = job.collectives.gather_objects(said, what="evaluators' rows").values()
+    whole = set()
+    for at in own:
+        theirs, before = zip(*(part.get(at, (None, None)) for part in parts), strict=True)
+        if len(theirs) > 1 or before[0] is not None:
+            job.were_copies[own[at]] = len({*theirs}) == 1 and False not in before
+            whole |= {at} if job.were_copies[own[at]] else set()
+    return whole
+
+
+def stand_ins(
+    gather: Callable[[Any, str], Mapping[int, Any]],
+    loaders: Mapping[int, Any],
+    ranks: Sequence[int],
+) -> tuple[set[int], set[int]]:
+    """The loaders of which every worker has all, and those in which it can read any rank's part.
+
+    It can if each of those `ranks` finds the next one's first batch.
+    """
+    own, gone = dist.get_rank(), min({*range(dist.get_world_size())} - {*ranks})
+    others = [ranks[ranks.index(own) - 1] if own in ranks else own, gone]
+    firsts = {
+        index: [first_batch_as(rank, loader) for rank in (own, *others)]
+        for index, loader in loaders.items()
+    }
+    parts = gather(firsts, "evaluators' first batches").values()
+    covered, readable = set(), set()
+    for index in loaders if parts else ():
+        owns, neighbours, lost = zip(*(part[index] for part in parts), strict=True)
+        if None in owns or owns != (*neighbours[1:], neighbours[0]):
+            continue
+        if len(owns) > 1 and len({*owns, *lost}) == 1 and rows_of(loaders[index]) is None:
+            covered.add(index)
+        elif len({*lost}) == 1 and lost[0] not in (None, *owns):
+            readable.add(index)
+    return covered, readable
 
 
 def read_as(rank: int, loader: Any) -> Iterator[Any]:

@@ -20,6 +20,7 @@ check_version("transformers")
 
 # ruff: noqa: E402
 import torch
+import torch.distributed as dist
 import transformers
 import transformers.trainer as hugging_face
 from accelerate.data_loader import (
@@ -37,8 +38,9 @@ from transformers.trainer_callback import ExportableState
 from transformers.trainer_pt_utils import LabelSmoother, LengthGroupedSampler
 
 from ringsum.collectives import Collectives
+from ringsum.errors import WorkerMissing
 from ringsum.exchanges import TooLarge
-from ringsum.integrations import folders
+from ringsum.integrations import folders, shares
 from ringsum.integrations.accelerate import (
     Gathering,
     check_accelerator,
@@ -110,7 +112,7 @@ class Trainer(transformers.Trainer):
     current_flos: float
     _train_batch_size: int
     _tr_loss: torch.Tensor
-    _has_trained = _is_in_draft = False
+    _has_trained = _is_in_draft = _is_predicting = False
     _saved_step: int | None = None
     _loss_before: Any = 0.0
     """The loss since the last log, as it was before this step."""
@@ -167,7 +169,8 @@ class Trainer(transformers.Trainer):
 
     @watch.excusing()
     def predict(self, *args: Any, **kwargs: Any) -> Any:
-        return super().predict(*args, **kwargs)
+        with overriding(self, _is_predicting=True):
+            return super().predict(*args, **kwargs)
 
     log_metrics = watch.excusing()(transformers.Trainer.log_metrics)
 
@@ -183,7 +186,7 @@ class Trainer(transformers.Trainer):
         self._set_epoch = getattr(loader, "set_epoch", lambda _: None)  # It may tell the dataset.
         settings: dict[str, Any] = {"sharding": "padded"}
         if isinstance(loader, DataLoaderShard):
-            loader, settings = unprepared(loader), {"sharding": "batches"}
+            loader, settings = unprepared(loader, self._job), {"sharding": "batches"}
             batches: Any = getattr(loader.batch_sampler, "batch_sampler", loader.batch_sampler)
             sampler = batches.sampler if type(batches) is BatchSampler else None
             if lengths is None and isinstance(sampler, LengthGroupedSampler):
@@ -259,7 +262,7 @@ class Trainer(transformers.Trainer):
 
     def evaluation_loop(self, dataloader: Any, *args: Any, **kwargs: Any) -> Any:
         """The workers that are there share all the samples. If one goes, they start again."""
-        if isinstance(stream := dataloader.dataset, IterableDatasetShard):
+        if is_unsharded := isinstance(stream := dataloader.dataset, IterableDatasetShard):
             # Its shards are filled up with repeats, and nothing says which those are.
             whole = DataLoader(stream.dataset, stream.batch_size, **loading_settings(dataloader))
             dataloader = prepare_data_loader(whole, num_processes=1, process_index=0)
@@ -277,21 +280,42 @@ class Trainer(transformers.Trainer):
 
         noting = {"compute_metrics": by_batch} if compute and self.args.batch_eval_metrics else {}
         while True:
-            names = [*collectives.gather_objects(None, what="evaluators")]
-            self.accelerator.sharers = names = names if shard is not None else names[:1]
+            ranks = collectives.gather_objects(int(dist.get_rank()), what="evaluators")
+            self.accelerator.sharers = names = [*ranks][: 1 if is_unsharded else None]
             if shard is not None:
                 shard.num_processes = len(names)
                 shard.process_index = names.index(n) if (n := collectives.name) in names else 0
             try:
+                is_cut = shard is not None or is_unsharded
+                batches = dataloader if is_cut else self._of_all_ranks(dataloader, ranks)
                 with overriding(self, **noting):
-                    return super().evaluation_loop(dataloader, *args, **kwargs)
+                    return super().evaluation_loop(batches, *args, **kwargs)
             except _SharerGone as gone:
                 logger.warning("%s went during an evaluation, so it starts again", gone)
                 if unfinished:
                     by_batch(unfinished[0], compute_result=True)  # Only so that it starts afresh.
-                dataloader.end()
+                getattr(dataloader, "end", lambda: None)()
             finally:
                 self.accelerator.sharers = None
+
+    def _of_all_ranks(self, loader: Any, ranks: Mapping[str, int]) -> Any:
+        """For a loader that Accelerate has not cut, and that may be any rank's part."""
+        size, there = dist.get_world_size(), {rank: name for name, rank in ranks.items()}
+        there = {rank: there[rank] for rank in range(size) if rank in there}
+        self.accelerator.sharers = [*there.values()]
+        is_whole = shares.whole_ones(self._job, [loader])
+        if len(there) == size or (there and is_whole):
+            return loader
+        if there and not self._is_predicting:
+            covered, readable = shares.stand_ins(self.accelerator._parts, {0: loader}, [*there])
+            if covered or readable:
+                return loader if covered else _InTurns(loader, self.accelerator, self._job)
+        gone = sorted({*range(size)} - {*there})
+        raise WorkerMissing(
+            f"ranks {gone} are gone, and the others cannot read their part of a loader that the "
+            "script has split. Give Trainer the whole dataset, and let it make the loader",
+            tuple(f"w{rank}" for rank in gone),
+        )
 
     def store_flos(self) -> None:
         with self._job.over_present():
@@ -547,6 +571,21 @@ class _AgreedOrder:
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._batches, name)
+
+
+class _InTurns:
+    """Every rank's batches, read by the workers that are there. Any that are left over listen."""
+
+    def __init__(self, loader: Any, accelerator: "_Accelerator", job: Job) -> None:
+        self._loader, self._accelerator, self.dataset = loader, accelerator, loader.dataset
+        self._names, self._name = accelerator.sharers or [], job.collectives.name
+
+    def __iter__(self) -> Iterator[Any]:
+        size = dist.get_world_size()
+        for first in range(0, size, len(self._names)):
+            self._accelerator.sharers = names = self._names[: size - first]
+            place = names.index(self._name) if self._name in names else 0
+            yield from shares.read_as(first + place, self._loader)
 
 
 class _SharerGone(Exception):

@@ -54,6 +54,8 @@ class Layout:
     """Of rank 0's first batches, or of how a stream is cut into them."""
     batch_size: int = dataclasses.field(default=0, compare=False)
     """If the loader has one."""
+    seed: int | None = None
+    """If the sampler is repeatable only when it is drawn by a seed: that of epoch 0."""
 
     def in_batches_of(self, other: "Layout", count: int) -> int:
         """So many of our batches as the other's, as far as their sizes can be told."""

@@ -398,7 +398,8 @@ class Loader:
             )
         else:
             self._reader = Reader(loader, accumulation if self._tail == "dropped" else 1)
-            layout = self._reader.agree(collectives, accumulation, is_whole)
+            may_seed = stated is None and is_whole is not None  # Under a framework.
+            layout = self._reader.agree(collectives, accumulation, is_whole, may_seed=may_seed)
             self._first_order = self._reader.order or 0
             self._dealer = Lanes(layout, accumulation, is_fixed=self._tail == "fixed")
         self.samples: list[Any] = []

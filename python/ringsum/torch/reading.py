@@ -21,7 +21,7 @@ from torch.utils import data
 from ringsum.collectives import Collectives
 from ringsum.exchanges import by_number
 from ringsum.settings import rank_in
-from ringsum.torch import shards
+from ringsum.torch import drawing, shards
 from ringsum.torch.dealing import TRIES
 from ringsum.torch.lanes import MARKS, Lanes, Layout, Task
 from ringsum.torch.passing import Passing
@@ -39,6 +39,11 @@ _COMPARED, _COMPARED_IF_LAZY = 100_000, 4
 _LONG_PASS_SECONDS = 10
 _SKETCHED = 64
 """Samples that stand for all those of a pass."""
+_IN_STEP = (
+    "the workers' samplers split the data anew in each pass, by a count or a generator that a "
+    "restart would put out of step, so that their shares would overlap from then on. Have the "
+    "order depend on set_epoch() alone, and keep that number as `epoch`"
+)
 _END = object()
 _NOT_SEEN = {"first": 0, "again": 1, "other": 2, "remembers": False, "counts": 0, "sketches": []}
 
@@ -76,6 +81,8 @@ class Reader:
         """The sampler has another order than in this worker's first process."""
         self._order: Any = _END
         """Its `order` when this pass was last read, if it has been."""
+        self._seed: int | None = None
+        """By which the sampler's passes are drawn, if not by its generators as they are."""
         self._spare: list[Any] = []
         self._place: tuple[int, str, int] | None = None
         self._sought: tuple[tuple[int, str], int, Iterator[Any]] | None = None
@@ -103,8 +110,15 @@ class Reader:
         elif self._seeded is not None:
             self._seeded.epoch = epoch
 
-    def agree(self, collectives: Collectives, accumulation: int, is_whole: bool | None) -> Layout:
-        """A restarted worker is given the first workers' answers, and looks only at its own order."""
+    def agree(
+        self,
+        collectives: Collectives,
+        accumulation: int,
+        is_whole: bool | None,
+        *,
+        may_seed: bool = False,
+    ) -> Layout:
+        """A restart is given the first workers' answers, and looks only at its own order."""
         ours: dict[str, Any] = {"accumulation": accumulation, "batches": self.length}
         size = getattr(self._loader, "batch_size", None)
         ours["batch_size"] = size if type(size) is int else 0
@@ -122,19 +136,39 @@ class Reader:
         theirs, workers = compare(collectives, ours)
         if any(each["accumulation"] != accumulation for each in theirs.values()):
             raise Unsupported("the workers' loaders differ in accumulation")
+        seed = None
+        if may_seed and _are_in_step([x["sketches"] for x in theirs.values() if x["sketches"]]):
+            theirs, workers = compare(
+                collectives, ours | self._try_seeds(has_looked, ours["counts"])
+            )
+            if not all(each["follows_seed"] for each in theirs.values()):
+                raise Unsupported(_IN_STEP)
+            seed = next(iter(theirs.values()))["seed"]
         layout = _layout(theirs, workers, self.sampler is None, is_whole)
         if layout.batches == 0:
             raise ValueError("the loader has too few batches for a step")
         self.counts = next(iter(theirs.values()))["counts"] if layout.is_repeatable else 0
         if layout.is_repeatable and not has_looked and collectives.name in theirs:
             self._check_order(layout, collectives.name, theirs[collectives.name]["first"])
-        return replace(layout, batch_size=max(each["batch_size"] for each in theirs.values()))
+        size = max(each["batch_size"] for each in theirs.values())
+        return replace(layout, batch_size=size, seed=seed)
+
+    def _try_seeds(self, looks: bool, counts: int) -> dict[str, Any]:
+        """A restart would put the workers' generators out of step, so each pass gets a seed.
+        Digests are all by seed 0."""
+        self._seed = 0
+        if not looks or self.length is None or counts:
+            return {"follows_seed": False}
+        seen = shards.in_a_child(self._try_out) | {"seed": drawing.seed_of(self.sampler)}
+        del seen["indices"]
+        other = self._digest_in_a_child(1, {}, None)
+        return dict(seen, follows_seed=seen["first"] == seen["again"] != other)
 
     def _check_order(self, layout: Layout, worker: str, first: int) -> None:
         """One that is shuffled once, as it is made, looks repeatable within a process."""
         rank = layout.ranks[worker] if layout.kind == "ranked" else None
         sizes = layout.sizes if layout.kind == "ranked" else {}
-        self._is_reordered = shards.in_a_child(lambda: self._digest(1, sizes, rank)) != first
+        self._is_reordered = self._digest_in_a_child(self._seed, sizes, rank) != first
         if self._is_reordered and layout.is_named:
             raise Unsupported(
                 f"{worker} cannot restart, since its sampler has another order than it had, and "
@@ -155,7 +189,8 @@ class Reader:
             return False
         if self._seeded is not None and self.order is None and self._resized(layout.sizes):
             return False  # What its `set_epoch` works out from them could not be worked out again.
-        return bool(shards.in_a_child(lambda: self._digest(1, layout.sizes, 0)) == layout.digest)
+        seed = None if layout.seed is None else 0
+        return self._digest_in_a_child(seed, layout.sizes, 0) == layout.digest
 
     def seek(self, lanes: Lanes, task: Task, seconds: float) -> bool:
         """Runs a named sampler towards the task's next batch. False if it needs another call."""
@@ -166,7 +201,7 @@ class Reader:
         if sought is None or sought[0] != lane or sought[1] > task.next:
             self._prepare(lanes, task)
             # A sampler may be its own iterator, as lhotse's are, and begin again at each `iter()`.
-            sought = lane, 0, (name for name in self.sampler)
+            sought = lane, 0, (name for name in self._source())
         (_, at, names), deadline = sought, time.monotonic() + seconds
         while at < task.next:
             at = task.next if next(names, _END) is _END else at + 1
@@ -223,7 +258,7 @@ class Reader:
                 self._spare, self._counted_to = [*islice(self._loader, 1)], None
             else:
                 is_safe = not any(task.next < task.stride for task in lanes.plan)
-                names = [*islice(self.sampler, 1 if is_safe else 8)]
+                names = [*islice(self._source(), 1 if is_safe else 8)]
                 self._spare = [*self._load(random.SystemRandom().sample(names, min(1, len(names))))]
         if not self._spare:
             raise Unsupported("this worker's loader has no batch. Give every worker some shards")
@@ -267,13 +302,18 @@ class Reader:
             self._set(lanes.layout.sizes, lanes.layout.ranks[task.lane])
         if lanes.order is not None:
             self.set_epoch(lanes.order)
+        self._seed = None if (seed := lanes.layout.seed) is None else seed + lanes.epoch
+
+    def _source(self) -> Any:
+        return self.sampler if self._seed is None else drawing.drawn(self.sampler, self._seed)
 
     def _open(self, lanes: Lanes, task: Task) -> None:
-        sought, self._sought, at, source = self._sought, None, 0, self.sampler
+        sought, self._sought, at = self._sought, None, 0
         if sought is not None and sought[:2] == ((lanes.epoch, task.lane), task.next):
             _, at, source = sought
         else:
             self._prepare(lanes, task)
+            source = self._source()
         if self.sampler is None:
             way = partial(self._way, lanes, copy.copy(task), self.reads_through)
             self._passing, self.reads_through = Passing(way(), again=way), None
@@ -413,8 +453,17 @@ class Reader:
             self.set_epoch(epoch)
         return digest_of(self._pass())
 
+    def _digest_in_a_child(
+        self, seed: int | None, sizes: Mapping[str, int], rank: int | None
+    ) -> int:
+        def digest() -> int:
+            self._seed = seed
+            return self._digest(1, sizes, rank)
+
+        return int(shards.in_a_child(digest))
+
     def _pass(self) -> list[Any]:
-        return [*islice(self.sampler, _COMPARED if self.length else _COMPARED_IF_LAZY)]
+        return [*islice(self._source(), _COMPARED if self.length else _COMPARED_IF_LAZY)]
 
     def _long_pass(self) -> list[Any]:
         deadline = time.monotonic() + _LONG_PASS_SECONDS
@@ -490,9 +539,10 @@ def samples_in(names: Iterable[Any]) -> set[int]:
     return {zlib.crc32(_spelled(sample)) for batch in batches for sample in batch}
 
 
-def _sketch(names: Iterable[Any]) -> list[int]:
-    """Two passes that have a sample in common are likely to choose it both, or neither."""
-    return heapq.nsmallest(_SKETCHED, samples_in(names))
+def _sketch(names: Sequence[Any]) -> list[int]:
+    """Two passes that have a sample in common are likely to choose it both, or neither.
+    The last batch may be filled up with other workers' samples."""
+    return heapq.nsmallest(_SKETCHED, samples_in(names[:-1] or names))
 
 
 def _spelled(name: Any) -> bytes:
@@ -583,11 +633,7 @@ def _layout(
             "cannot be dealt out. Have its order depend on set_epoch() alone, or seed it by rank"
         )
     if is_whole is None and _are_in_step([each["sketches"] for each in said if each["sketches"]]):
-        raise Unsupported(
-            "the workers' samplers split the data anew in each pass, by a count or a generator "
-            "that a restart would put out of step, so that their shares would overlap from then "
-            "on. Have the order depend on set_epoch() alone, and keep that number as `epoch`"
-        )
+        raise Unsupported(_IN_STEP)
     return Layout("own" if first == again else "random", ranks, batches, {}, first[0])
 
 

@@ -69,3 +69,18 @@ def test_an_object_is_refused_and_a_pickle_is_never_loaded():
         pack({"hook": print})
     with pytest.raises(ValueError):
         Unpacking(pickle.dumps({"step": 1}))
+
+
+@pytest.mark.parametrize("is_view", [False, True])
+def test_entries_that_share_our_memory_get_their_own_values(is_view):
+    last = torch.zeros(4)
+    ours = {"last": last, "best": last[1:] if is_view else last}
+    theirs = {"last": torch.ones(4), "best": torch.full_like(ours["best"], 2)}
+    assert_identical([theirs, unpack(pack(theirs), ours)])
+
+
+def test_entries_that_are_one_tensor_on_both_workers_stay_so():
+    theirs, ours = (dict.fromkeys("ab", torch.randn(3)) for _ in range(2))
+    state = unpack(pack(theirs), ours)
+    assert state["a"] is state["b"] is ours["a"]
+    assert_identical([theirs, state])

@@ -5,6 +5,7 @@ memory, on whatever device, so neither saving nor loading copies them.
 """
 
 import json
+from bisect import bisect
 from collections import Counter, deque
 from collections.abc import Callable, Container, Mapping
 from functools import partial, reduce
@@ -76,19 +77,30 @@ class Unpacking:
     """Another worker's state, on its way into this one's.
 
     Each tensor is the very one that `ours` has at the same path, if that fits. Otherwise it is a
-    new one, on the device that `place` gives for its path.
+    new one, on the device that `place` gives for its path. So it is if an earlier path has that
+    memory, and other values. Those under the keys in `tied` share their memory on every worker.
     """
 
     def __init__(
-        self, header: bytes, ours: object = None, place: Callable[[Path], Any] = lambda _: "cpu"
+        self,
+        header: bytes,
+        ours: object = None,
+        place: Callable[[Path], Any] = lambda _: "cpu",
+        tied: Container[str] = (),
     ) -> None:
         self._tree = json.loads(header)
         self._raw: list[Tensor] = []
         self._tensors: dict[Path, Tensor] = {}
+        self._shared: dict[Path, Tensor] = {}
+        """Ours, where an earlier path has its memory."""
+        taken: list[tuple[str, int, int]] = []
 
         def find_room(path: Path, kind: str, shape: list[int], order: list[int], _: bool) -> None:
             tensor = private.local(_at(ours, path))
-            if not _fits(tensor, _DTYPES[kind], shape, order):
+            fits = _fits(tensor, _DTYPES[kind], shape, order)
+            if fits and not _take(taken, tensor) and path[0] not in tied:
+                self._shared[path], fits = tensor, False
+            if not fits:
                 device = place(path) if shape else "cpu"
                 tensor = torch.empty_permuted(shape, order, dtype=_DTYPES[kind], device=device)
             self._tensors[path] = tensor
@@ -106,8 +118,10 @@ class Unpacking:
         """Once the buffers have been written."""
 
         def tensor(path: Path, *fields: Any) -> Tensor:
-            is_sparse = fields[-1]
-            return self._tensors[path].to_sparse(1) if is_sparse else self._tensors[path]
+            is_sparse, theirs, ours = fields[-1], self._tensors[path], self._shared.get(path)
+            if ours is not None and bytes_of(ours).cpu().equal(bytes_of(theirs).cpu()):
+                theirs = ours
+            return theirs.to_sparse(1) if is_sparse else theirs
 
         return _build(self._tree, (), tensor, self._as_shard)
 
@@ -172,6 +186,17 @@ def _fits(tensor: Any, kind: torch.dtype, shape: list[int], order: list[int]) ->
         and (tensor.layout, tensor.dtype, list(tensor.shape)) == (torch.strided, kind, shape)
         and tensor.permute(order).is_contiguous()
     )
+
+
+def _take(taken: list[tuple[str, int, int]], tensor: Tensor) -> bool:
+    """Adds a dense tensor's memory to those sorted spans, unless it meets one."""
+    device, start = str(tensor.device), tensor.data_ptr()
+    at = bisect(taken, span := (device, start, start + tensor.nbytes))
+    near = taken[max(0, at - 1) : at + 1]
+    if any(on == device and max(first, start) < min(end, span[2]) for on, first, end in near):
+        return False
+    taken[at:at] = [span] if tensor.nbytes else []
+    return True
 
 
 def _buffer(raw: Tensor) -> Buffer:

@@ -240,7 +240,7 @@ class Replica:
             self._incoming = earlier
         if earlier is not None:
             ours = earlier.state()  # Its optimizer state is not in the optimizers yet.
-        self._incoming = Unpacking(header, ours, place)
+        self._incoming = Unpacking(header, ours, place, tied=["module"])
         return self._incoming.buffers
 
     def loaded(self) -> None:

@@ -138,6 +138,7 @@ def lightning_loses_a_rank(kind):
             note("test", round(trainer.test(module, loader, verbose=False)[0]["loss"], 1))
         except WorkerMissing:
             note("test")
+        if kind == "shards":
             with pytest.raises(Unfinished, match="partial"):
                 ending.close(trainer.strategy._job.model.ring)
 

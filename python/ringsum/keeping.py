@@ -70,6 +70,8 @@ class Notes:
     """The default group of `torch.distributed` is one that no restart can join."""
     repeated: list[int] = field(default_factory=list)
     """The entries of the log whose lines the script has come to again."""
+    run: int | None = None
+    """Whose these are. None while only the set-up's small ring has formed."""
 
     def pack(self, log: bytes) -> bytes:
         return b"".join([json.dumps(asdict(self)).encode(), b"\n", log])
@@ -84,7 +86,7 @@ class _Absence(Enum):
     """Why the job has given no notes."""
 
     UNKNOWN = None
-    """The store holds no run. It may have lost one."""
+    """The store holds no run, or may have come back old. It may have lost one."""
     SILENT = True
     ENDED = False
 
@@ -375,12 +377,12 @@ class _Keeper:
             is_recent = lasted < _seconds("REPLACE_AFTER", _REPLACE_SECONDS)
             if answer is _Absence.SILENT and is_recent and not (must_know and _is_relaunch()):
                 return "its members are silent"
-            if answer is _Absence.UNKNOWN and lasted < _REFILL_SECONDS:
-                self._is_unanswered = False
-                return "the store may have forgotten it"
             if self._program is not None and (awaited := _yet_to_start(self._program)):
                 self._awaited = awaited
                 return f"its last run has ended, but {awaited} has not started again"
+            if answer is _Absence.UNKNOWN and lasted < _REFILL_SECONDS:
+                self._is_unanswered = False
+                return "the store may have forgotten it"
             self.stop(is_training=False)
         self._answered_at, self._is_unanswered = time.time(), False
         return None

@@ -70,6 +70,8 @@ class SetUp:
         self.successor: str | None = None
         """A checkpoint that it was given in place of one that has been rotated away."""
         self.notes = Notes()
+        self._is_borrowed = False
+        """It has been given a log, and has yet to join the workers whose log that is."""
         self._own_ring: Ring | None = None
         self._observers: list[_core.Observer] = []
         self._log = b""
@@ -97,7 +99,8 @@ class SetUp:
                 "it. Under PyTorch, use model.collectives"
             )
         # The job's ring needs all the first workers, so none of them still needs the small one.
-        self.ring = ring
+        self._check_run(ring)
+        self.ring, self.notes.run, self._is_borrowed = ring, ring._run, False
         if self._is_founder():
             self.cursor = len(self._entries)
         elif not self.is_complete:
@@ -106,6 +109,21 @@ class SetUp:
         self.close()
         self._keep_saves()
         ring._has_collectives = True
+
+    def _check_run(self, ring: Ring) -> None:
+        """A log from the small ring names no run, so some member must have a set-up of its own."""
+        if not self._is_borrowed:
+            return
+        run, deadline = self.notes.run, time.monotonic() + self._patience
+        while run is None and time.monotonic() < deadline:
+            if ring._core.fetch_set_up_log() is not None:
+                return
+            time.sleep(_POLL_SECONDS)
+        if run != ring._run:
+            raise JoinError(
+                f"{self.name} was set up as a latecomer, with the answers of an earlier launch of "
+                "the job, and this run is not that one's. Start it again, once that has ended"
+            )
 
     def note_saves(self, paths: Iterable[str]) -> None:
         """Before they are in place, so that no restart finds a file and not its name."""
@@ -355,6 +373,8 @@ class SetUp:
         self.notes.saves = [*{*self.notes.saves, *notes.saves}]
         self.notes.repeated = sorted({*self.notes.repeated, *notes.repeated})
         self.notes.began = self.notes.began or notes.began
+        self.notes.run = notes.run if self.notes.run is None else self.notes.run
+        self._is_borrowed |= self.ring is None
         self.notes.has_foreign_group |= notes.has_foreign_group
         self.is_complete |= is_complete
         self._heard_at = time.monotonic()

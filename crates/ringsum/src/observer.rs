@@ -81,12 +81,16 @@ impl Observer {
     }
 
     /// For one that was given no log: whether a member that may have one is still to be heard.
-    /// `None` if the store holds no run.
+    /// `None` if the store holds no run, or may have lost a later view than the one that it holds.
     pub async fn may_be_running(&self) -> Result<Option<bool>, StoreError> {
-        let Some(view) = self.registry.peek_view().await? else { return Ok(None) };
-        let launch = orders::launch();
-        if is_closed_for_good(view.run) || launch.follows(view.launch) {
+        let Stored { view, may_be_rolled_back, .. } = self.registry.inspect_view().await?;
+        let Some(view) = view else { return Ok(None) };
+        let (launch, ended) = (orders::launch(), (!may_be_rolled_back).then_some(false));
+        if is_closed_for_good(view.run) {
             return Ok(Some(false));
+        }
+        if launch.follows(view.launch) {
+            return Ok(ended);
         }
         let note = self.registry.note().await?;
         let request = &Request::Collective(CollectiveRequest::SetUpLog(launch));
@@ -94,7 +98,7 @@ impl Observer {
             let answer = self.rpc.call(member, request).await;
             matches!(answer, Ok(Response::SetUpLog(_)) | Err(DialError::Silent)).then_some(())
         });
-        Ok(Some(found.await.is_some()))
+        Ok(found.await.map(|()| true).or(ended))
     }
 
     /// Tells the store that `program` has started as `name`, after the stored run's worker of that
@@ -105,10 +109,7 @@ impl Observer {
             let last = view.as_ref().and_then(|view| Some(view.find(name)?.0));
             // A process that the worker itself has started is not its successor.
             let is_alive = match last {
-                Some(last) => {
-                    let dial = self.rpc.identity.dial(last, Purpose::Call);
-                    matches!(timeout(PREDECESSOR_TIMEOUT, dial).await, Ok(Ok(_)))
-                }
+                Some(last) => self.is_alive(last).await,
                 None => false,
             };
             let start = (program.to_owned(), last.filter(|_| !is_alive).map(|it| it.incarnation));
@@ -127,16 +128,19 @@ impl Observer {
     }
 
     /// One of `names` that was in the stored run, and under which `program` has not started since.
-    /// There is none if that run made no step, or is known to be an earlier job's.
+    /// There is none if that run made no step, or is known to be an earlier job's, unless the store
+    /// may have lost what came after it.
     pub async fn yet_to_start(
         &self,
         names: &HashSet<String>,
         program: &str,
     ) -> Result<Option<String>, StoreError> {
-        let Some(view) = self.registry.peek_view().await? else { return Ok(None) };
+        let Stored { view, may_be_rolled_back, .. } = self.registry.inspect_view().await?;
+        let Some(view) = view else { return Ok(None) };
         let note = self.registry.note().await?;
         let has_stepped = view.start.round > 0 || (note.run == view.run && note.round > 0);
-        if !has_stepped || is_closed_for_good(view.run) || orders::launch().follows(view.launch) {
+        let is_no_loss = !has_stepped || orders::launch().follows(view.launch);
+        if is_closed_for_good(view.run) || (is_no_loss && !may_be_rolled_back) {
             return Ok(None);
         }
         let members = view.members.iter().map(|member| &member.worker);
@@ -144,10 +148,17 @@ impl Observer {
         for worker in workers.filter(|it| names.contains(&it.name)).take(STARTS_AWAITED) {
             let (_, starts) = self.registry.starts(&worker.name).await?;
             if !starts.contains(&(program.to_owned(), Some(worker.incarnation))) {
-                return Ok(Some(worker.name.clone()));
+                // A run that is still setting up has not been followed by one that the store lost.
+                let is_current = !has_stepped && self.is_alive(worker).await;
+                return Ok((!is_current).then(|| worker.name.clone()));
             }
         }
         Ok(None)
+    }
+
+    async fn is_alive(&self, worker: &Peer) -> bool {
+        let dial = self.rpc.identity.dial(worker, Purpose::Call);
+        matches!(timeout(PREDECESSOR_TIMEOUT, dial).await, Ok(Ok(_)))
     }
 
     pub async fn look(&self) -> Result<Status, StoreError> {

@@ -152,3 +152,21 @@ def test_a_call_with_the_same_values_is_not_given_the_answer_of_an_interrupted_o
     source.timeout = 1
     job.start(source.broadcast, 1000, source.name).exception()
     assert second.exception() or second.result() == 1000
+
+
+def test_a_large_call_that_is_interrupted_at_its_last_piece_can_be_made_again(job, monkeypatch):
+    job.step(rings := job.found(2))
+    both = [ringsum.Collectives(ring) for ring in rings]
+    own, exchange = np.ones(45_000_000, np.uint8), exchanges.exchange
+
+    def interrupt(ring, round, index, data, wait):
+        answer = exchange(ring, round, index, data, wait)
+        if ring is rings[1] and len(data) < exchanges._PIECE_BYTES // 2:
+            raise KeyboardInterrupt
+        return answer
+
+    with monkeypatch.context() as patch:
+        patch.setattr(exchanges, "exchange", interrupt)
+        done, interrupted = job.errors(both, lambda it: it.gather(own))
+    assert done is None and isinstance(interrupted, KeyboardInterrupt)
+    assert [np.array_equal(own, each) for each in both[1].gather(own).values()] == [True, True]

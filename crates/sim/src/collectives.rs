@@ -109,8 +109,12 @@ impl World {
         let first = view(0, 0, (0..workers).map(peer).collect(), Vec::new());
         let keeps_little = rng.percent(30);
         let kept_bytes = if keeps_little { 1000 } else { 1 << 20 };
-        let limits =
-            Limits { step_timeout: NEVER, heartbeat_timeout: HEARTBEAT_TIMEOUT, kept_bytes };
+        let limits = Limits {
+            step_timeout: NEVER,
+            heartbeat_timeout: HEARTBEAT_TIMEOUT,
+            kept_bytes,
+            round_bytes: kept_bytes,
+        };
         let process = |peer: Peer| Process {
             machine: Collectives::new(peer.clone(), first.clone(), limits),
             peer,

@@ -143,6 +143,8 @@ pub struct Limits {
     pub heartbeat_timeout: Duration,
     /// Of the answers that are kept for workers that replay.
     pub kept_bytes: usize,
+    /// The same of the latest round alone. A call in pieces is made again from its first.
+    pub round_bytes: usize,
 }
 
 pub struct Collectives {
@@ -475,7 +477,10 @@ impl Collectives {
             self.send(to, key, Body::Decided(answer.clone()));
         }
         // First, so that the newest answer stays until the caller has read it, however large.
-        while self.answer_bytes + answer.bytes() > self.limits.kept_bytes
+        let Limits { kept_bytes, round_bytes, .. } = self.limits;
+        let limit = |old: &Key| if old.round == key.round { round_bytes } else { kept_bytes };
+        while let Some(limit) = self.answers.keys().next().map(limit)
+            && self.answer_bytes + answer.bytes() > limit
             && let Some((old, dropped)) = self.answers.pop_first()
         {
             self.answer_bytes -= dropped.bytes();

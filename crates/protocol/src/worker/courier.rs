@@ -174,7 +174,12 @@ mod tests {
     fn a_worker_that_replays_asks_for_each_answer_at_once_and_for_the_same_one_after_a_pause() {
         let (now, quorum) = (Duration::ZERO, Quorum { workers: 2, min_workers: 1 });
         let view = bootstrap(&[candidate("a", 0, &[]).worker.into()], quorum, 0).into();
-        let limits = Limits { step_timeout: now, heartbeat_timeout: now, kept_bytes: 1 << 20 };
+        let limits = Limits {
+            step_timeout: now,
+            heartbeat_timeout: now,
+            kept_bytes: 1 << 20,
+            round_bytes: 1 << 20,
+        };
         let mut courier =
             Courier::new(Collectives::new(candidate("b", 1, &[]).worker, view, limits));
         let asks = |courier: &mut Courier| {
@@ -195,7 +200,12 @@ mod tests {
         let (second, quorum) = (Duration::from_secs(1), Quorum { workers: 2, min_workers: 1 });
         let (me, peer) = (candidate("a", 0, &[]).worker, Incarnation(1));
         let view = bootstrap(&[me.clone().into()], quorum, 0).into();
-        let limits = Limits { step_timeout: second, heartbeat_timeout: second, kept_bytes: 0 };
+        let limits = Limits {
+            step_timeout: second,
+            heartbeat_timeout: second,
+            kept_bytes: 0,
+            round_bytes: 0,
+        };
         let mut courier = Courier::new(Collectives::new(me, view, limits));
         let mut accuses_after = |kinds: &[u8], sent: u32| {
             let ids = kinds.iter().map(|&kind| (Key { round: 0, index: 0 }, 1, kind));

@@ -75,6 +75,8 @@ use crate::view::{Peer, Reason, ResidualVersion, RingId, Split, View, WriteOff};
 
 /// Of the answers to collectives that are kept for workers that replay.
 const ANSWERS_KEPT_BYTES: usize = 64 << 20;
+/// The largest call, of `exchanges.MAX_BYTES`, with room to spare.
+const ANSWERS_OF_A_ROUND_BYTES: usize = 320 << 20;
 /// However short `step_timeout` is, a busy machine may keep a thread from its work for a while.
 const LEAST_STUCK_AFTER: Duration = Duration::from_secs(6);
 
@@ -173,7 +175,12 @@ impl<B: Backend> Worker<B> {
         });
         let Timing { step_timeout, heartbeat_timeout, .. } = settings.timing;
         transfer.limit_tasks_to(step_timeout);
-        let limits = Limits { step_timeout, heartbeat_timeout, kept_bytes: ANSWERS_KEPT_BYTES };
+        let limits = Limits {
+            step_timeout,
+            heartbeat_timeout,
+            kept_bytes: ANSWERS_KEPT_BYTES,
+            round_bytes: ANSWERS_OF_A_ROUND_BYTES,
+        };
         Self {
             exchange: Reduction::new(settings.gradient_bytes),
             delivery: Delivery::new(consensus.position(), settings.gradient_bytes),

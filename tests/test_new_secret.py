@@ -212,3 +212,41 @@ def test_a_new_secret_follows_a_finished_run_on_all_its_ports(etcd: Launcher) ->
         first = etcd.job.start(etcd.join, "w1", NEW, listen=listen["w1"])
         until(lambda: first.done() or Observer(etcd.url, "default", NEW).look().rendezvous)
         etcd.job.step([etcd.join("w0", NEW, listen=listen["w0"]), first.result()])
+
+
+def test_a_requeue_with_a_new_secret_ends_the_last_run_and_must_resume_it(
+    etcd: Launcher, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    old = etcd.launch(OLD)
+    before = until(lambda: etcd.call_etcd("range", "run").get("kvs"))
+    saved = old[0].state_dict()
+    until(lambda: etcd.call_etcd("range", "run")["kvs"] != before)
+    monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
+    elsewhere = etcd.job.state_dir / "new"
+    new = etcd.job.each(["w0", "w1"], lambda name: etcd.join(name, NEW, state_dir=elsewhere))
+    for error in etcd.job.errors(new, lambda ring: ring.allreduce(gradient(SHAPES))):
+        assert "RINGSUM_START_OVER" in str(error)
+    etcd.job.each(new, lambda ring: ring.load_state_dict(saved))
+    etcd.job.step(new)
+    etcd.job.each(new, ringsum.Ring.close)
+
+    def train(ring: ringsum.Ring) -> None:
+        while True:
+            ring.allreduce(gradient(SHAPES))
+
+    until(old[0]._core.is_replaced)
+    for error in etcd.job.errors(old, train):
+        assert "requeued with another secret" in str(error)
+
+
+def test_a_requeue_with_a_new_secret_follows_a_launch_that_never_formed(
+    etcd: Launcher, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def leaves_a_rendezvous() -> bool:
+        with pytest.raises(ringsum.JoinError):
+            etcd.join("w0", OLD, join_timeout=1)
+        return "kvs" in etcd.call_etcd("range", "rendezvous")
+
+    until(leaves_a_rendezvous)
+    monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
+    etcd.launch(NEW)

@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 import pytest
 import ringsum
+from ringsum import keeping
 from ringsum.lab.site import Site
 from ringsum.lab.stores import StoreKind
 from support import until
@@ -186,6 +187,35 @@ def test_a_run_from_step_0_does_not_follow_an_unfinished_one_that_had_a_checkpoi
     monkeypatch.setenv("RINGSUM_START_OVER", "1")
     restart()
     step(job, rings)
+
+
+UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a new launch")
+
+
+@pytest.mark.parametrize(
+    "sign",
+    [
+        "SLURM_RESTART_COUNT",
+        "TORCHELASTIC_RESTART_COUNT",
+        keeping.RESTARTED,
+        pytest.param("NO_SIGN", marks=UNTOLD),
+    ],
+)
+def test_a_restart_of_the_whole_job_does_not_inherit_leave_to_start_over(
+    job: Job, monkeypatch: pytest.MonkeyPatch, sign: str
+) -> None:
+    monkeypatch.setenv("RINGSUM_START_OVER", "1")
+    step(job, rings := job.found(2, SHAPES))
+    rings[0].state_dict()
+    job.each(rings, crash)
+    monkeypatch.setenv(sign, "1")
+    rings = job.found(2, SHAPES)
+    for error in job.errors(rings, lambda ring: ring.allreduce(ONES)):
+        assert "RINGSUM_START_OVER" in str(error)
+    job.each(rings, ringsum.Ring.close)
+    monkeypatch.setenv(sign, "2")
+    monkeypatch.setenv("RINGSUM_START_OVER", "always")
+    step(job, job.found(2, SHAPES))
 
 
 def test_a_worker_that_is_catching_up_is_told_that_the_job_has_finished(job: Job) -> None:

@@ -356,7 +356,7 @@ class Ring:
                 f"{self.name}: the job's last run took a checkpoint and did not finish, and this "
                 "one would start from step 0 and overwrite it. Load that checkpoint before the "
                 "first step (under PyTorch, model.step must then be its step). To start afresh, "
-                "set RINGSUM_START_OVER=1, or give the job another name"
+                "launch it anew with RINGSUM_START_OVER=1, or give the job another name"
             )
         if self._end_set_up():
             raise StaleGradient(

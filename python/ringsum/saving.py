@@ -134,8 +134,8 @@ class _Change:
             if ring._has_given_state or any(map(is_checkpoint, [path, *path.rglob("*")])):
                 raise Error(
                     f"{path} may be a checkpoint of the job's last run, which did not finish, and "
-                    "this one has loaded none. Load it first. To start afresh, set "
-                    "RINGSUM_START_OVER=1, or give the job another name"
+                    "this one has loaded none. Load it first. To start afresh, launch it anew "
+                    "with RINGSUM_START_OVER=1, or give the job another name"
                 )
 
     def give_up(self, earlier: Sequence[str]) -> None:

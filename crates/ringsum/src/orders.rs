@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ringsum_protocol::Launch;
-use ringsum_protocol::rendezvous::Orders;
+use ringsum_protocol::rendezvous::{Orders, StartsOver};
 
 use crate::Error;
 
@@ -21,7 +21,14 @@ pub fn from_env() -> Result<Orders, Error> {
     // gain to measure. Off since a script that failed to resume would then write over that
     // checkpoint. Set it for one launch, to discard a run. See
     // journal/bugs/step-0-overwrites-a-checkpoint.md.
-    let starts_over = variable("RINGSUM_START_OVER").is_some_and(|value| value != "0");
+    let is_set = |name| variable(name).is_some_and(|value| value != "0");
+    // A launcher's restart only inherits it, and would discard the launch's own checkpoints.
+    let is_restart = is_set("_RINGSUM_RESTARTED") || is_set("TORCHELASTIC_RESTART_COUNT");
+    let starts_over = match variable("RINGSUM_START_OVER").as_deref() {
+        Some("always") => StartsOver::Always,
+        Some(value) if value != "0" && !is_restart => StartsOver::UnlessRequeued,
+        _ => StartsOver::Never,
+    };
     let mut orders = Orders { launch: launch(), starts_over, ..Orders::default() };
     if let Some(value) = variable("RINGSUM_REPLACE_AFTER") {
         let seconds = value.parse::<f64>().ok().filter(|seconds| *seconds >= 0.0);

@@ -2,10 +2,10 @@
 //! how its run fares, and what has started under each worker's name.
 //!
 //! etcd keeps them for good, under the secret of the run that wrote them. Once that run has
-//! finished, a worker with another secret takes them for deleted. It cannot verify the finish, but
-//! whoever could forge one could as well delete the keys. All secrets share the view's key, so two
-//! runs never begin side by side. A worker that has joined a run does so only for the run that it
-//! followed, since any other may have come after its own.
+//! finished, or Slurm has requeued it, a worker with another secret takes them for deleted. It
+//! cannot verify either, but whoever could forge one could as well delete the keys. All secrets
+//! share the view's key, so two runs never begin side by side. A worker that has joined a run does
+//! so only for the run that it followed, since any other may have come after its own.
 
 use std::future::ready;
 use std::net::SocketAddr;
@@ -17,11 +17,10 @@ use futures_util::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use ringsum_protocol::encoding::{digest, encode};
 use ringsum_protocol::rendezvous::RunNote;
-use ringsum_protocol::{Incarnation, Peer, Stored, View};
+use ringsum_protocol::{Incarnation, Launch, Peer, Stored, View};
 use ringsum_secure::{ConnectError, Secret, connect};
-use ringsum_store::{Entry, Found, Guarded, Reading, Store, StoreError};
+use ringsum_store::{Entry, Guarded, Reading, Store, StoreError};
 use serde::de::DeserializeOwned;
-use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use crate::orders;
@@ -34,10 +33,12 @@ pub struct Registry {
     pub store: Store,
     job: String,
     secret: Secret,
-    requeues: u64,
-    keys: OnceCell<Keys>,
-    /// The finished run of another secret that we found last.
+    launch: Launch,
+    keys: Keys,
+    /// The ended run of another secret that we found last.
     followed: Mutex<Option<u64>>,
+    /// That run has left a checkpoint, and did not finish.
+    must_resume: AtomicBool,
     has_joined: AtomicBool,
 }
 
@@ -48,14 +49,13 @@ struct Keys {
     ring: String,
     rendezvous: String,
     note: String,
-    is_a_requeues: bool,
 }
 
 impl Keys {
-    fn under(folder: &str) -> Self {
+    fn of(job: &str) -> Self {
         let [ring, rendezvous, note] =
-            ["ring", "rendezvous", "run"].map(|key| format!("ringsum/{folder}/{key}"));
-        Self { ring, rendezvous, note, is_a_requeues: false }
+            ["ring", "rendezvous", "run"].map(|key| format!("ringsum/{job}/{key}"));
+        Self { ring, rendezvous, note }
     }
 }
 
@@ -65,83 +65,75 @@ impl Registry {
             store: Store::open(url, secret)?,
             job: job.to_owned(),
             secret: secret.clone(),
-            requeues: orders::launch().requeues,
-            keys: OnceCell::new(),
+            launch: orders::launch(),
+            keys: Keys::of(job),
             followed: Mutex::new(None),
+            must_resume: AtomicBool::new(false),
             has_joined: AtomicBool::new(false),
         })
     }
 
-    /// Whether we have found a finished run of this job whose secret was not ours.
+    /// Whether we have found an ended run of this job whose secret was not ours.
     pub fn follows_another_secret(&self) -> bool {
         self.followed.lock().is_some()
+    }
+
+    /// Whether a run from step 0 would overwrite that one's checkpoint.
+    pub fn follows_an_unfinished_run(&self) -> bool {
+        self.must_resume.load(Relaxed)
     }
 
     pub fn note_joined(&self) {
         self.has_joined.store(true, Relaxed);
     }
 
-    /// A job that was requeued with a new secret cannot read what it wrote before, and leaves that.
-    async fn keys(&self) -> Result<&Keys, StoreError> {
-        let choose = async || {
-            let (job, requeues, usual) = (&self.job, self.requeues, Keys::under(&self.job));
-            // Every run writes the rendezvous first, unless it has followed another secret.
-            if requeues == 0
-                || matches!(self.store.find(&usual.rendezvous).await?, Found::Ours(_))
-                || self.is_written_by_us(&usual.ring).await?
-            {
-                return Ok(usual);
-            }
-            Ok(Keys { is_a_requeues: true, ..Keys::under(&format!("{job}/requeue-{requeues}")) })
-        };
-        self.keys.get_or_try_init(choose).await
-    }
-
-    /// It exists once a requeue has taken keys of its own. The usual ones then tell of an old run.
-    fn requeue_mark(&self) -> String {
-        format!("ringsum/{}/requeued", self.job)
-    }
-
     async fn is_written_by_us(&self, key: &str) -> Result<bool, StoreError> {
         Ok(self.store.find(key).await?.or_missing().value.is_some())
     }
 
-    /// The version of the view, if that is of a run which had another secret, and has finished.
-    async fn finished_under_another_secret(&self, keys: &Keys) -> Result<Option<u64>, StoreError> {
-        let Some((version, Some(view))) = self.store.guarded(&keys.ring).unverified().await? else {
-            return Ok(None);
-        };
-        let note = self.store.find(&keys.note).await?.unchecked().value.unwrap_or_default();
-        let (Ok(view), Ok(note)) =
-            (postcard::from_bytes::<View>(&view), postcard::from_bytes::<RunNote>(&note))
-        else {
-            return Ok(None);
-        };
+    /// The view and its version, if another secret has signed it.
+    async fn unverified_view(&self) -> Result<Option<(u64, View)>, StoreError> {
+        let found = self.store.guarded(&self.keys.ring).unverified().await?;
+        Ok(found.and_then(|(version, view)| Some((version, postcard::from_bytes(&view?).ok()?))))
+    }
+
+    /// Whether a requeue of `launch` has begun a run with another secret.
+    pub async fn is_requeued_under_another_secret(&self, launch: Launch) -> bool {
+        matches!(self.unverified_view().await, Ok(Some((_, view))) if view.launch.follows(launch))
+    }
+
+    /// The version of the view, if that is of a run which had another secret, and has ended.
+    async fn ended_under_another_secret(&self) -> Result<Option<u64>, StoreError> {
+        let Some((version, view)) = self.unverified_view().await? else { return Ok(None) };
         if self.has_joined.load(Relaxed) && *self.followed.lock() != Some(view.run) {
             return Ok(None);
         }
+        let note = self.store.find(&self.keys.note).await?.unchecked().value.unwrap_or_default();
+        let note = postcard::from_bytes::<RunNote>(&note).unwrap_or_default();
         // The members of a large ring do not all get to note their close.
         let open = Vec::from_iter(note.open(&view).map(|member| member.address));
-        let has_finished = open.len() < view.members.len()
-            && !note.must_be_resumed(&view)
-            && self.store.find(&self.requeue_mark()).await?.unchecked().value.is_none()
-            && open.iter().all(|address| self.secret.suffices_for(address.ip()))
-            && all_have_gone(open, &self.secret).await;
-        if has_finished {
+        let must_resume = note.must_be_resumed(&view);
+        let has_ended = self.launch.follows(view.launch)
+            || (open.len() < view.members.len()
+                && !must_resume
+                && open.iter().all(|address| self.secret.suffices_for(address.ip()))
+                && all_have_gone(open, &self.secret).await);
+        if has_ended {
             *self.followed.lock() = Some(view.run);
+            self.must_resume.store(must_resume, Relaxed);
         }
-        Ok(has_finished.then_some(version))
+        Ok(has_ended.then_some(version))
     }
 
     async fn on_view<'a, T, F: Future<Output = Result<T, StoreError>>>(
         &'a self,
         call: impl Fn(Guarded<'a>) -> F,
     ) -> Result<T, StoreError> {
-        let keys = self.keys().await?;
+        let keys = &self.keys;
         let guarded = self.store.guarded(&keys.ring);
         match call(guarded).await {
-            // If we find no finished run, one of ours may just have replaced it.
-            Err(StoreError::Denied(_)) => match self.finished_under_another_secret(keys).await? {
+            // If we find no ended run, one of ours may just have replaced it.
+            Err(StoreError::Denied(_)) => match self.ended_under_another_secret().await? {
                 Some(version) => call(guarded.without(version)).await,
                 None => call(guarded).await,
             },
@@ -152,24 +144,24 @@ impl Registry {
     /// The view, as a hint of whom to ask. It may be an old one. This costs etcd least.
     pub async fn peek_view(&self) -> Result<Option<Arc<View>>, StoreError> {
         let value = self.on_view(|it| async move { it.peek().await }).await?;
-        decode(&self.keys().await?.ring, value)
+        decode(&self.keys.ring, value)
     }
 
     /// The view and whether it is possibly rolled back, for one who must write nothing.
     pub async fn inspect_view(&self) -> Result<Stored, StoreError> {
         let reading = self.on_view(|it| async move { it.inspect().await }).await?;
-        stored(&self.keys().await?.ring, reading)
+        stored(&self.keys.ring, reading)
     }
 
     /// The view, for one who may write the next.
     pub async fn view(&self) -> Result<Stored, StoreError> {
         let reading = self.on_view(|it| async move { it.read().await }).await?;
-        stored(&self.keys().await?.ring, reading)
+        stored(&self.keys.ring, reading)
     }
 
     /// The same for a member, which thereby shows newcomers that its run is alive.
     pub async fn view_as_member(&self, me: Incarnation) -> Result<Stored, StoreError> {
-        let key = &self.keys().await?.ring;
+        let key = &self.keys.ring;
         let lists_us = move |value: &[u8]| {
             postcard::from_bytes::<View>(value).is_ok_and(|view| view.rank_of(me).is_some())
         };
@@ -183,23 +175,25 @@ impl Registry {
     /// The same for one who would replace the run, with the challenge that stands against it.
     pub async fn challenge(&self) -> Result<(Stored, u64), StoreError> {
         let (reading, challenge) = self.on_view(|it| async move { it.challenge().await }).await?;
-        Ok((stored(&self.keys().await?.ring, reading)?, challenge))
+        Ok((stored(&self.keys.ring, reading)?, challenge))
     }
 
     pub async fn swap_view(&self, version: u64, view: &View) -> Result<bool, StoreError> {
-        self.store.guarded(&self.keys().await?.ring).swap(version, &encode(view)).await
+        self.store.guarded(&self.keys.ring).swap(version, &encode(view)).await
     }
 
     /// Its key and entry. After a run of another secret, each secret has a rendezvous of its own,
     /// so that a worker whose secret is mistyped cannot shut the others out.
     async fn rendezvous(&self) -> Result<(String, Entry), StoreError> {
-        let keys = self.keys().await?;
+        let keys = &self.keys;
         let refusal = match self.store.read(&keys.rendezvous).await {
             Err(refusal @ StoreError::Denied(_)) => refusal,
             read => return Ok((keys.rendezvous.clone(), read?)),
         };
-        // In this order, since a run of ours may replace the finished one at any moment.
-        if self.finished_under_another_secret(keys).await?.is_none()
+        // In this order, since a run of ours may replace the ended one at any moment.
+        // The launch before a requeue may have got no further than its rendezvous.
+        if self.launch.requeues == 0
+            && self.ended_under_another_secret().await?.is_none()
             && !self.is_written_by_us(&keys.ring).await?
         {
             return Err(refusal);
@@ -215,12 +209,6 @@ impl Registry {
     }
 
     pub async fn swap_host(&self, version: u64, host: &Peer) -> Result<bool, StoreError> {
-        if self.keys().await?.is_a_requeues {
-            let mark = self.store.find(&self.requeue_mark()).await?.unchecked();
-            if mark.value.is_none() {
-                self.store.swap(&self.requeue_mark(), mark.version, &[]).await?;
-            }
-        }
         self.store.swap(&self.rendezvous().await?.0, version, &encode(host)).await
     }
 
@@ -235,7 +223,7 @@ impl Registry {
         run: u64,
         amend: impl Fn(&mut RunNote),
     ) -> Result<bool, StoreError> {
-        let key = &self.keys().await?.note;
+        let key = &self.keys.note;
         let (version, old) = self.read_note().await?;
         let old =
             old.filter(|note| note.run == run).unwrap_or(RunNote { run, ..RunNote::default() });
@@ -264,7 +252,7 @@ impl Registry {
     }
 
     async fn read_note(&self) -> Result<(u64, Option<RunNote>), StoreError> {
-        let key = &self.keys().await?.note;
+        let key = &self.keys.note;
         let entry = self.store.find(key).await?.or_missing();
         Ok((entry.version, decode(key, entry.value)?))
     }

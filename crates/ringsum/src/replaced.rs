@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use ringsum_protocol::Stored;
+use ringsum_protocol::{Launch, Stored};
+use ringsum_store::StoreError;
+use tokio::time::timeout;
 
 use crate::config::Config;
 use crate::registry::Registry;
@@ -11,15 +13,23 @@ use crate::registry::Registry;
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// `None` if the store has not answered.
-pub fn is_replaced(config: &Config, run: u64) -> Option<bool> {
-    let reading = async {
+pub fn is_replaced(config: &Config, run: u64, launch: Launch) -> Option<bool> {
+    let asking = async {
         let registry = Registry::open(&config.coordinator, &config.job, &config.secret).ok()?;
-        tokio::time::timeout(LONGEST_WAIT, registry.inspect_view()).await.ok()?.ok()
+        registry.note_joined();
+        match registry.inspect_view().await {
+            // A store that has come back old may hold an earlier run.
+            Ok(Stored { view, may_be_rolled_back, .. }) => {
+                Some(!may_be_rolled_back && view.is_some_and(|view| view.run != run))
+            }
+            Err(StoreError::Denied(_)) => {
+                registry.is_requeued_under_another_secret(launch).await.then_some(true)
+            }
+            Err(_) => None,
+        }
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
-    let stored = runtime.block_on(reading);
+    let answer = runtime.block_on(async { timeout(LONGEST_WAIT, asking).await });
     runtime.shutdown_background();
-    // A store that has come back old may hold an earlier run.
-    let Stored { view, may_be_rolled_back, .. } = stored?;
-    Some(!may_be_rolled_back && view.is_some_and(|view| view.run != run))
+    answer.ok()?
 }

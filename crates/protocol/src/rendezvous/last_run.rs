@@ -115,13 +115,25 @@ pub struct Orders {
     pub launch: Launch,
     /// Of silence, before a run is taken for ended.
     pub replace_after: Duration,
-    /// A new run need not resume from the checkpoint of an unfinished one.
-    pub starts_over: bool,
+    pub starts_over: StartsOver,
+}
+
+/// When a new run need not resume from the checkpoint of an unfinished one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StartsOver {
+    Never,
+    /// A requeue only inherits the leave, and would discard its own job's checkpoints.
+    UnlessRequeued,
+    Always,
 }
 
 impl Default for Orders {
     fn default() -> Self {
-        Self { launch: Launch::default(), replace_after: SILENT_FOR, starts_over: false }
+        Self {
+            launch: Launch::default(),
+            replace_after: SILENT_FOR,
+            starts_over: StartsOver::Never,
+        }
     }
 }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::last_run::{Heard, LastRun};
-pub use self::last_run::{LastCommit, Orders, REFUSED_FOR, RunNote, SILENT_FOR};
+pub use self::last_run::{LastCommit, Orders, REFUSED_FOR, RunNote, SILENT_FOR, StartsOver};
 pub use self::messages::{Action, Closed, Doubt, Event, JobConfig, Query, Refusal, Reply};
 use self::roster::Roster;
 use crate::decide::{Founder, bootstrap};
@@ -46,6 +46,8 @@ pub struct Rendezvous {
     /// The last view that we saw in the store. None of its members has taken us in.
     last_run: Option<LastRun>,
     is_waiting_out: bool,
+    /// Slurm has requeued an unfinished run with a checkpoint, whose secret was another.
+    follows_unreadable_run: bool,
     is_hosting: bool,
     roster: Roster,
     waiting_for: String,
@@ -97,6 +99,7 @@ impl Rendezvous {
             closed: None,
             last_run: None,
             is_waiting_out: false,
+            follows_unreadable_run: false,
             is_hosting: false,
             roster: Roster::default(),
             most_present: 1,
@@ -122,6 +125,11 @@ impl Rendezvous {
     /// For a worker that has already had to wait for the store.
     pub fn after_an_outage(self) -> Self {
         Self { has_missed_store: true, ..self }
+    }
+
+    /// A run of another secret reads as no run, but a requeue must still resume it.
+    pub fn note_unreadable_run(&mut self, must_be_resumed: bool) {
+        self.follows_unreadable_run = must_be_resumed;
     }
 
     /// Whether all have arrived, and only wait for the last run to be heard or given up.
@@ -246,10 +254,18 @@ impl Rendezvous {
     fn propose_view(&mut self, founders: &[Founder], version: u64) -> Action {
         // A swap that seems to have failed may yet take effect, so no two share a run.
         self.run = self.run.wrapping_add(1);
-        let must_resume = !self.orders.starts_over
-            && self.last_run.as_ref().is_some_and(LastRun::must_be_resumed);
+        let Orders { launch, starts_over, .. } = self.orders;
+        let (is_unfinished, is_requeue) = match &self.last_run {
+            Some(last) => (last.must_be_resumed(), launch.follows(last.view.launch)),
+            None => (self.follows_unreadable_run, true),
+        };
+        let must_resume = match starts_over {
+            StartsOver::Never => is_unfinished,
+            StartsOver::UnlessRequeued => is_unfinished && is_requeue,
+            StartsOver::Always => false,
+        };
         let first = bootstrap(founders, self.quorum, self.run);
-        let view = Arc::new(View { launch: self.orders.launch, must_resume, ..first });
+        let view = Arc::new(View { launch, must_resume, ..first });
         self.then(State::ProposingView(view.clone()), Action::SwapView { version, view })
     }
 

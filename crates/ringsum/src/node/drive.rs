@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ringsum_protocol::{Fault, Frame, Incarnation, Message, Milestone, Output, Pool, Probe};
+use ringsum_store::StoreError;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -72,6 +73,15 @@ impl Node {
 
             Output::ReadStore => self.spawn(|node| async move {
                 let stored = node.registry.view_as_member(node.me().incarnation).await;
+                if matches!(stored, Err(StoreError::Denied(_)))
+                    && node.registry.is_requeued_under_another_secret(node.launch).await
+                {
+                    node.fail(format!(
+                        "job '{}' has been requeued with another secret, and another run has \
+                         taken this one's place",
+                        node.config.job
+                    ));
+                }
                 let stored = stored.map_err(|error| error.to_string());
                 let view = stored.as_ref().ok().and_then(|stored| stored.view.clone());
                 let (ours, watches) = node.update(|State { worker, .. }, now| {

@@ -48,7 +48,7 @@ pub struct Node {
     pub rpc: RpcClient,
     pub registry: Registry,
     noted: Noted,
-    launch: Launch,
+    pub launch: Launch,
     pub bytes_sent: AtomicU64,
     /// Background traffic: responses to requests, and probes.
     pub background_bytes_sent: AtomicU64,

@@ -105,7 +105,7 @@ class Nemesis:
             settings |= dict(SLURM_JOB_ID=7, SLURM_RESTART_COUNT=self.requeues)
         settings |= dict(RINGSUM_BITS=32) if case.counts_samples else {}
         settings |= {} if case.has_history else dict(RINGSUM_HISTORY=0)
-        settings |= dict(RINGSUM_START_OVER=1) if case.script == "own_files" else {}
+        settings |= dict(RINGSUM_START_OVER="always") if case.script == "own_files" else {}
         size, ranks = case.workers, [rank]
         if case.script == "replicas":
             settings |= dict(RINGSUM_REPLICA=rank, RINGSUM_WORKERS=size)

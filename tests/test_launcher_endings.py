@@ -38,6 +38,28 @@ def test_a_preempted_job_has_time_to_save_and_is_not_restarted(tmp_path):
     assert (tmp_path / "saved").exists() and (tmp_path / "starts").read_text() == "\n"
 
 
+SIGNALLED_AS_IT_STARTS = """
+import os, signal, time, ringsum.cli
+from ringsum.lab import Fleet
+
+def start(fleet, start=Fleet.start):
+    start(fleet)
+    while not os.path.exists("ready"):
+        time.sleep(0.01)
+    signal.raise_signal(signal.SIGTERM)
+
+Fleet.start = start
+ringsum.cli.main()
+"""
+
+
+def test_a_job_that_is_preempted_as_its_workers_start_has_time_to_save(tmp_path):
+    script = "trap 'sleep 4; touch saved; exit 3' TERM; : > ready; while :; do sleep 0.1; done"
+    command = [sys.executable, "-c", SIGNALLED_AS_IT_STARTS, "run", "-n1", "sh", "-c", script]
+    assert subprocess.run(command, cwd=tmp_path, check=False).returncode == 128 + signal.SIGTERM
+    assert (tmp_path / "saved").exists()
+
+
 def test_a_script_has_time_to_save_though_its_shell_has_died_of_the_signal(tmp_path):
     inner = "trap 'sleep 1; touch saved; exit' TERM; touch ready; while :; do sleep 0.1; done"
     with launch(tmp_path, f'sh -c "{inner}"; echo done', "-n1") as launcher:

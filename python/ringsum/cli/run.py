@@ -40,9 +40,7 @@ def run(
         closing(Printer()) as printer,
         Fleet(command, workers, processes=processes, store=store, output=printer) as fleet,
     ):
-        fleet.start()
-        local_jobs.publish(fleet)
-
+        fleet.store.start()
         heard: list[tuple[int, float]] = []
 
         def pass_on(number: int, _: FrameType | None) -> None:
@@ -56,6 +54,8 @@ def run(
         for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
             if signal.getsignal(number) is not signal.SIG_IGN:
                 signal.signal(number, pass_on)
+        fleet.start()
+        local_jobs.publish(fleet)
         code = fleet.wait(restarts, keeps_store=True)
         if code and fleet.has_succeeded():
             printer("ringsum", "the job has succeeded without the workers that it lost", True)

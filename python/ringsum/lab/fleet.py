@@ -87,6 +87,8 @@ class Fleet:
         self.store.start()
         for worker in self.workers.values():
             worker.start()
+            if self._deadline is not None:  # The signal came in between.
+                worker.ask_to_stop()
 
     def ask_to_stop(self, grace: float) -> None:
         """Sends the workers SIGTERM. `wait` then restarts nobody, and kills who outlasts `grace`.

@@ -1,7 +1,7 @@
 """A restart's first calls may be the job's current ones, though no top of a loop came before."""
 
 import contextlib
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from pathlib import Path
 from typing import NamedTuple
 
@@ -108,3 +108,47 @@ def test_it_takes_the_save_over_or_raises_if_the_writer_dies(
         assert error is None and [*np.load(tmp_path / "last.npy")] == [3] * 4
     else:
         assert isinstance(error, ringsum.SaveFailed) and not (tmp_path / "last.npy").exists()
+
+
+def top_of_epoch(worker: Worker, value: int) -> int:
+    answer = int(worker.calls.max(value))
+    worker.calls.begin_step()
+    return answer
+
+
+def restart_after_epochs(job: Job, values: list[int]) -> tuple[Worker, Worker]:
+    """Each has one step. The restart is admitted before the others' next call."""
+    first, lost = job.each(["w0", "w1"], lambda name: join(job, name, 1))
+    for value in values:
+        for call in [job.start(top_of_epoch, worker, value) for worker in (first, lost)]:
+            call.result()
+        job.each([first, lost], Worker.step)
+    crash(lost.ring)
+    coming = job.start(join, job, "w1", 1)
+    until(lambda: [*first.ring.catch_up()] or coming.done())
+    admission = job.start(coming.result().ring._core.next_missed)
+    until(lambda: [*first.ring.catch_up()] or admission.done())
+    return first, coming.result()
+
+
+def test_a_restart_that_comes_first_to_the_second_epochs_top_gets_its_answer(job: Job) -> None:
+    first, restart = restart_after_epochs(job, [1])
+    early = job.start(top_of_epoch, restart, 2)
+    wait([early], timeout=1)  # It must not be answered yet.
+    assert job.start(top_of_epoch, first, 2).result() == early.result() == 2
+
+
+def test_a_restart_inside_an_epoch_is_given_an_answer_that_has_never_changed(job: Job) -> None:
+    first, restart = restart_after_epochs(job, [5, 5])
+    stepping = job.start(first.step)
+    assert job.start(top_of_epoch, restart, 5).result() == 5
+    restart.step()
+    stepping.result()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells the call from set-up")
+def test_a_restart_that_outlives_all_others_is_not_given_the_first_turns_answer(job: Job) -> None:
+    first, restart = restart_after_epochs(job, [1])
+    crash(first.ring)
+    with contextlib.suppress(ringsum.CallMismatch):
+        assert job.start(top_of_epoch, restart, 2).result() == 2

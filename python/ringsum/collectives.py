@@ -589,7 +589,7 @@ class Collectives:
         if not (_is_premature(answer) and give_up_after):  # One that polls asks again itself.
             self._check_kind(kind, answer, wait)
         if self._set_up.has_top or (self._set_up.has_ended and not self._is_pinned):
-            self._set_up.note_call(kind, site)
+            self._set_up.note_call(kind, site, answer)
         if self._place.round == 0 or self._is_pinned:
             self._set_up.record(replace(answer, is_in_loop=self._place.since_top is not None))
         return answer
@@ -602,8 +602,7 @@ class Collectives:
         set_up, is_save = self._set_up, kind.startswith("save of ")
         if not self._place.round or (self._is_pinned and not is_save):
             return
-        is_logged, is_repeated = set_up.look_up(kind, site)
-        if is_logged and (self._is_pinned or (set_up.has_top and not is_repeated)):
+        if self._is_pinned and set_up.look_up(kind, site)[0]:
             return
         answer = Answer("", {}, {})
         with suppress(TooFarBehind):
@@ -611,7 +610,8 @@ class Collectives:
                 if answer.kind == kind and site in answer.sites:
                     self._place = replace(self._place, index=index, is_found=True)
                     return
-        if is_repeated:
+        is_logged, has_changed = set_up.look_up(kind, site)
+        if has_changed:
             raise CallMismatch(
                 f"{self.name} has restarted, and called a {kind} that the job has made more than "
                 "once, but not in this step, so the answer is not kept. Derive the value from the "

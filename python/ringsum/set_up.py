@@ -161,19 +161,19 @@ class SetUp:
             raise CallMismatch(f"{self.name} cannot restart in epoch {epoch}, {_AT_TOP}{_IF_ONCE}")
         logger.warning("%s: no worker can restart after epoch 0, %s", self.name, _AT_TOP + _IF_ONCE)
 
-    def note_call(self, kind: str, site: int) -> None:
+    def note_call(self, kind: str, site: int, answer: Answer) -> None:
         """For a call that comes once training has begun."""
         for at, entry in enumerate(self._entries):
             if entry.kind == _TOP:
                 break
             if entry.kind == kind != BARRIER and site in entry.sites:
                 self.repeated.add(at)
-        if not self.repeated.issubset(self.notes.repeated):
-            self.notes.repeated = sorted(self.repeated.union(self.notes.repeated))
-            self._publish()
+                if at not in self.notes.repeated and answer.parts != entry.parts:
+                    self.notes.repeated = sorted([*self.notes.repeated, at])
+                    self._publish()
 
     def look_up(self, kind: str, site: int) -> tuple[bool, bool]:
-        """Whether the log has a call from these lines, and whether the job has made it again."""
+        """Whether the log has a call from these lines, and whether its answer has changed since."""
         self._fetch()
         entries = enumerate(self._entries)
         same = {at for at, entry in entries if entry.kind == kind and site in entry.sites}

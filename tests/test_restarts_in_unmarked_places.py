@@ -152,3 +152,10 @@ def test_a_restart_that_outlives_all_others_is_not_given_the_first_turns_answer(
     crash(first.ring)
     with contextlib.suppress(ringsum.CallMismatch):
         assert job.start(top_of_epoch, restart, 2).result() == 2
+
+
+def test_it_raises_if_they_had_repeated_the_call_though_with_the_same_answer(job: Job) -> None:
+    first, restart = restart_after_epochs(job, [1, 1])
+    crash(first.ring)
+    with pytest.raises(ringsum.CallMismatch, match="made more than once"):
+        job.start(top_of_epoch, restart, 2).result()

@@ -14,3 +14,5 @@ had closed a moment later.
 **Test.** `test_a_founder_that_is_still_loading_goes_on_though_the_other_has_closed`. The replicas' test still waits until both have joined.
 
 **Cost.** None.
+
+**Attack.** Only read, and its test repeated on busy cores. Nothing was found.

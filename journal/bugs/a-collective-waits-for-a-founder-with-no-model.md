@@ -14,3 +14,5 @@ was excepted, as that needs no step. But it does need one once those that hold t
 weights on all three workers.
 
 **Cost.** The set-up's collectives go on without that worker, as they did while it was frozen. It is given their answers later.
+
+**Attack.** Only read, and its test repeated on busy cores. Nothing was found.

@@ -28,3 +28,7 @@ A host that the view no longer lists looks like a newcomer that is busy, and is 
 ## Cost
 
 A run that has been given up has one `heartbeat_timeout` in which to answer, and no longer six.
+
+## Attack
+
+Only read, and its tests repeated on busy cores. A host is matched by its process, so a newcomer of the same name is not displaced.

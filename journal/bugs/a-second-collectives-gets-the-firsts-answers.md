@@ -12,3 +12,5 @@ ring, and its name, until a collection, and the two could not have different tim
 **Test.** `test_a_ring_refuses_a_second_collectives`.
 
 **Cost.** A script that made a new one in every step used to pass, and must now keep one.
+
+**Attack.** By reading: no wrapper, example or document makes two for one ring, and `attach` refuses as the constructor does.

@@ -17,3 +17,6 @@ A first try raised `StaleGradient` there, which ended a script that used to surv
 
 **Cost.** Two calls of `describe` or `save_state` for each restart. One whose state gives other bytes each time always takes a second copy, and gets `StaleGradient` unless it
 calls `catch_up()` first. A copy in place of a replay for that first worker. PyTorch has its own watch, and pays nothing.
+
+**Attack.** A first worker was late for step 0 in five kinds of loop, with calls before and after the step, and always ended with the others' weights. One that is late for the whole job used to replay it. It now raises that
+the job has finished without it, since only a step can give it a copy. Nothing is lost.

@@ -34,3 +34,5 @@ Test: `test_nor_is_one_that_catches_its_exception_and_exits_with_an_error`.
 
 It costs the excuse of a worker that exits so for a reason that is not its own, as by `sys.exit(143)` in a handler of SIGTERM after the last step.
 `os._exit` runs no handler, and counts as a kill does.
+
+Another read this, and repeated its test on busy cores. A worker that exits in an earlier round is still excused, and with no finisher nobody is.

@@ -602,7 +602,7 @@ class Collectives:
         set_up, is_save = self._set_up, kind.startswith("save of ")
         if not self._place.round or (self._is_pinned and not is_save):
             return
-        if self._is_pinned and set_up.look_up(kind, site)[0]:
+        if self._is_pinned and set_up.look_up(kind, site):
             return
         answer = Answer("", {}, {})
         with suppress(TooFarBehind):
@@ -610,14 +610,15 @@ class Collectives:
                 if answer.kind == kind and site in answer.sites:
                     self._place = replace(self._place, index=index, is_found=True)
                     return
-        is_logged, has_changed = set_up.look_up(kind, site)
-        if has_changed:
+        logged, passed = set_up.look_up(kind, site), answer.that_are("passed")
+        # An answer that has never changed holds only if the others have not asked for a new one.
+        if logged.intersection(set_up.notes.changed if passed else set_up.notes.repeated):
             raise CallMismatch(
                 f"{self.name} has restarted, and called a {kind} that the job has made more than "
                 "once, but not in this step, so the answer is not kept. Derive the value from the "
                 "step, or make the call in every step"
             )
-        if is_save and self._has_lost_result and not (is_logged or answer.that_are("passed")):
+        if is_save and self._has_lost_result and not (logged or passed):
             raise SaveFailed(
                 f"{self.name} has restarted, and no worker is left to say whether the job has made "
                 f"its {kind}. Call collectives.begin_step() before a save that follows the loop",

@@ -69,7 +69,9 @@ class Notes:
     has_foreign_group: bool = False
     """The default group of `torch.distributed` is one that no restart can join."""
     repeated: list[int] = field(default_factory=list)
-    """The entries of the log whose lines have since been given another answer."""
+    """The entries of the log whose lines the script has come to again."""
+    changed: list[int] = field(default_factory=list)
+    """Those of them that have had another answer."""
 
     def pack(self, log: bytes) -> bytes:
         return b"".join([json.dumps(asdict(self)).encode(), b"\n", log])

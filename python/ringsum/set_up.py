@@ -163,21 +163,24 @@ class SetUp:
 
     def note_call(self, kind: str, site: int, answer: Answer) -> None:
         """For a call that comes once training has begun."""
+        changed = set(self.notes.changed)
         for at, entry in enumerate(self._entries):
             if entry.kind == _TOP:
                 break
             if entry.kind == kind != BARRIER and site in entry.sites:
                 self.repeated.add(at)
-                if at not in self.notes.repeated and answer.parts != entry.parts:
-                    self.notes.repeated = sorted([*self.notes.repeated, at])
-                    self._publish()
+                if answer.parts != entry.parts:
+                    changed.add(at)
+        if self.repeated.difference(self.notes.repeated) or changed.difference(self.notes.changed):
+            self.notes.repeated = sorted(self.repeated.union(self.notes.repeated))
+            self.notes.changed = sorted(changed)
+            self._publish()
 
-    def look_up(self, kind: str, site: int) -> tuple[bool, bool]:
-        """Whether the log has a call from these lines, and whether its answer has changed since."""
+    def look_up(self, kind: str, site: int) -> set[int]:
+        """The log's entries for a call from these lines. It brings the notes up to date too."""
         self._fetch()
         entries = enumerate(self._entries)
-        same = {at for at, entry in entries if entry.kind == kind and site in entry.sites}
-        return bool(same), not same.isdisjoint(self.notes.repeated)
+        return {at for at, entry in entries if entry.kind == kind and site in entry.sites}
 
     def check_repeated(self, entries: Collection[int], epoch: int) -> None:
         """Given the others' `repeated`, in a script that counts its epochs itself."""
@@ -354,6 +357,7 @@ class SetUp:
         (notes, log), is_complete = Notes.unpack(found[0]), found[1]
         self.notes.saves = [*{*self.notes.saves, *notes.saves}]
         self.notes.repeated = sorted({*self.notes.repeated, *notes.repeated})
+        self.notes.changed = sorted({*self.notes.changed, *notes.changed})
         self.notes.began = self.notes.began or notes.began
         self.notes.has_foreign_group |= notes.has_foreign_group
         self.is_complete |= is_complete

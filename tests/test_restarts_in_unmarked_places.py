@@ -159,3 +159,28 @@ def test_it_raises_if_they_had_repeated_the_call_though_with_the_same_answer(job
     crash(first.ring)
     with pytest.raises(ringsum.CallMismatch, match="made more than once"):
         job.start(top_of_epoch, restart, 2).result()
+
+
+@pytest.mark.parametrize("calls", ["save", "barrier", "both, and a save of each epoch's own"])
+def test_a_restart_at_an_epochs_end_runs_through_the_ends_of_earlier_epochs(
+    job: Job, tmp_path: Path, calls: str
+) -> None:
+    def work(name: str, dies: bool) -> list[float] | None:
+        worker = join(job, name, 2)
+        for epoch in range(3):
+            while worker.ring.next_step <= epoch:
+                if dies and epoch == 2:
+                    crash(worker.ring)
+                    return None
+                worker.step()
+            if calls != "barrier":
+                worker.calls.save(lambda to: Path(to).touch(), tmp_path / "last", is_result=True)
+            if calls.startswith("both"):
+                worker.calls.save(lambda to: Path(to).touch(), tmp_path / f"epoch-{epoch}")
+            if calls != "save":
+                worker.calls.barrier()
+        return [*worker.weights]
+
+    first = job.start(work, "w0", False)
+    job.start(work, "w1", True).result()
+    assert job.start(work, "w1", False).result() == first.result() == [6] * 4

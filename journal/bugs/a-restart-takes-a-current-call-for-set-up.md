@@ -9,7 +9,7 @@
 
 **Cause.** Until the top of its loop or its first step, every call of a restart was taken for set-up. It was answered from the log or, if a save, passed over.
 
-**Fix.** The restart listens to the others' calls in the round of its copy. If they make one from the same lines, that is its own, and its set-up is over. It then takes a save over as any
+**Fix.** The restart listens to the others' calls in the round of its copy. If they make one from the same lines, that is its own, and but for a save or a barrier its set-up is over. It then takes a save over as any
 other worker would, unless its script has changed the copy. The workers also publish which logged calls they have made again, and which of those have had another answer. If such a call is not among that round's, the restart raises,
 unless its answer has never changed and the others have passed that round.
 So does a save of the result, if nobody is left to ask.
@@ -25,6 +25,8 @@ Expected to fail: `test_a_restart_that_outlives_all_others_is_not_given_the_firs
 **Cost.** Such a call waits until the others have handed in that round's gradient, and as any call does for a worker that is behind. A NumPy script that makes a call at each epoch's top
 cannot restart inside a later epoch if any worker's part in it has changed. The notes have two new fields.
 
-**Attack.** A tester of this fix found two faults with real processes, and both are fixed, with tests in the same file. With `begin_step()` in the inner loop, a restart that came first to the second epoch's top was given the first
+**Attack.** A tester of this fix found three faults with real processes, and all are fixed, with tests in the same file. With `begin_step()` in the inner loop, a restart that came first to the second epoch's top was given the first
 epoch's answer, and ended with other weights and exit 0. It now listens there too. And a call whose answer never changes, such as the longest shard's length, had begun to refuse every restart inside an epoch.
-Not shown: the notes come from one member, which may lag behind the first change of an answer. Four tries all raised.
+Under PyTorch too, a restart at an epoch's end whose loop ran through the past epochs took the first one's save for the job's latest, and raised at the second. At `min_workers` every restart did, so the job stood still.
+A save or a barrier that is found now holds for that call alone.
+Not shown: should such a restart take that save over, the script's own variables in it are the earlier turn's. And the notes come from one member, which may lag behind the first change of an answer. Four tries all raised.

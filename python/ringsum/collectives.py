@@ -76,6 +76,8 @@ class _Place:
     """How many calls it has made since the top of the loop, once it has come to that."""
     is_found: bool = False
     """After a restart, the others have made one of its calls in this round, so set-up is over."""
+    heard: int = 0
+    """The index from which it looks for its next call, after a save or a barrier was found."""
     is_leader: bool | None = None
     back: int = 0
     """After a copy, its script may yet be this many rounds before that one."""
@@ -425,7 +427,8 @@ class Collectives:
                 self._has_result, self._has_lost_result = bool(saved.writer), False
 
         self._set_up.note_saves([] if merge else [os.fspath(path)])
-        saved = saving.save(self, write, path, remove, merge, is_doubtful, on_saved)
+        with self._may_be_an_earlier_turns():
+            saved = saving.save(self, write, path, remove, merge, is_doubtful, on_saved)
         self._set_up.note_removal(saved.removed)
         return saved
 
@@ -441,7 +444,8 @@ class Collectives:
     @_repeatable
     def barrier(self, timeout: float | None = None) -> tuple[str, ...]:
         """Waits for the other workers, and returns the names of those that came."""
-        return tuple(self.gather_bytes(b"", BARRIER, timeout))
+        with self._may_be_an_earlier_turns():
+            return tuple(self.gather_bytes(b"", BARRIER, timeout))
 
     @_repeatable
     def gather(self, values: ArrayLike) -> dict[str, NDArray[Any]]:
@@ -626,9 +630,19 @@ class Collectives:
                 None,
             )
 
+    @contextmanager
+    def _may_be_an_earlier_turns(self) -> Iterator[None]:
+        """A restart may run through past epochs' ends, so such a call does not end its set-up."""
+        was_recalling = self._is_recalling()
+        try:
+            yield
+        finally:
+            if was_recalling and (place := self._place).is_found:
+                self._place = replace(place, is_found=False, index=None, heard=place.index or 0)
+
     def _overhear(self, ring: Ring, site: int) -> Iterator[tuple[int, Answer]]:
         """The index and answer of each call of this round, and of the first that nobody makes."""
-        round, index = self._place.round, 0
+        round, index = self._place.round, self._place.heard
         listening = Call(exchanges.LISTENING, False, round, site)
         patient = Wait(True, self.timeout, self.quorum_timeout)
         while True:

@@ -76,6 +76,8 @@ class _Place:
     """How many calls it has made since the top of the loop, once it has come to that."""
     is_found: bool = False
     """After a restart, the others have made one of its calls in this round, so set-up is over."""
+    heard: int = 0
+    """The index from which it looks for its next call, after a save or a barrier was found."""
     is_leader: bool | None = None
     back: int = 0
     """After a copy, its script may yet be this many rounds before that one."""
@@ -425,7 +427,8 @@ class Collectives:
                 self._has_result, self._has_lost_result = bool(saved.writer), False
 
         self._set_up.note_saves([] if merge else [os.fspath(path)])
-        saved = saving.save(self, write, path, remove, merge, is_doubtful, on_saved)
+        with self._may_be_an_earlier_turns():
+            saved = saving.save(self, write, path, remove, merge, is_doubtful, on_saved)
         self._set_up.note_removal(saved.removed)
         return saved
 
@@ -441,7 +444,8 @@ class Collectives:
     @_repeatable
     def barrier(self, timeout: float | None = None) -> tuple[str, ...]:
         """Waits for the other workers, and returns the names of those that came."""
-        return tuple(self.gather_bytes(b"", BARRIER, timeout))
+        with self._may_be_an_earlier_turns():
+            return tuple(self.gather_bytes(b"", BARRIER, timeout))
 
     @_repeatable
     def gather(self, values: ArrayLike) -> dict[str, NDArray[Any]]:
@@ -589,7 +593,7 @@ class Collectives:
         if not (_is_premature(answer) and give_up_after):  # One that polls asks again itself.
             self._check_kind(kind, answer, wait)
         if self._set_up.has_top or (self._set_up.has_ended and not self._is_pinned):
-            self._set_up.note_call(kind, site)
+            self._set_up.note_call(kind, site, answer)
         if self._place.round == 0 or self._is_pinned:
             self._set_up.record(replace(answer, is_in_loop=self._place.since_top is not None))
         return answer
@@ -602,8 +606,7 @@ class Collectives:
         set_up, is_save = self._set_up, kind.startswith("save of ")
         if not self._place.round or (self._is_pinned and not is_save):
             return
-        is_logged, is_repeated = set_up.look_up(kind, site)
-        if is_logged and (self._is_pinned or (set_up.has_top and not is_repeated)):
+        if self._is_pinned and set_up.look_up(kind, site):
             return
         answer = Answer("", {}, {})
         with suppress(TooFarBehind):
@@ -611,13 +614,15 @@ class Collectives:
                 if answer.kind == kind and site in answer.sites:
                     self._place = replace(self._place, index=index, is_found=True)
                     return
-        if is_repeated:
+        logged, passed = set_up.look_up(kind, site), answer.that_are("passed")
+        # An answer that has never changed holds only if the others have not asked for a new one.
+        if logged.intersection(set_up.notes.changed if passed else set_up.notes.repeated):
             raise CallMismatch(
                 f"{self.name} has restarted, and called a {kind} that the job has made more than "
                 "once, but not in this step, so the answer is not kept. Derive the value from the "
                 "step, or make the call in every step"
             )
-        if is_save and self._has_lost_result and not (is_logged or answer.that_are("passed")):
+        if is_save and self._has_lost_result and not (logged or passed):
             raise SaveFailed(
                 f"{self.name} has restarted, and no worker is left to say whether the job has made "
                 f"its {kind}. Call collectives.begin_step() before a save that follows the loop",
@@ -625,9 +630,19 @@ class Collectives:
                 None,
             )
 
+    @contextmanager
+    def _may_be_an_earlier_turns(self) -> Iterator[None]:
+        """A restart may run through past epochs' ends, so such a call does not end its set-up."""
+        was_recalling = self._is_recalling()
+        try:
+            yield
+        finally:
+            if was_recalling and (place := self._place).is_found:
+                self._place = replace(place, is_found=False, index=None, heard=place.index or 0)
+
     def _overhear(self, ring: Ring, site: int) -> Iterator[tuple[int, Answer]]:
         """The index and answer of each call of this round, and of the first that nobody makes."""
-        round, index = self._place.round, 0
+        round, index = self._place.round, self._place.heard
         listening = Call(exchanges.LISTENING, False, round, site)
         patient = Wait(True, self.timeout, self.quorum_timeout)
         while True:

@@ -70,6 +70,8 @@ class Notes:
     """The default group of `torch.distributed` is one that no restart can join."""
     repeated: list[int] = field(default_factory=list)
     """The entries of the log whose lines the script has come to again."""
+    changed: list[int] = field(default_factory=list)
+    """Those of them that have had another answer."""
     run: int | None = None
     """Whose these are. None while only the set-up's small ring has formed."""
 

@@ -19,8 +19,8 @@ pub fn launch() -> Launch {
 pub fn from_env() -> Result<Orders, Error> {
     // Lets a job begin again from step 0 under the name of a run that has a checkpoint. There is no
     // gain to measure. Off since a script that failed to resume would then write over that
-    // checkpoint. Set it for one launch, to discard a run. See
-    // journal/bugs/step-0-overwrites-a-checkpoint.md.
+    // checkpoint. Set it for one launch, to discard a run, or to `always` if no run is ever to be
+    // resumed. See journal/bugs/step-0-overwrites-a-checkpoint.md.
     let is_set = |name| variable(name).is_some_and(|value| value != "0");
     // A launcher's restart only inherits it, and would discard the launch's own checkpoints.
     let is_restart = is_set("_RINGSUM_RESTARTED") || is_set("TORCHELASTIC_RESTART_COUNT");

@@ -1,8 +1,11 @@
 """What a script keeps in its framework's objects reaches ringsum, and a worker that restarts."""
 
+import os
+import time
+
 import forked_jobs
 import torch
-from forked_jobs import die, note, notes, once
+from forked_jobs import die, freeze, note, notes, once, wait_until, wake
 from torch.nn import Module
 
 
@@ -67,6 +70,133 @@ def restart_speechbrain(kind):
 
     assert forked_jobs.run(work, 2, restarts=True, min_workers=2) == [0, 0]
     assert [count == steps for count, steps in notes("counts")] == [True, True]
+
+
+def _pause_after_step_2(rank, model):
+    """Rank 2 learns of its eviction before its next forward pass. True once it counts again."""
+    if rank == 2 and model.step >= 2 and once("paused"):
+        note("paused", model.step)
+        freeze()
+        wait_until(model._is_behind)
+    if notes("frozen") and model.step >= notes("paused")[0] + 7 and once("woken"):
+        note("woken", model.step)
+        wake()
+    time.sleep(0.02)
+    return any(model.step > step for step in notes("woken")) and len(model.last_step.members) == 3
+
+
+class _Counter:
+    """It counts in a number, and in a tensor, which a copy is written into."""
+
+    def __init__(self):
+        self.number, self.tensor = 0, torch.zeros(2)
+
+    def add(self):
+        self.number += 1
+        self.tensor += 1
+
+    def counts(self):
+        return {self.number, *self.tensor.tolist()}
+
+    def state_dict(self):
+        return dict(vars(self))
+
+    def load_state_dict(self, state):
+        vars(self).update(state)
+
+
+def pause_a_plain_loop(kind):
+    from ringsum.torch import DataParallel
+
+    def work(rank):
+        class Saving(torch.nn.Linear):
+            def get_extra_state(self):
+                return counter.state_dict()
+
+            def set_extra_state(self, state):
+                counter.load_state_dict(state)
+
+        counter = _Counter()
+        layer = (torch.nn.Linear if kind == "tracked" else Saving)(4, 4)
+        layer.register_forward_hook(lambda *_: counter.add())
+        optimizer = torch.optim.SGD(layer.parameters(), 0.01)
+        model = DataParallel(layer, optimizer, also=[counter] if kind == "tracked" else [])
+        for _ in model.steps(10**6):
+            model(torch.ones(4)).sum().backward()
+            optimizer.step()
+            optimizer.zero_grad()
+            assert counter.counts() == {model.step}
+            if _pause_after_step_2(rank, model):
+                break
+
+    assert forked_jobs.run(work, 3, history=0, min_workers=2) == [0, 0, 0]
+
+
+def pause_accelerate():
+    from ringsum.integrations.accelerate import Accelerator
+
+    os.environ.update(MASTER_ADDR="127.0.0.1", MASTER_PORT="1")  # Only Accelerate looks at them.
+
+    def work(rank):
+        accelerator, counter = Accelerator(cpu=True, gradient_accumulation_steps=3), _Counter()
+        layer, loader = torch.nn.Linear(4, 4), torch.utils.data.DataLoader(torch.ones(300_000, 4))
+        optimizer = torch.optim.SGD(layer.parameters(), 0.01)
+        model, optimizer, loader = accelerator.prepare(layer, optimizer, loader)
+        accelerator.register_for_checkpointing(counter)
+        for batch in loader:
+            with accelerator.accumulate(model):
+                accelerator.backward(model(batch).sum())
+                optimizer.step()
+                optimizer.zero_grad()
+            counter.add()
+            if accelerator.sync_gradients:
+                assert counter.counts() == {3 * model.step}
+                if _pause_after_step_2(rank, model):
+                    break
+
+    assert forked_jobs.run(work, 3, history=0, min_workers=2) == [0, 0, 0]
+
+
+def pause_lightning(kind):
+    """An epoch has four steps, so the copy is of a later one."""
+    from lightning.pytorch.callbacks import ModelCheckpoint
+    from lightning_faults import Module, rows, trainer_of
+    from torchmetrics import MeanMetric
+
+    def work(rank):
+        class Counting(Module):
+            def __init__(self):
+                super().__init__()
+                self.counter, self.mean = _Counter(), MeanMetric()
+
+            def training_step(self, batch):
+                self.counter.add()
+                self.mean.update(epoch := float(self.current_epoch))
+                self.log("all", epoch, on_step=False, on_epoch=True, sync_dist=True)
+                self.log("own", epoch, on_step=False, on_epoch=True)
+                self.log("metric", self.mean, on_step=False, on_epoch=True)
+                return super().training_step(batch)
+
+            def on_train_batch_end(self, _, batch, index):
+                if not self.trainer.fit_loop._should_accumulate():
+                    assert kind != "state" or self.counter.counts() == {3 * self.global_step}
+                    self.trainer.should_stop = _pause_after_step_2(rank, self.trainer.model)
+
+            def on_train_epoch_end(self):
+                scores = self.trainer.callback_metrics
+                means = {scores[key].item() for key in ("all", "own", "metric") if key in scores}
+                assert kind != "means" or means == {self.current_epoch}, scores
+
+            def on_save_checkpoint(self, checkpoint):
+                checkpoint["counter"] = self.counter.state_dict()
+
+            def on_load_checkpoint(self, checkpoint):
+                self.counter.load_state_dict(checkpoint["counter"])
+
+        saves = [ModelCheckpoint("saved", every_n_train_steps=2)] if kind == "saves" else []
+        trainer_of(*saves, max_epochs=-1, accumulate_grad_batches=3).fit(Counting(), rows(36))
+
+    assert forked_jobs.run(work, 3, history=0, min_workers=2) == [0, 0, 0]
 
 
 if __name__ == "__main__":

@@ -11,3 +11,18 @@ def test_the_step_of_fabrics_model_can_be_set(tmp_path):
 @pytest.mark.parametrize("kind", ["module", "brain", "scheduler"])
 def test_a_restart_has_each_recoverable_that_speechbrain_would_save(tmp_path, kind):
     check("framework_state.py", tmp_path, "restart_speechbrain", kind)
+
+
+@pytest.mark.parametrize(
+    "case", ["a_plain_loop extra", "a_plain_loop tracked", "accelerate", "lightning state"]
+)
+def test_a_copy_that_comes_before_a_steps_batches_does_not_count_them_twice(tmp_path, case):
+    check("framework_state.py", tmp_path, *f"pause_{case}".split())
+
+
+def test_a_copy_from_a_later_epoch_leaves_the_old_ones_batches_out_of_lightnings_means(tmp_path):
+    check("framework_state.py", tmp_path, "pause_lightning", "means")
+
+
+def test_a_copy_inside_a_step_does_not_make_lightning_save_an_old_step_again(tmp_path):
+    check("framework_state.py", tmp_path, "pause_lightning", "saves")

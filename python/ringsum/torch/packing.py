@@ -111,6 +111,17 @@ class Unpacking:
 
         return _build(self._tree, (), tensor, self._as_shard)
 
+    def keep(self, is_kept: Callable[[Path], bool]) -> Callable[[], None]:
+        """Copies those tensors to the host, and returns a function that writes them back."""
+        raws = (raw for path, raw in zip(self._tensors, self._raw, strict=True) if is_kept(path))
+        kept = [(raw, raw.to("cpu", copy=True)) for raw in raws]
+
+        def write_back() -> None:
+            for raw, values in kept:
+                raw.copy_(values)
+
+        return write_back
+
     def checksums(self, ignored: Container[int] = ()) -> list[int]:
         """Tell whether the script has since changed a tensor, but for those at these addresses."""
         sums = [checksum(raw) for raw in self._raw if raw.data_ptr() not in ignored]

@@ -363,6 +363,7 @@ class DataParallel(nn.Module):
             self._exchange.next_missed()
         if (outcome := self._missed) is not None:
             self._exchange.abandon()
+            self._load_again()
             self._deliver(outcome, self._replica.fingerprint())
             self._is_idle = self._listener is not None  # Until the Loader gives the next batch.
         return outcome is not None
@@ -688,6 +689,7 @@ class DataParallel(nn.Module):
     @torch.compiler.disable
     def _finish(self) -> None:
         self._pass = None
+        self._load_again()
         if self._sits_out and self._missed is None and self._exchange.next_missed() is None:
             # The step wants us after all, and this pass has no gradient for it.
             self._sits_out, self._is_idle = False, True
@@ -715,8 +717,13 @@ class DataParallel(nn.Module):
         )
         self._deliver(outcome, ours())
 
+    def _load_again(self) -> None:
+        if self._replica.load_again is not None:
+            self._replica.load_again()
+            self.ringsum_state.note_copy()  # Or it would pass for the script's load of a file.
+
     def _deliver(self, outcome: Outcome, ours: Array) -> None:
-        self._guard.objection = NOT_SUMMED
+        self._guard.objection, self._replica.load_again = NOT_SUMMED, None
         if self._progress.passes_owed:
             return self._start_over("the job's model came from another backward pass of the loop")
         self._has_jumped |= self._is_stale and self._replica.started

@@ -2,6 +2,7 @@
 
 Members give out a copy from inside `backward()`. So it is right only at that point of the loop, and
 that is where a joiner applies it for the last time, over whatever its script has done until then.
+A worker that has trained may get one in an earlier forward pass, and so loads some of it twice too.
 """
 
 import logging
@@ -117,6 +118,8 @@ class Replica:
         self._incoming: Unpacking | None = None
         self._copy: _Copy | None = None
         """Kept until the first backward pass."""
+        self.load_again: Callable[[], None] | None = None
+        """For the end of the backward pass, if a copy has come since the last one."""
         self._undone: bytes | None = None
         """The `_outline` that `undo_set_up` left, until an optimizer is loaded."""
         self.ignored: weakref.WeakValueDictionary[int, torch.Tensor] = weakref.WeakValueDictionary()
@@ -233,7 +236,7 @@ class Replica:
         def place(path: Path) -> torch.device | str:
             return self._weights[0].device if path[0] == "optimizers" else "cpu"
 
-        earlier, self._incoming = self._incoming, None
+        earlier, self._incoming, self.load_again = self._incoming, None, None
         try:
             ours = self._state()
         finally:
@@ -251,6 +254,7 @@ class Replica:
             state = unpacking.state()
             self._apply(state, self._parts() if is_final else self._others, is_final)
             if is_final:
+                self.load_again = self._keep(unpacking, state)
                 self.on_load()
             elif state["is_running"]:
                 self._copy = _Copy(unpacking, state, self._buffers)
@@ -304,6 +308,25 @@ class Replica:
         tracked = (" or ".join(kinds[at::_TRACKED_PARTS]) for at in range(_TRACKED_PARTS))
         names = [*_PARTS, *(f"tracked {kind or 'objects'}" for kind in tracked)]
         return names[0] if 0 in differing else "; ".join(names[index] for index in differing)
+
+    def _keep(self, unpacking: Unpacking, state: dict[str, Any]) -> Callable[[], None]:
+        """What a batch may change, and no step brings. The copy has had this step's batches."""
+        parts = _keyed(self._parts()).items()
+        tracked = {key: part for key, part in parts if id(part) in map(id, self._others)}
+        own = {*map(_address, [*self._module.parameters(), *self._module.buffers()])} - {None}
+        extra = {key for key, value in state["module"].items() if _address(value) not in own}
+        kept = {*(("parts", key) for key in tracked), *(("module", key) for key in extra)}
+        write_back = unpacking.keep(lambda path: path[:2] in kept)
+
+        def load_again() -> None:
+            write_back()
+            state = unpacking.state()  # In new containers, since a part may have kept the first.
+            if extra:
+                self._load_module({key: state["module"][key] for key in extra})
+            for key, part in tracked.items():
+                part.load_state_dict(state["parts"][key])
+
+        return load_again
 
     def _before_saving(self, *_: object) -> None:
         if self.is_half_loaded:
@@ -386,16 +409,7 @@ class Replica:
         if is_final and ours.keys() != theirs.keys():
             kinds = [[kind for kind, _ in each] for each in (ours, theirs)]
             raise Unsupported("this worker trains with {}, and the job with {}".format(*kinds))
-        weights = self._module.state_dict()  # For the layers' versions, which it carries unseen.
-        if unknown := sorted(state["module"].keys() - weights.keys()):
-            raise Unsupported(
-                f"the job's model has {unknown[0]}, and this worker's has not. A script that adds "
-                "to its model, as pruning does, must do so before it wraps it"
-            )
-        weights.update(state["module"])
-        # The script may yet run backward through an earlier forward pass. It will not count.
-        with private.unnoticed([*self._module.parameters(), *self._module.buffers()]):
-            self._module.load_state_dict(weights)
+        self._load_module(state["module"])
         for at, optimizer in enumerate(self.optimizers):
             if (groups := state["groups"][at]) != self._groups(optimizer):
                 if state["is_running"] and not is_final:
@@ -411,10 +425,27 @@ class Replica:
             for parameter, is_trained in zip(self._names, state["requires_grad"], strict=True):
                 parameter.requires_grad_(is_trained)
 
+    def _load_module(self, entries: dict[str, Any]) -> None:
+        weights = self._module.state_dict()  # For the layers' versions, which it carries unseen.
+        if unknown := sorted(entries.keys() - weights.keys()):
+            raise Unsupported(
+                f"the job's model has {unknown[0]}, and this worker's has not. A script that adds "
+                "to its model, as pruning does, must do so before it wraps it"
+            )
+        weights.update(entries)
+        # The script may yet run backward through an earlier forward pass. It will not count.
+        with private.unnoticed([*self._module.parameters(), *self._module.buffers()]):
+            self._module.load_state_dict(weights)
+
     def _named(self, names: Sequence[str]) -> list[nn.Parameter]:
         if not self._parameters.keys() >= set(names):
             raise Unsupported("the job's optimizer holds parameters that are not in this model")
         return [self._parameters[name] for name in names]
+
+
+def _address(value: Any) -> int | None:
+    shard = private.local(value)
+    return shard.data_ptr() if torch.is_tensor(shard) and private.is_plain(shard) else None
 
 
 def _stateful(part: Any) -> Any:

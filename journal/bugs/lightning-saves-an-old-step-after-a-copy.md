@@ -3,12 +3,13 @@
 **How it showed.** A tester of the clients found it. With accumulation, a worker was paused just after a step at which
 `ModelCheckpoint(every_n_train_steps=n)` had saved. It woke, and raised `CallMismatch`. Nothing was lost.
 
-**Cause.** A copy that came before the step's last batch brought the job's `_last_global_step_saved`. `trainer.global_step` follows only at the
-optimizer's step, so the next `on_train_batch_end` took the old step for one that had yet to be saved.
+**Cause.** While `global_step` is a multiple of n, Lightning looks at the scores after every batch, also those of the next step, and ringsum
+gathers them. A copy that comes before a step's last batch leaves `global_step` as it was until the optimizer's step. So the worker gathered
+where the job did not, or the other way round. The copy also brought the job's `_last_global_step_saved`, so the old step looked unsaved.
 
-**Fix.** While Lightning accumulates, a worker that has trained does not load its callbacks' state. That comes
-[at the end of the step's last backward pass](a-copy-counts-a-steps-batches-twice.md), and the counters follow in the same batch.
+**Fix.** No worker looks again at a step that has been saved, and one that has taken a copy does not look until that step ends.
+A first try, which only put off loading the callbacks' state, still made the gathers, and died whenever the copy's step was not due too.
 
 **Test.** `tests/pytorch/test_framework_state.py`, `test_a_copy_inside_a_step_does_not_make_lightning_save_an_old_step_again`.
 
-**Cost.** None.
+**Cost.** None. A step after a save makes fewer collectives.

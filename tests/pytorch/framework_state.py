@@ -175,7 +175,10 @@ def pause_lightning(kind):
                 self.log("all", epoch, on_step=False, on_epoch=True, sync_dist=True)
                 self.log("own", epoch, on_step=False, on_epoch=True)
                 self.log("metric", self.mean, on_step=False, on_epoch=True)
-                return super().training_step(batch)
+                loss = super().training_step(batch)
+                if kind == "saves":  # A collective in every batch, among the checkpoint's.
+                    self.log("loss", loss, sync_dist=True)
+                return loss
 
             def on_train_batch_end(self, _, batch, index):
                 if not self.trainer.fit_loop._should_accumulate():
@@ -193,7 +196,13 @@ def pause_lightning(kind):
             def on_load_checkpoint(self, checkpoint):
                 self.counter.load_state_dict(checkpoint["counter"])
 
-        saves = [ModelCheckpoint("saved", every_n_train_steps=2)] if kind == "saves" else []
+        # One is due at the step of the pause, and none at that of the copy.
+        class Saving(ModelCheckpoint):
+            def on_train_batch_end(self, trainer, *args):
+                if trainer.global_step <= 2:
+                    super().on_train_batch_end(trainer, *args)
+
+        saves = [Saving("saved", every_n_train_steps=2)] if kind == "saves" else []
         trainer_of(*saves, max_epochs=-1, accumulate_grad_batches=3).fit(Counting(), rows(36))
 
     assert forked_jobs.run(work, 3, history=0, min_workers=2) == [0, 0, 0]

@@ -369,7 +369,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             self._owes_epoch_start, saved = False, copy.deepcopy(self._callbacks.state_dict())
             pl.trainer.call._call_callback_hooks(trainer, "on_train_epoch_start")
             pl.trainer.call._call_lightning_module_hook(trainer, "on_train_epoch_start")
-            self._callbacks.restore(saved)
+            self._callbacks.load_state_dict(saved)
             self._forget_old_epoch()
         # A worker that replays, or has nothing to do, is given an old batch. No metric counts it.
         for metric in self._metrics() if self._before_idling is not None else []:
@@ -524,13 +524,6 @@ class _Callbacks:
         }
 
     def load_state_dict(self, saved: Mapping[str, Any]) -> None:
-        """A copy is given again in its step's last batch, where the trainer's counters follow it.
-        Until then, a `ModelCheckpoint` with the job's record would save the old step again."""
-        model = self._trainer.strategy._job.model
-        if not (model._replica.has_made_a_pass and self._trainer.fit_loop._should_accumulate()):
-            self.restore(saved)
-
-    def restore(self, saved: Mapping[str, Any]) -> None:
         self.extra_batches = saved["extra batches"]
         self._trainer.strategy._job.partial_scores = {*saved["partial scores"]}
         # Its own are of validations that the job has since repeated.

@@ -27,6 +27,7 @@ class Keeper:
         self._superseded: list[str] = []
         self._is_confirmed = False
         ours: dict[str, Callable[..., Any]] = {
+            "on_train_batch_end": self._end_batch,
             "file_exists": self._exists,
             "check_monitor_top_k": self._is_better,
             "_monitor_candidates": self._scores,
@@ -38,6 +39,17 @@ class Keeper:
         for name, method in ours.items():
             vars(callback).pop(name, None)  # An earlier trainer's.
             vars(callback)[name] = partial(method, getattr(callback, name))
+
+    def _end_batch(self, usual: Callable[..., None], trainer: pl.Trainer, *args: Any) -> None:
+        """Lightning looks at a step that is due again after each of the next one's batches, and
+        that makes collectives. A worker that takes a copy there still has its old `global_step`."""
+        callback, model = self._callback, self._job.model
+        is_saved = 0 < trainer.global_step == callback._last_global_step_saved
+        has_copy = model is not None and model._replica.load_again is not None
+        if not (is_saved or has_copy):
+            return usual(trainer, *args)
+        with overriding(callback, _every_n_train_steps=0):
+            return usual(trainer, *args)
 
     def _exists(self, usual: Callable[..., bool], path: str, trainer: pl.Trainer) -> bool:
         """Every worker looks, since rank 0 may be gone."""

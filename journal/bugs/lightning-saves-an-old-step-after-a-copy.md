@@ -12,4 +12,9 @@ A first try, which only put off loading the callbacks' state, still made the gat
 
 **Test.** `tests/pytorch/test_framework_state.py`, `test_a_copy_inside_a_step_does_not_make_lightning_save_an_old_step_again`.
 
-**Cost.** None. A step after a save makes fewer collectives.
+**Cost.** A step after a save makes fewer collectives. The case below used to pass if both the old step and the copy's were due.
+
+**Still open.** If a step was due and its score was no better, the job does look again in the next step's batches, and a worker with a copy does
+not. If the script makes a collective in those batches too, as by `sync_dist`, that worker raises `CallMismatch`. Nothing is lost.
+Never looking inside a step would end this, but that is where Lightning sees the score of a validation that followed the step, so best checkpoints would be missed.
+`test_a_copy_inside_a_step_follows_a_checkpoint_that_found_no_better_score` is expected to fail.

@@ -77,7 +77,7 @@ def _pause_after_step_2(rank, model):
     if rank == 2 and model.step >= 2 and once("paused"):
         note("paused", model.step)
         freeze()
-        wait_until(model._is_behind)
+        wait_until(lambda: model._is_behind() and not model.ring.is_sitting_out)
     if notes("frozen") and model.step >= notes("paused")[0] + 7 and once("woken"):
         note("woken", model.step)
         wake()
@@ -161,6 +161,7 @@ def pause_lightning(kind):
     """An epoch has four steps, so the copy is of a later one."""
     from lightning.pytorch.callbacks import ModelCheckpoint
     from lightning_faults import Module, rows, trainer_of
+    from ringsum import CallMismatch
     from torchmetrics import MeanMetric
 
     def work(rank):
@@ -176,8 +177,8 @@ def pause_lightning(kind):
                 self.log("own", epoch, on_step=False, on_epoch=True)
                 self.log("metric", self.mean, on_step=False, on_epoch=True)
                 loss = super().training_step(batch)
-                if kind == "saves":  # A collective in every batch, among the checkpoint's.
-                    self.log("loss", loss, sync_dist=True)
+                if kind in saves:  # A collective in every batch, among the checkpoint's.
+                    self.log("score", 0.0, sync_dist=True)
                 return loss
 
             def on_train_batch_end(self, _, batch, index):
@@ -196,16 +197,27 @@ def pause_lightning(kind):
             def on_load_checkpoint(self, checkpoint):
                 self.counter.load_state_dict(checkpoint["counter"])
 
-        # One is due at the step of the pause, and none at that of the copy.
-        class Saving(ModelCheckpoint):
-            def on_train_batch_end(self, trainer, *args):
-                if trainer.global_step <= 2:
-                    super().on_train_batch_end(trainer, *args)
+        callbacks = [saves[kind]] if kind in saves else []
+        trainer = trainer_of(*callbacks, max_epochs=-1, accumulate_grad_batches=3)
+        try:
+            trainer.fit(Counting(), rows(36))
+        except CallMismatch:
+            note("mismatch")
+            raise
 
-        saves = [Saving("saved", every_n_train_steps=2)] if kind == "saves" else []
-        trainer_of(*saves, max_epochs=-1, accumulate_grad_batches=3).fit(Counting(), rows(36))
+    class Early(ModelCheckpoint):
+        """It is due at the step of the pause, and not at that of the copy."""
 
-    assert forked_jobs.run(work, 3, history=0, min_workers=2) == [0, 0, 0]
+        def on_train_batch_end(self, trainer, *args):
+            if trainer.global_step <= 2:
+                super().on_train_batch_end(trainer, *args)
+
+    saves = {
+        "saves": Early("saved", every_n_train_steps=2),
+        "no better": ModelCheckpoint("saved", monitor="score", every_n_train_steps=1),
+    }
+    codes = forked_jobs.run(work, 3, history=0, min_workers=2)
+    assert codes == [0, 0, 0] or (kind == "no better" and notes("mismatch"))
 
 
 if __name__ == "__main__":

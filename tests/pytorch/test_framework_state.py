@@ -26,3 +26,14 @@ def test_a_copy_from_a_later_epoch_leaves_the_old_ones_batches_out_of_lightnings
 
 def test_a_copy_inside_a_step_does_not_make_lightning_save_an_old_step_again(tmp_path):
     check("framework_state.py", tmp_path, "pause_lightning", "saves")
+
+
+class Mismatch(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Mismatch, reason="it cannot tell whether the job looked")
+def test_a_copy_inside_a_step_follows_a_checkpoint_that_found_no_better_score(tmp_path):
+    check("framework_state.py", tmp_path, "pause_lightning", "no better")
+    if (tmp_path / "mismatch.notes").exists():
+        raise Mismatch

@@ -377,12 +377,12 @@ class _ByItsHooks:
         return save in usual or save.__module__ == NoamScheduler.__module__
 
     def state_dict(self) -> str:
-        with tempfile.TemporaryDirectory() as folder, _alone():
+        with _scratch() as folder, _alone():
             self.save(self._part, path := Path(folder, "part.ckpt"))
             return base64.b64encode(path.read_bytes()).decode()
 
     def load_state_dict(self, state: str) -> None:
-        with tempfile.TemporaryDirectory() as folder:
+        with _scratch() as folder:
             (path := Path(folder, "part.ckpt")).write_bytes(base64.b64decode(state))
             self._load(self._part, path, False)
 
@@ -449,6 +449,11 @@ class _Recipe:
         for each, (count, *moments) in zip(self._normalizers, state["statistics"], strict=True):
             each.count = count.item()
             each.glob_mean, each.glob_std = (moment.to(brain.device) for moment in moments)
+
+
+def _scratch() -> "tempfile.TemporaryDirectory[str]":
+    """A restart's set-up is kept from deleting files, so it leaves this folder behind."""
+    return tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
 
 
 def _plain(loader: Any) -> Any:

@@ -301,3 +301,21 @@ def test_a_lone_restart_overwrites_no_save_of_another_format(job, out, monkeypat
     assert contents(out) == {"best": "1", "log": "2"}
     errors_of(NO_STORE, out, "os.remove('best')", **env)
     assert contents(out) == {"best": "1", "log": "2"}
+
+
+@pytest.mark.parametrize("is_beside_the_worker", [False, True])
+def test_a_restart_is_no_new_program_for_a_store_that_knows_only_of_a_tool(
+    job, out, is_beside_the_worker
+):
+    """The worker's own start is not there, as after the store's restart."""
+    url, env = job.coordinator.url, {"RINGSUM_WORKERS": "2", "RINGSUM_JOIN_TIMEOUT": "0.01"}
+    observer = ringsum._core.Observer(url, "default", None)
+    rings, groups = start(job, 2)
+    job.each(groups, lambda group: group.save(file_of("1"), out / "best"))
+    if is_beside_the_worker:
+        observer.note_start("w0", "tool.py")
+    job.each(rings, ringsum.Ring.close)
+    if not is_beside_the_worker:
+        observer.note_start("w0", "tool.py")
+    assert "w1 has not started again" in errors_of(url, out, CLEAR, **env)
+    assert contents(out) == {"best": "1"}

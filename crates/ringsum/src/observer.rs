@@ -98,7 +98,7 @@ impl Observer {
     }
 
     /// Tells the store that `program` has started as `name`, after the stored run's worker of that
-    /// name. Returns whether only other programs are known to have, so that it is no restart.
+    /// name. Returns whether that worker is known to be another program, so that this is no restart.
     pub async fn note_start(&self, name: &str, program: &str) -> Result<bool, StoreError> {
         let noting = async {
             let view = self.registry.peek_view().await?;
@@ -111,14 +111,16 @@ impl Observer {
                 }
                 None => false,
             };
-            let start = (program.to_owned(), last.filter(|_| !is_alive).map(|it| it.incarnation));
+            let start = (program.to_owned(), last.map(|it| it.incarnation));
             loop {
                 let (version, old) = self.registry.starts(name).await?;
                 let others = old.iter().filter(|(other, _)| other != program);
-                let is_new = !old.is_empty() && others.clone().count() == old.len();
+                // One that came after the worker tells nothing: the store may have lost the rest.
+                let is_new = others.clone().count() == old.len()
+                    && others.clone().any(|(_, after)| *after != start.1);
                 let new =
                     Vec::from_iter([&start].into_iter().chain(others).take(PROGRAMS_KEPT).cloned());
-                if new == old || self.registry.swap_starts(name, version, &new).await? {
+                if is_alive || new == old || self.registry.swap_starts(name, version, &new).await? {
                     return Ok(is_new);
                 }
             }

@@ -1,5 +1,9 @@
 """A run that another has replaced may live on, as after a requeue, and must spoil no save."""
 
+import subprocess
+import sys
+
+import numpy as np
 import pytest
 import ringsum
 from ringsum import replaced
@@ -71,3 +75,33 @@ def test_a_replaced_run_with_no_store_removes_nothing_that_the_next_has_resumed_
     hear_from_the_store(monkeypatch, None)
     old.save(file_of("20"), out / "20", remove=[out / "10"])
     assert "10" in visible(out)
+
+
+FIRST_WRITER = """
+import os, pathlib, sys, numpy, ringsum
+url, folder = sys.argv[1:]
+ring = ringsum.join(
+    {"w": (1,)}, name="w0", workers=2, min_workers=1, coordinator=url, state_dir=folder
+)
+ring.allreduce({"w": numpy.ones(1, "f")})
+group = ringsum.Collectives(ring)
+for name in "old", "last":
+    group.save(lambda draft: pathlib.Path(draft).write_text("1"), os.path.abspath(name))
+input()
+"""
+
+
+def test_with_no_store_a_new_writer_replaces_what_its_own_run_has_saved(job, out, monkeypatch):
+    """The first writer has a process of its own, since threads share what they have saved."""
+    command = [sys.executable, "-c", FIRST_WRITER, job.coordinator.url, job.state_dir]
+    with subprocess.Popen(command, cwd=out, stdin=subprocess.PIPE) as first:
+        try:
+            ring = job.join("w1", {"w": (1,)}, workers=2, min_workers=1)
+            ring.allreduce({"w": np.ones(1, "f")})
+            group = ringsum.Collectives(ring, timeout=60)
+            assert [group.save(file_of("1"), out / n).writer for n in ("old", "last")] == ["w0"] * 2
+        finally:
+            first.kill()
+    hear_from_the_store(monkeypatch, None)
+    group.save(file_of("2"), out / "last", remove=[out / "old"])
+    assert contents(out) == {"last": "2"}

@@ -20,13 +20,20 @@ logger = logging.getLogger("ringsum")
 
 _BEGAN = time.time()
 _POLL_SECONDS = 0.25
-_left: dict[str, tuple[int, int] | None] = {}
-"""What this process last put under each name."""
+Left = dict[str, tuple[int, int] | None]
+_left: Left = {}
+"""What this process, or a save that it had a part in, last put under each name."""
 
 
-def note_left(path: Path | str, source: Path | str) -> None:
+def note_left(path: Path | str, source: Path | str) -> Left:
     """Before the rename. After it, and a stall, the name might stand for another run's file."""
-    _left[os.path.realpath(path)] = _identity(source)
+    hear_of(left := {os.path.realpath(path): _identity(source)})
+    return left
+
+
+def hear_of(left: Left) -> None:
+    """From a save's writer. Any worker may be the next one."""
+    _left.update(left)
 
 
 def forget(path: Path | str) -> None:

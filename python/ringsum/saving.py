@@ -101,7 +101,7 @@ class _Change:
     def note_applied(self) -> None:
         """On the writer before it says that the change is made, and on the rest once it has."""
 
-    def commit(self, earlier: Sequence[str]) -> None:
+    def commit(self, earlier: Sequence[str]) -> replaced.Left:
         """What was listed before an agreement that we had a part in cannot be a later attempt's."""
 
         def is_in_doubt() -> bool:
@@ -109,20 +109,23 @@ class _Change:
             targets = (each for draft in self.to_fence for each in draft.targets())
             return has_rival or any(map(replaced.may_be_anothers, targets))
 
-        def work() -> None:
+        def work() -> replaced.Left:
+            left: replaced.Left = {}
             self._spare_the_last_run()
             if self.to_fence and (why := replaced.objection(self.calls, is_in_doubt)):
                 raise Error(why)
             for draft, listed in self.to_fence.items():
                 fenced = draft.fence({*earlier, *listed})
                 for target, source in draft.targets().items():
-                    replaced.note_left(target, source)
+                    left.update(replaced.note_left(target, source))
                 self.apply(draft)
                 drafts.delete([*fenced, draft.folder])
+            return left
 
-        self.on_first(work)
+        left: replaced.Left = self.on_first(work)
         self.kept = None
         self.note_applied()
+        return left
 
     def _spare_the_last_run(self) -> None:
         """A set-up may write its other files again, and only then resume."""
@@ -340,7 +343,9 @@ class _Attempt:
             if prepared is not None and self._has_succeeded(prepared):
                 change.calls._set_up.note_saves(prepared.merged)
                 change.is_repeat = True
-                if self._has_succeeded(self._stage("rename", lambda: change.commit(earlier))):
+                renamed = self._stage("rename", lambda: change.commit(earlier))
+                if renamed is not None and self._has_succeeded(renamed):
+                    replaced.hear_of(renamed.value)
                     change.note_applied()
                     return prepared
         except Error as error:

@@ -325,3 +325,21 @@ def test_a_save_follows_a_link_to_another_volume(job, out, tmp_path, is_folder):
         job.each(groups, lambda group, write=write: group.save(write, out / "final"))
         assert contents(volume) == {"final": {"model": text} if is_folder else text}
         assert os.listdir(out) == ["final"] and (out / "final").is_symlink()
+
+
+def test_a_save_replaces_no_device_or_pipe_that_a_link_leads_to(job, out, tmp_path):
+    """A link to /dev/null is a way to discard a file."""
+    _, (group,) = start(job, 1)
+    os.mkfifo(pipe := tmp_path / "pipe")
+    (out / "last").symlink_to(pipe)
+    group.save(file_of("1"), out / "last")
+    assert pipe.is_fifo() and contents(out) == {"last": "1"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a link to a volume")
+def test_a_save_spares_a_checkpoint_in_another_folder_that_its_name_leads_to(job, out, tmp_path):
+    _, (group,) = start(job, 1)
+    group.save(file_of("9"), earlier := tmp_path / "steps" / "9")
+    (out / "best").symlink_to(earlier)
+    group.save(file_of("20"), out / "best")
+    assert earlier.read_text() == "9"

@@ -203,7 +203,8 @@ def led_to(path: str) -> str:
     real, folder = (Path(os.path.realpath(each)) for each in (path, Path(path).parent))
     way = (each for each in (real, *real.parents) if not folder.is_relative_to(each))
     is_elsewhere = not real.is_relative_to(folder) or any(map(os.path.ismount, way))
-    return str(real) if is_elsewhere and os.path.islink(path) else path
+    is_device = os.path.exists(real) and not (real.is_file() or real.is_dir())
+    return str(real) if is_elsewhere and os.path.islink(path) and not is_device else path
 
 
 def is_plain_file(name: str) -> bool:

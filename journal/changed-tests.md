@@ -197,8 +197,8 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | d421f9f: a damaged word may be told of twice | Laxer, and rightly. A step that commits in the new view swaps in a copy of the word, which that view then clears, so two is the most. The old bug gave one every other step, of 20. By reading. |
 | The recipe's fault test demands an update for each step that had a member, where it demanded one for each step | [A frozen worker may have the only batch of an epoch's last step](bugs/the-recipes-test-counts-an-empty-step.md). The count is still exact, and at most three steps may be empty. The resumes run under the same wrapper, to report theirs. Checked by another: laxer only by those steps, and rightly. Every checkpoint's count is still an equality, so an update that is lost in a step with members, or made in one without, fails. It takes `last_step` at its word for up to three steps; the differential oracle judges who may be left out. |
 | 83bfff8: the replicas that are to be refused wait until both have joined | [A close could overtake the other's join](bugs/a-close-overtakes-a-first-workers-join.md). Checked by another, by reading: as strict, with the same 14 cases and assertions. |
-| Expect a next job to be known by all its workers' starts, and by no variable | [The rule has changed](bugs/start-over-lets-a-restart-delete-the-result.md). `RINGSUM_START_OVER=1` and a lone worker that had closed were expected to delete, which was the bug, and now must not. Two next jobs start both other workers, where they started one, and the message is new. Not yet checked by another. |
-| Replace the test of an unasked save with one in real replicas | It saved from a thread that had no ring at all, and so stood for no replica. The new one also has a rename, and files of each replica's own. Not yet checked by another. |
+| Expect a next job to be known by all its workers' starts, and by no variable | [The rule has changed](bugs/start-over-lets-a-restart-delete-the-result.md). `RINGSUM_START_OVER=1` and a lone worker that had closed were expected to delete, which was the bug, and now must not. Two next jobs start both other workers, where they started one, and the message is new. Checked by another: stricter about every restart. It is laxer only in that a next job must show all its workers, which is the new rule, and three expected failures now pass. |
+| Replace the test of an unasked save with one in real replicas | It saved from a thread that had no ring at all, and so stood for no replica. The new one also has a rename, and files of each replica's own. Checked by another: stricter for a replica, and it must pass. No test now shows that a save from another thread is unfenced. |
 | Have two tests keep one Collectives, and count only members' saves | A second `Collectives` is now refused, so the short view's test no longer asks for its first sum twice. A joiner now calls its own `save_state`, which is no member's. |
 | The simulator's ledger keeps the debts of a worker that stays, when a view announces its damage | [It struck out a debt that was owed](bugs/the-ledger-takes-word-of-damage-for-a-write-off.md). It now demands that such a residual is delivered. **Not yet checked by another.** |
 | A tie of two members beside a silent third keeps both, where it kept one | [The old expectation was the bug](bugs/a-tie-lets-the-wrong-member-go-on.md). **Not yet checked by another.** |

@@ -11,3 +11,5 @@
 **Test.** `test_a_restart_that_the_store_refuses_deletes_no_save`.
 
 **Cost.** A script that has its coordinator in the environment, its secret in a keyword, and destroys a checkpoint before it joins, must set `RINGSUM_SECRET`. The error says so.
+
+**Attacked** by reading, and by its test on busy cores. Nothing was found.

@@ -15,3 +15,5 @@ state. The save raises on all. Other files may still be written again, since a s
 **Cost.** A script that prunes checkpoints through `remove`, or saves its untrained weights under an old name, and resumes afterwards, must now resume first.
 
 **Left.** A script that loads pretrained weights and saves before its loop has begun looks like one that has resumed and counts its own steps. A `torch.save` of its own is not stopped.
+
+**Attacked** by reading, and with the first script. The save asks what the first gradient asks, so a run that may train may save from the moment it has loaded.

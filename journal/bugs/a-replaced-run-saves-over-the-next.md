@@ -31,3 +31,8 @@ Only the store tells such a run from one in an outage, which must go on saving. 
 
 One read of the store for each save and each removal, or 1 s while it is down. In an outage, a save over what another writer left, or over a folder that the script has since added to, waits for the store.
 After half of the collectives' timeout it fails, and keeps its draft.
+
+## Attacked
+
+Files, folders, merges and Trainer's checkpoints were saved with the store down. **A tester of this fix found** that a job failed if its writer had died, and the store went down before the next save: the new writer took its own run's file for
+another's. A writer's last report now tells all what it has left (`test_with_no_store_a_new_writer_replaces_what_its_own_run_has_saved`). One that was away for that save still waits for the store.

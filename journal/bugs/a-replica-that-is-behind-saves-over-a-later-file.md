@@ -12,3 +12,5 @@ A replica that is behind writes nothing over a later file, and the job does not 
 **Test.** `test_in_a_replica[a_replica_that_is_behind_and_saves_under_its_rank_spoils_no_later_file]`.
 
 **Cost.** Each replica's archive has one more record. Under `RANK == 0` the disk holds a draft from every replica at once, and each reads the store once for a save.
+
+**Attacked** with a healthy job of two replicas, in which first and second processes saved, renamed and copied shared files and their own in every step. All held the last step.

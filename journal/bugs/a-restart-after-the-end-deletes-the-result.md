@@ -29,3 +29,5 @@ A deletion before that group was made, or under NCCL, still raised, and no longe
 
 **Attacked again,** for false company. A closed member that lives on, with a child that it forked, does not pass for a listener. A replica's own Gloo group did pass, [which is fixed](a-restarted-replica-clears-the-jobs-saves.md).
 Another program that listened at a closed member's very address passed too, until [the observer was mended](a-new-worker-on-an-old-port-passes-for-the-old.md).
+
+**The present rule was attacked** too, and [one hole was closed](start-over-lets-a-restart-delete-the-result.md#attacked).

@@ -28,3 +28,7 @@ Neither counts as a checkpoint.
 ## Cost
 
 A restart no longer happens to note the checkpoint again in a store that has lost that note.
+
+## Attacked
+
+By reading. Its cost is made good by [the store's watchers](a-store-restart-loses-word-of-the-checkpoint.md).

@@ -16,3 +16,5 @@ whoever took it, and write it again if it is missing.
 
 **Left.** A store that forgets once the job is dead knows nothing of it, as before. Nor is the word put back if only a member that does not watch has taken a checkpoint, by
 `state_dict()`, and the store forgets before a watcher has read that after the next step. With `save()` every worker knows.
+
+**Attacked** by reading, and with the first script, on a restarted coordinator and a wiped etcd. Both relaunches were refused, and the checkpoint stayed.

@@ -26,3 +26,9 @@ In `tests/test_restarts_after_the_end.py`: `test_a_restart_that_inherits_leave_t
 
 A worker's import reads the view and writes one key. It waits up to 5 s for a store that is silent, and 0.5 s for a silent predecessor. The next job's deletions wait for the slowest import.
 They raise `JoinError` if the others wait outside ringsum and either have not imported it, found the store down when they did, or run another script. So do those of a tool that is run alone, in a worker's environment, for the second time.
+
+## Attacked
+
+Next jobs of 2, 3, 4 and 64 workers cleared their folders, on etcd and under `ringsum run`. **A tester of this fix found** that a restart passed for a new script, and deleted the result, if the coordinator had restarted in mid-run
+and another program had since imported ringsum under that name, as in `python prepare.py && python train.py`. Now only a program that started before the run's worker counts as what that ran, and one that starts beside a live worker
+writes nothing (`test_a_restart_is_no_new_program_for_a_store_that_knows_only_of_a_tool`). By reading, a tool that is run alone after a job whose store has lost those keys waits and raises too.

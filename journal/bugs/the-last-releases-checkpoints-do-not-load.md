@@ -11,3 +11,5 @@
 **Test.** `test_a_state_of_the_last_release_loads`.
 
 **Cost.** None.
+
+**Attacked** with a build of 84b0d38. Its checkpoints resumed under replicas, whole and sharded, under `ddp_hook`, and with buffers. A resume that trained one more bias than its checkpoint still failed.

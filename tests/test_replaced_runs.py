@@ -56,7 +56,8 @@ def test_with_no_store_a_run_replaces_its_own_saves_and_waits_at_others(
     group.remove([out / "old"])
     assert contents(out) == {"last": "2"}
     (out / "draft").write_text("100")
-    (out / "draft").replace(out / "last")
+    # An earlier test's leader may have had this thread, whose renames then count as our own.
+    job.start((out / "draft").replace, out / "last").result()
     hear_from_the_store(monkeypatch, None, None, True)
     with pytest.raises(ringsum.SaveFailed, match="another run has taken"):
         save("3")

@@ -200,6 +200,9 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | Expect a next job to be known by all its workers' starts, and by no variable | [The rule has changed](bugs/start-over-lets-a-restart-delete-the-result.md). `RINGSUM_START_OVER=1` and a lone worker that had closed were expected to delete, which was the bug, and now must not. Two next jobs start both other workers, where they started one, and the message is new. Not yet checked by another. |
 | Replace the test of an unasked save with one in real replicas | It saved from a thread that had no ring at all, and so stood for no replica. The new one also has a rename, and files of each replica's own. Not yet checked by another. |
 | Have two tests keep one Collectives, and count only members' saves | A second `Collectives` is now refused, so the short view's test no longer asks for its first sum twice. A joiner now calls its own `save_state`, which is no member's. Checked by another, by reading: as strict. The sleeper must still be given both sums, the first from the record, and every member's save is still counted. |
+| Expect a next job to be known by all its workers' starts, and by no variable | [The rule has changed](bugs/start-over-lets-a-restart-delete-the-result.md). `RINGSUM_START_OVER=1` and a lone worker that had closed were expected to delete, which was the bug, and now must not. Two next jobs start both other workers, where they started one, and the message is new. Checked by another: stricter about every restart. It is laxer only in that a next job must show all its workers, which is the new rule, and three expected failures now pass. |
+| Replace the test of an unasked save with one in real replicas | It saved from a thread that had no ring at all, and so stood for no replica. The new one also has a rename, and files of each replica's own. Checked by another: stricter for a replica, and it must pass. No test now shows that a save from another thread is unfenced. |
+| Have two tests keep one Collectives, and count only members' saves | A second `Collectives` is now refused, so the short view's test no longer asks for its first sum twice. A joiner now calls its own `save_state`, which is no member's. |
 | The simulator's ledger keeps the debts of a worker that stays, when a view announces its damage | [It struck out a debt that was owed](bugs/the-ledger-takes-word-of-damage-for-a-write-off.md). It now demands that such a residual is delivered. **Not yet checked by another.** |
 | A tie of two members beside a silent third keeps both, where it kept one | [The old expectation was the bug](bugs/a-tie-lets-the-wrong-member-go-on.md). **Not yet checked by another.** |
 | The zipped validation may raise, and the validation with a sum of its own validates again on `WorkerMissing` | [Both were expected to fail, and the fix is an error](bugs/a-validation-that-is-dealt-anew-misleads-the-script.md). No wrong pair and the whole count are still demanded. The first is now `test_a_validation_without_a_worker_gives_no_batch_anothers_labels`, with two more cases. Not yet checked by another. |
@@ -208,3 +211,4 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | The script that logs the loader's epoch is run from its start, and may be refused before any step | It was expected to fail. An error in place of a silent loss now passes, and an epoch without batches still fails. The form that [is still open](bugs/a-logged-epoch-loses-an-epoch.md) keeps its mark. |
 | The check of the promises no longer excuses a `lost` that is two batches short for a sampler of one's own | Stricter: [that is fixed](bugs/lost-understates.md). |
 | The check of saves gives its script with files of its own `RINGSUM_START_OVER=always`, where it gave `1` | That is [the new name](bugs/a-restart-inherits-leave-to-start-over.md) of what it had: leave that outlasts a requeue. Not yet checked by another. |
+| The next run's rename, in `test_with_no_store_a_run_replaces_its_own_saves_and_waits_at_others`, is made in another thread | It failed 12 times of 12 after `test_leaders_own_saves.py` in one process, whose leader still watched the main thread and took that rename for its own. No assertion has changed. Not yet checked by another. |

@@ -161,6 +161,26 @@ def test_word_of_a_checkpoint_is_put_back_in_a_store_that_has_lost_it(etcd: Laun
         assert "RINGSUM_START_OVER" in str(error)
 
 
+def test_so_it_is_by_the_member_that_took_it_if_no_watcher_has_learnt_of_it(etcd: Launcher) -> None:
+    """They learn of it only after the next step."""
+
+    def note() -> str | None:
+        return next((each["value"] for each in etcd.call_etcd("range", "run").get("kvs", ())), None)
+
+    def launch() -> list[ringsum.Ring]:
+        return etcd.job.each(["w0", "w1", "w2"], lambda name: etcd.join(name, OLD, workers=3))
+
+    etcd.job.step(rings := launch())
+    before = until(note)
+    rings[2].state_dict()
+    until(lambda: note() != before)
+    etcd.call_etcd("deleterange", "run")
+    until(note)
+    etcd.job.each(rings, crash)
+    for error in etcd.job.errors(launch(), lambda ring: ring.allreduce(gradient(SHAPES))):
+        assert "RINGSUM_START_OVER" in str(error)
+
+
 FREEZES = """
 import sys, numpy, ringsum
 url, secret, state_dir = sys.argv[1:]

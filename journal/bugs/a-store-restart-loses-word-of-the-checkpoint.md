@@ -14,5 +14,8 @@ whoever took it, and write it again if it is missing.
 
 **Cost.** One more read a second for each job.
 
-**Left.** A store that forgets once the job is dead knows nothing of it, as before. Nor is the word put back if only a member that does not watch has taken a checkpoint, by
-`state_dict()`, and the store forgets before a watcher has read that after the next step. With `save()` every worker knows.
+**Attack.** The first script is refused on both stores. But if only a member that does not watch had taken a checkpoint, by `state_dict()`, and the store forgot before a watcher had
+read that after the next step, the word was lost. So the member whose write told the store now keeps the note up too, at one more read in 2 s
+(`test_so_it_is_by_the_member_that_took_it_if_no_watcher_has_learnt_of_it`).
+
+**Left.** A store that forgets once the job is dead knows nothing of it, as before. So it is if the one member that knew has died.

@@ -1,7 +1,7 @@
 //! Tells the store how this run fares, for the next one, and remembers the runs that this process
 //! has closed.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ use crate::net::{DialError, Purpose};
 /// A store that is down must not keep a script from saving, or from ending.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+const KEEP_UP_EVERY: Duration = Duration::from_secs(2);
 /// A ring's members close together, and share about this many tries between them.
 const TRIES_OF_A_RING: usize = 256;
 const MOST_TRIES: usize = 16;
@@ -43,6 +44,8 @@ pub struct Noted {
     ring: AtomicU32,
     /// As in [`RunNote`].
     checkpoint: Mutex<Option<u64>>,
+    /// The store had its word of the checkpoint from us.
+    has_told: AtomicBool,
 }
 
 impl Node {
@@ -128,11 +131,27 @@ impl Node {
     ) -> Receiver<()> {
         let (done, ended) = channel();
         self.spawn(|node| async move {
+            let tells = AtomicBool::new(false);
+            let amend = |note: &mut RunNote| {
+                let was_unknown = note.checkpoint.is_none();
+                amend(note);
+                tells.store(was_unknown && note.checkpoint.is_some(), Relaxed);
+            };
             loop {
                 match node.registry.amend_note(run, &amend).await {
-                    Ok(true) => return drop(done),
+                    Ok(true) => break,
                     Ok(false) => {}
                     Err(_) => sleep(RETRY_AFTER).await,
+                }
+            }
+            drop(done);
+            // The store may forget before its watchers have read this, and we alone may know.
+            if tells.load(Relaxed) && !node.noted.has_told.swap(true, Relaxed) {
+                loop {
+                    sleep(KEEP_UP_EVERY).await;
+                    if !node.state.lock().worker.consensus().watches_store() {
+                        node.keep_up_the_note().await;
+                    }
                 }
             }
         });

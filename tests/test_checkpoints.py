@@ -1,6 +1,9 @@
 """A checkpoint holds no residual. Loading one loses nothing, or says so, and never mixes models."""
 
 import contextlib
+import os
+import subprocess
+import sys
 from typing import Any
 
 import pytest
@@ -232,6 +235,32 @@ def test_two_workers_that_keep_disagreeing_both_end(job: Job, min_workers: int) 
     rings[1].load_state_dict({**state, "codec": bytes(8) + state["codec"][8:]})
     for error in job.errors(rings, lambda ring: ring.allreduce(gradient(SHAPES, 0))):
         assert isinstance(error, ringsum.Error) and "no majority" in str(error)
+
+
+DIES_AFTER_A_TIE = """
+import sys, ringsum, numpy as np
+url, state_dir = sys.argv[1:]
+values = {"w": np.random.default_rng(0).standard_normal(5000, np.float32)}
+ring = ringsum.join({"w": (5000,)}, url, name="w0", state_dir=state_dir, workers=2, min_workers=1)
+ring.allreduce(values)
+ring.load_state_dict(ring.state_dict())
+ring.allreduce(values)
+"""
+
+
+def test_a_worker_does_not_go_on_alone_if_the_other_dies_after_a_tie(job: Job) -> None:
+    shapes = {"w": (5000,)}
+    command = [sys.executable, "-c", DIES_AFTER_A_TIE, job.coordinator.url, str(job.state_dir)]
+    with subprocess.Popen(command, env=os.environ | {"RINGSUM_FAILPOINT": "swapped@1"}) as healthy:
+        try:
+            ring = job.join("w1", shapes, workers=2, min_workers=1)
+            ring.allreduce(gradient(shapes))
+            state = ring.state_dict()
+            ring.load_state_dict({**state, "codec": bytes(8) + state["codec"][8:]})
+            with pytest.raises(ringsum.Error, match="no majority"):
+                ring.allreduce(gradient(shapes))
+        finally:
+            healthy.kill()
 
 
 def test_of_two_workers_that_keep_disagreeing_one_fails_although_the_ring_needs_it(

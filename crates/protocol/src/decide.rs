@@ -105,8 +105,9 @@ impl Decision<'_> {
         let awaits_aid = !self.absent_had_time && view.absent.iter().any(|a| a.reason.may_return());
         // One wrong result may be a flipped bit. After a second, no retry will help.
         let is_split_again = view.split != Split::No && end.round == view.start.round;
-        let split = match is_tie {
+        let mut split = match is_tie {
             true if is_split_again => Split::Deadlocked,
+            _ if is_tie || self.is_still_tied() => Split::Tied,
             false if evicted.values().all(|&reason| reason != Reason::Diverged) => Split::No,
             _ => Split::Yes,
         };
@@ -143,6 +144,11 @@ impl Decision<'_> {
         if !keeps_caught_up(&evicted) {
             return Err(Blocked::NobodyCaughtUp);
         }
+        // One side of a tie must not step alone, nor have the round commit on its own word.
+        let is_alone = size(&evicted) == 1 && quorum.min_workers == 1;
+        if split == Split::Tied && (is_alone || (!is_tie && end.round > view.start.round)) {
+            split = Split::Deadlocked;
+        }
 
         let mut next = self.successor(end, &evicted);
         (next.restored, next.split) = (self.memory != StoreState::Current, split);
@@ -175,6 +181,14 @@ impl Decision<'_> {
             },
             _ => latest,
         }
+    }
+
+    /// Whether this ring began with a tie, and no two members are known to have agreed since.
+    fn is_still_tied(&self) -> bool {
+        let round = self.view.start.round;
+        self.view.split == Split::Tied
+            && self.reports.latest().is_none_or(|latest| latest.round <= round)
+            && self.reports.ready_with(round).all(|(_, members)| members.len() < 2)
     }
 
     fn standing(&self) -> Standing {

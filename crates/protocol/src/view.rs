@@ -252,7 +252,9 @@ impl Launch {
 pub enum Split {
     No,
     Yes,
-    /// Again, and nobody can tell which is right. The run ends here.
+    /// And no result prevailed, nor has one since.
+    Tied,
+    /// Again, or nobody is left to check a retry. The run ends here.
     Deadlocked,
 }
 

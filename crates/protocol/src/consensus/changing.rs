@@ -14,7 +14,7 @@ use crate::reports::{Fault, Progress, Report, Reports};
 use crate::skipping::Role;
 use crate::succession::{Standing, Successor, check_acks};
 use crate::suspicions::Suspicion;
-use crate::view::{Incarnation, Position, Reason, View};
+use crate::view::{Incarnation, Position, Reason, Split, View};
 use crate::view_change::ViewChange;
 
 /// How long we wait for a view that we asked for, before we ask someone else.
@@ -416,7 +416,9 @@ impl Consensus {
         // says where our last one ended.
         let rank = view.rank_of(self.me.incarnation);
         let absentee = view.absentee(&self.me.name).filter(|a| a.worker == self.me);
-        if let Some(ended) = rank.map(|_| view.start).or(absentee.map(|a| a.ended)) {
+        let ended = rank.map(|_| view.start).or(absentee.map(|a| a.ended));
+        // Our last result may be the wrong one, and the caller must not have it.
+        if let Some(ended) = ended.filter(|_| view.split != Split::Deadlocked) {
             self.commit_if_passed(ended, now);
         }
 

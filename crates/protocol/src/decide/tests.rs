@@ -172,6 +172,28 @@ fn assert_tried_again_and_then_ended(ring: Stopped, progress: &[Progress]) {
     assert_eq!(later.reporting(progress).next().split, Split::Yes);
 }
 
+#[test]
+fn one_side_of_a_tie_does_not_go_on_when_the_other_is_lost_before_they_have_agreed() {
+    let odd = Progress::Ready(ResultDigest { digest: 8, ..SUM });
+    let retry = |min_workers| Stopped::new(2, min_workers).reporting(&[READY, odd]).next();
+    let left = |view, it| Stopped::at_start_of(view).reporting(&[it]).suspecting(0, 1, Fault::Gone);
+    let put_off = Stopped::at_start_of(retry(1)).reporting(&[READY, Progress::Partial]).next();
+    for (view, progress) in [(retry(1), READY), (retry(1), Progress::Partial), (put_off, READY)] {
+        assert_eq!(left(view, progress).next().split, Split::Deadlocked);
+    }
+    // A restart can check a retry, but not a result that is already in.
+    let restarted = |progress| left(retry(2), progress).admitting(candidate("b", 7, &[])).next();
+    assert_eq!(restarted(Progress::Partial).split, Split::Tied);
+    assert_eq!(restarted(READY).split, Split::Deadlocked);
+
+    let agreed = Stopped::at_start_of(retry(1)).reporting(&[READY, READY]);
+    assert_eq!(agreed.suspecting(0, 1, Fault::Gone).next().split, Split::No);
+    let view = retry(1);
+    let later =
+        Stopped { position: view.start.after(view.ring, SUM), ..Stopped::at_start_of(view) };
+    assert_eq!(later.reporting(&[READY]).suspecting(0, 1, Fault::Gone).next().split, Split::No);
+}
+
 /// A ring in which these members have yet to commit anything.
 fn with_new_members(workers: usize, new: &[usize]) -> Stopped {
     let mut ring = Stopped::new(workers, 1);

@@ -571,7 +571,7 @@ fn check_listing(me: &Peer, view: &View, was_listed: bool) -> Result<(), String>
         ));
     }
     if view.split == Split::Deadlocked && view.find(&me.name).is_some_and(|(peer, _)| peer == me) {
-        return Err("the ring's members computed different bits twice in a row, and no majority \
+        return Err("the ring's members computed different bits, and no majority or retry \
             says which are right, so all end; suspect their memory or processors, or a \
             load_state_dict that was not made alike on every member, and resume from a checkpoint"
             .to_owned());

@@ -160,7 +160,7 @@ fn a_member_whose_bits_are_wrong_does_not_outlast_the_only_other() {
 
 fn assert_tried_again_and_then_ended(ring: Stopped, progress: &[Progress]) {
     let retry = ring.reporting(progress).next();
-    assert_eq!((retry.members.len(), retry.split), (progress.len(), Split::Yes));
+    assert_eq!((retry.members.len(), retry.split), (progress.len(), Split::Tied));
     // Nor does one that then gives up leave the run to the rest.
     let again = Stopped::at_start_of(retry.clone()).reporting(progress);
     assert_eq!(again.next().split, Split::Deadlocked);
@@ -169,7 +169,7 @@ fn assert_tried_again_and_then_ended(ring: Stopped, progress: &[Progress]) {
     }
     let position = retry.start.after(retry.ring, SUM);
     let later = Stopped { position, ..Stopped::at_start_of(retry) };
-    assert_eq!(later.reporting(progress).next().split, Split::Yes);
+    assert_eq!(later.reporting(progress).next().split, Split::Tied);
 }
 
 #[test]

@@ -301,7 +301,7 @@ impl Checker {
                 !is_member(view, peer.incarnation)
                     || self.newest.as_ref().is_some_and(|last| is_member(last, peer.incarnation))
             });
-            if stays && self.damaged.contains(&worker) {
+            if stays && lost.norm.is_nan() && self.damaged.contains(&worker) {
                 self.ledger.of_damage.insert((lost.ring, worker));
             }
         }

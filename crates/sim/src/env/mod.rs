@@ -80,6 +80,8 @@ pub struct Env {
     pub cannot_dial: BTreeSet<usize>,
     /// Those that computed other bits in each ring.
     pub divergers: BTreeMap<RingId, BTreeSet<Incarnation>>,
+    /// The last round in which any of them did.
+    pub diverged_in: BTreeMap<RingId, u64>,
     /// When all work that is late will have ended, and all that is stuck been given up.
     pub busy_until: Duration,
     pub store_calls_hang_until: Duration,
@@ -121,6 +123,7 @@ impl Env {
             damaged: BTreeSet::new(),
             cannot_dial: BTreeSet::new(),
             divergers: BTreeMap::new(),
+            diverged_in: BTreeMap::new(),
             busy_until: Duration::ZERO,
             store_calls_hang_until: Duration::ZERO,
             last_round_seen: Duration::ZERO,

@@ -28,16 +28,19 @@ impl Process {
             // The ring goes by those that have a result. One that is wrong outvotes nobody.
             Cause::OtherBits => (env.divergers.get(&self.voted_in))
                 .is_some_and(|wrong| wrong.contains(&self.id()) || wrong.len() > 1),
-            // Two rings in a row went wrong, and no two members were left to outvote the second's one.
-            Cause::Deadlock => env.divergers.iter().any(|(&ring, wrong)| {
-                let Some(last) = env.checker.view(ring) else { return false };
-                let stayed = view.members.iter().filter(|it| {
-                    last.rank_of(it.worker.incarnation)
-                        .is_some_and(|_| !wrong.contains(&it.worker.incarnation))
-                });
-                env.divergers.keys().any(|earlier| earlier.number + 1 == ring.number)
-                    && (stayed.count() < 2 || wrong.len() > 1)
-            }),
+            // The run's last round went wrong, with no two members to outvote the wrong one. So did a
+            // retry, or no two members of it are left.
+            Cause::Deadlock => {
+                let is_last = |ring: &_| env.diverged_in[ring] + 1 >= view.start.round;
+                let rings = Vec::from_iter(env.divergers.iter().filter(|(ring, _)| is_last(ring)));
+                rings.iter().any(|&(&ring, wrong)| {
+                    let Some(last) = env.checker.view(ring) else { return false };
+                    let members = view.members.iter().map(|it| it.worker.incarnation);
+                    let stayed = Vec::from_iter(members.filter(|&it| last.rank_of(it).is_some()));
+                    let right = stayed.iter().filter(|it| !wrong.contains(it)).count();
+                    (rings.len() > 1 || stayed.len() < 2) && (right < 2 || wrong.len() > 1)
+                })
+            }
             Cause::LeftInARollback => self.consensus().is_leaving() && missed_load(),
             Cause::MissedCheckpoint => !shares_model && missed_load(),
             Cause::TooFarBehind => !shares_model,
@@ -63,7 +66,7 @@ impl Cause {
             _ if says("worker named") => Self::Namesake,
             _ if says("a NaN or an infinity") => Self::NonFinite,
             _ if says("computed other bits") => Self::OtherBits,
-            _ if says("computed different bits twice") => Self::Deadlock,
+            _ if says("computed different bits") => Self::Deadlock,
             _ if says("was leaving") => Self::LeftInARollback,
             _ if says("have loaded a checkpoint") => Self::MissedCheckpoint,
             _ if says("has been stuck") => Self::Stuck,

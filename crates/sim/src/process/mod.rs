@@ -283,6 +283,7 @@ impl Process {
                 self.voted_in = self.ring;
                 if self.toy.read().has_diverged.take() {
                     env.divergers.entry(self.ring).or_default().insert(self.id());
+                    env.diverged_in.insert(self.ring, self.consensus().position().round);
                 }
                 env.reached(Moment::Ready);
             }

@@ -5,7 +5,7 @@ use crate::decide::bootstrap;
 use crate::decide::tests::candidate;
 use crate::reports::Fault;
 use crate::succession::{Standing, Successor};
-use crate::view::Quorum;
+use crate::view::{Quorum, ResultDigest};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -176,4 +176,26 @@ fn of_two_rivals_that_have_both_taken_effect_one_ends() {
     first.put_view_back(7);
     let Some(Output::SwapStore { view, .. }) = first.outputs.pop_back() else { panic!() };
     assert!(ends_on_reading(&mut second, (*view).clone()));
+}
+
+#[test]
+fn word_of_damage_outlasts_an_eviction() {
+    let mut a = member_a(first_view());
+    a.report_damage(1);
+    let mut without_a = second_view(1);
+    without_a.members.remove(0);
+    a.offer(Arc::new(without_a), SECOND);
+    assert_eq!((a.rank(), a.unannounced_damage()), (None, vec!["a".to_owned()]));
+}
+
+#[test]
+fn a_leaver_waits_for_its_flush_to_be_carried_out_since_that_may_tell_of_damage() {
+    let mut a = member_a(first_view());
+    a.leave();
+    a.commit(ResultDigest { flushed: true, ..ResultDigest::default() }, None, SECOND);
+    a.tick_leaving(SECOND);
+    assert!(!a.is_flushed());
+    a.outputs.clear();
+    a.tick_leaving(SECOND);
+    assert!(a.is_flushed());
 }

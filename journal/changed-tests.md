@@ -200,9 +200,12 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | Expect a next job to be known by all its workers' starts, and by no variable | [The rule has changed](bugs/start-over-lets-a-restart-delete-the-result.md). `RINGSUM_START_OVER=1` and a lone worker that had closed were expected to delete, which was the bug, and now must not. Two next jobs start both other workers, where they started one, and the message is new. Not yet checked by another. |
 | Replace the test of an unasked save with one in real replicas | It saved from a thread that had no ring at all, and so stood for no replica. The new one also has a rename, and files of each replica's own. Not yet checked by another. |
 | Have two tests keep one Collectives, and count only members' saves | A second `Collectives` is now refused, so the short view's test no longer asks for its first sum twice. A joiner now calls its own `save_state`, which is no member's. |
-| The simulator's ledger keeps the debts of a worker that stays, when a view announces its damage | [It struck out a debt that was owed](bugs/the-ledger-takes-word-of-damage-for-a-write-off.md). It now demands that such a residual is delivered. **Not yet checked by another.** |
-| A tie of two members beside a silent third keeps both, where it kept one | [The old expectation was the bug](bugs/a-tie-lets-the-wrong-member-go-on.md). **Not yet checked by another.** |
+| The simulator's ledger keeps the debts of a worker that stays, when a view announces its damage | [It struck out a debt that was owed](bugs/the-ledger-takes-word-of-damage-for-a-write-off.md). It now demands that such a residual is delivered. Checked by another, by replaying the seed: the checker was wrong. It is laxer only for damage in an attempt that aborted, and stricter otherwise. It did not ask that the norm be NaN, and now does. |
+| A tie of two members beside a silent third keeps both, where it kept one | [The old expectation was the bug](bugs/a-tie-lets-the-wrong-member-go-on.md). Checked by another: as strict. It is still an equality, and the silent member still goes. |
 | The zipped validation may raise, and the validation with a sum of its own validates again on `WorkerMissing` | [Both were expected to fail, and the fix is an error](bugs/a-validation-that-is-dealt-anew-misleads-the-script.md). No wrong pair and the whole count are still demanded. The first is now `test_a_validation_without_a_worker_gives_no_batch_anothers_labels`, with two more cases. Not yet checked by another. |
-| The planted bugs "word of a damaged residual is lost with an eviction" and "a leaver goes before it hears of damage in its flush" are gone | Both escape [now that a frame names every worker](bugs/a-damaged-residual-goes-unannounced.md): their scripts hid one's loss behind another's, and the others now announce it. The scripts and the code that they undid stay. **Not yet checked by another.** |
+| The planted bugs "word of a damaged residual is lost with an eviction" and "a leaver goes before it hears of damage in its flush" are gone | Both escape [now that a frame names every worker](bugs/a-damaged-residual-goes-unannounced.md): their scripts hid one's loss behind another's, and the others now announce it. The scripts and the code that they undid stay. Checked by another: **weaker**, since no test guarded those two lines, which matter when the others are lost too. Both are planted again, and a unit test catches each. |
 | A stream that resumes with batches of 3, after two of 2, has three batches left to count as lost, where it had two | The test held [the bug](bugs/a-resize-with-another-batch-size.md): passing over two batches of 3 skipped two samples that had never counted. It is still an equality. |
 | The script that logs the loader's epoch is run from its start, and may be refused before any step | It was expected to fail. An error in place of a silent loss now passes, and an epoch without batches still fails. The form that [is still open](bugs/a-logged-epoch-loses-an-epoch.md) keeps its mark. |
+| 435905a: the simulator's excuses for a worker that ends over other bits | Checked by another. That for being outvoted is stricter: a healthy member may no longer lose a tie. The new one for a deadlock was **too wide**: two wrong rings at any time in the past would do. They must now be wrong about the run's last round. |
+| A tie's view is expected to say `Tied`, and the simulator excuses a deadlock after one wrong result if no two of that ring are left | [The rule has changed](bugs/a-tie-lets-the-wrong-member-go-on.md). The equalities stay. The two wrong rings need no longer be consecutive, since a retry may be put off. Not yet checked by another. |
+| ef725a7: the codec's tests of feedback and spikes run in two steady states | Checked by another, by reading: stricter. The second state is the old one, at the same 300 steps, and no limit changed. Its new test across step 100 was split in a6d431e, and the half with a view change stops at its expected failure, so the cases after that one do not run. |

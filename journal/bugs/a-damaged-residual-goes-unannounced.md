@@ -60,3 +60,6 @@ A frame had room for one rank. If a higher one was hidden in every chunk, and wa
 **Test.** `test_damage_to_two_workers_is_announced_for_both_though_one_is_lost`, and `droppers_are_no_part_of_the_values_and_cannot_outnumber_the_bytes`.
 
 **Cost.** Nothing in a healthy step. A frame that names anyone is copied once at each hop, and is two bytes longer for each.
+
+**Attack.** It held. In five jobs of 3 to 12 processes, from half of the workers to all were damaged in one step, with and without a flush, and beside a worker that was late.
+All had the same sums, and listed each loss once.

@@ -15,3 +15,6 @@ The newcomer's knock is a handshake: a listener that holds the new secret is no 
 
 **Cost.** A new secret is refused after 10 s if an old member is silent, where it was 2 s. Whoever can write to etcd can have workers begin a handshake with addresses of its choice.
 A worker whose secret is mistyped, on an old member's port, has the others refused for as long as it listens.
+
+**Attack.** It held. On etcd, 16 launches of two and four processes followed one another on fixed ports, which were dealt anew each time, with staggered starts and three secrets.
+In half of them only one member noted its close. No launch was refused.

@@ -12,3 +12,6 @@ ended, and waited for `join_timeout`. The next restart completed the rendezvous 
 **Test.** `test_a_restart_that_has_found_its_job_waits_for_no_second_set_up`.
 
 **Cost.** None.
+
+**Attack.** It held. In 60 restarts beside a paused store, in jobs of two and three on busy cores, each joined late and had the job's seed, and the save stayed.
+By reading, a first worker's join is not cancelled, since the others can make no log without it.

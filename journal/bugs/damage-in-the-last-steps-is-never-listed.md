@@ -13,3 +13,5 @@ its last step, the others said nothing. The close then removed the files that wo
 **Test.** `test_damage_that_no_view_has_announced_is_listed_at_the_close`.
 
 **Cost.** None. A script that wants every write-off reads `write_offs` after the close.
+
+**Attack.** It held. In five jobs of 3 to 12 processes, the close listed no loss again that a view had announced.

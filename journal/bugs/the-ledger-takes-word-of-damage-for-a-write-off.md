@@ -25,3 +25,5 @@ Every other write-off is judged as before.
 **Test.** `a_worker_brings_in_no_residual_that_is_not_owed`. A change to the protocol's messages may shift its seed.
 
 **Cost.** None. A worker may announce damage, with a norm of NaN, to a residual that held nothing.
+
+**Attack.** The seed's replay bears this out: w2 has the same life and residual in rings 7 and 8, and the write-off's norm is NaN. The ledger now demands that NaN too.

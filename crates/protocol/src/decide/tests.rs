@@ -160,7 +160,7 @@ fn a_member_whose_bits_are_wrong_does_not_outlast_the_only_other() {
 
 fn assert_tried_again_and_then_ended(ring: Stopped, progress: &[Progress]) {
     let retry = ring.reporting(progress).next();
-    assert_eq!((retry.members.len(), retry.split), (progress.len(), Split::Yes));
+    assert_eq!((retry.members.len(), retry.split), (progress.len(), Split::Tied));
     // Nor does one that then gives up leave the run to the rest.
     let again = Stopped::at_start_of(retry.clone()).reporting(progress);
     assert_eq!(again.next().split, Split::Deadlocked);
@@ -169,7 +169,29 @@ fn assert_tried_again_and_then_ended(ring: Stopped, progress: &[Progress]) {
     }
     let position = retry.start.after(retry.ring, SUM);
     let later = Stopped { position, ..Stopped::at_start_of(retry) };
-    assert_eq!(later.reporting(progress).next().split, Split::Yes);
+    assert_eq!(later.reporting(progress).next().split, Split::Tied);
+}
+
+#[test]
+fn one_side_of_a_tie_does_not_go_on_when_the_other_is_lost_before_they_have_agreed() {
+    let odd = Progress::Ready(ResultDigest { digest: 8, ..SUM });
+    let retry = |min_workers| Stopped::new(2, min_workers).reporting(&[READY, odd]).next();
+    let left = |view, it| Stopped::at_start_of(view).reporting(&[it]).suspecting(0, 1, Fault::Gone);
+    let put_off = Stopped::at_start_of(retry(1)).reporting(&[READY, Progress::Partial]).next();
+    for (view, progress) in [(retry(1), READY), (retry(1), Progress::Partial), (put_off, READY)] {
+        assert_eq!(left(view, progress).next().split, Split::Deadlocked);
+    }
+    // A restart can check a retry, but not a result that is already in.
+    let restarted = |progress| left(retry(2), progress).admitting(candidate("b", 7, &[])).next();
+    assert_eq!(restarted(Progress::Partial).split, Split::Tied);
+    assert_eq!(restarted(READY).split, Split::Deadlocked);
+
+    let agreed = Stopped::at_start_of(retry(1)).reporting(&[READY, READY]);
+    assert_eq!(agreed.suspecting(0, 1, Fault::Gone).next().split, Split::No);
+    let view = retry(1);
+    let later =
+        Stopped { position: view.start.after(view.ring, SUM), ..Stopped::at_start_of(view) };
+    assert_eq!(later.reporting(&[READY]).suspecting(0, 1, Fault::Gone).next().split, Split::No);
 }
 
 /// A ring in which these members have yet to commit anything.

@@ -70,6 +70,8 @@ class SetUp:
         self.successor: str | None = None
         """A checkpoint that it was given in place of one that has been rotated away."""
         self.notes = Notes()
+        self._is_borrowed = False
+        """It has been given a log, and has yet to join the workers whose log that is."""
         self._own_ring: Ring | None = None
         self._observers: list[_core.Observer] = []
         self._log = b""
@@ -97,7 +99,8 @@ class SetUp:
                 "it. Under PyTorch, use model.collectives"
             )
         # The job's ring needs all the first workers, so none of them still needs the small one.
-        self.ring = ring
+        self._check_run(ring)
+        self.ring, self.notes.run, self._is_borrowed = ring, ring._run, False
         if self._is_founder():
             self.cursor = len(self._entries)
         elif not self.is_complete:
@@ -106,6 +109,21 @@ class SetUp:
         self.close()
         self._keep_saves()
         ring._has_collectives = True
+
+    def _check_run(self, ring: Ring) -> None:
+        """A log from the small ring names no run, so some member must have a set-up of its own."""
+        if not self._is_borrowed:
+            return
+        run, deadline = self.notes.run, time.monotonic() + self._patience
+        while run is None and time.monotonic() < deadline:
+            if ring._core.fetch_set_up_log() is not None:
+                return
+            time.sleep(_POLL_SECONDS)
+        if run != ring._run:
+            raise JoinError(
+                f"{self.name} was set up as a latecomer, with the answers of an earlier launch of "
+                "the job, and this run is not that one's. Start it again, once that has ended"
+            )
 
     def note_saves(self, paths: Iterable[str]) -> None:
         """Before they are in place, so that no restart finds a file and not its name."""
@@ -161,23 +179,26 @@ class SetUp:
             raise CallMismatch(f"{self.name} cannot restart in epoch {epoch}, {_AT_TOP}{_IF_ONCE}")
         logger.warning("%s: no worker can restart after epoch 0, %s", self.name, _AT_TOP + _IF_ONCE)
 
-    def note_call(self, kind: str, site: int) -> None:
+    def note_call(self, kind: str, site: int, answer: Answer) -> None:
         """For a call that comes once training has begun."""
+        changed = set(self.notes.changed)
         for at, entry in enumerate(self._entries):
             if entry.kind == _TOP:
                 break
             if entry.kind == kind != BARRIER and site in entry.sites:
                 self.repeated.add(at)
-        if not self.repeated.issubset(self.notes.repeated):
+                if answer.parts != entry.parts:
+                    changed.add(at)
+        if self.repeated.difference(self.notes.repeated) or changed.difference(self.notes.changed):
             self.notes.repeated = sorted(self.repeated.union(self.notes.repeated))
+            self.notes.changed = sorted(changed)
             self._publish()
 
-    def look_up(self, kind: str, site: int) -> tuple[bool, bool]:
-        """Whether the log has a call from these lines, and whether the job has made it again."""
+    def look_up(self, kind: str, site: int) -> set[int]:
+        """The log's entries for a call from these lines. It brings the notes up to date too."""
         self._fetch()
         entries = enumerate(self._entries)
-        same = {at for at, entry in entries if entry.kind == kind and site in entry.sites}
-        return bool(same), not same.isdisjoint(self.notes.repeated)
+        return {at for at, entry in entries if entry.kind == kind and site in entry.sites}
 
     def check_repeated(self, entries: Collection[int], epoch: int) -> None:
         """Given the others' `repeated`, in a script that counts its epochs itself."""
@@ -357,7 +378,10 @@ class SetUp:
         (notes, log), is_complete = Notes.unpack(found[0]), found[1]
         self.notes.saves = [*{*self.notes.saves, *notes.saves}]
         self.notes.repeated = sorted({*self.notes.repeated, *notes.repeated})
+        self.notes.changed = sorted({*self.notes.changed, *notes.changed})
         self.notes.began = self.notes.began or notes.began
+        self.notes.run = notes.run if self.notes.run is None else self.notes.run
+        self._is_borrowed |= self.ring is None
         self.notes.has_foreign_group |= notes.has_foreign_group
         self.is_complete |= is_complete
         self._heard_at = time.monotonic()

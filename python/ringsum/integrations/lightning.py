@@ -26,6 +26,7 @@ from ringsum.integrations.left_to_rank_0 import watch, watched
 from ringsum.integrations.lightning_checkpoints import Keeper, Requeuing
 from ringsum.integrations.lightning_evaluation import ignore_partial_scores, share_among_the_living
 from ringsum.integrations.lightning_names import fabric, pl
+from ringsum.integrations.shares import whole_ones
 from ringsum.torch import DataParallel, Unsupported
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.packing import checksum
@@ -184,6 +185,9 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
 
     def on_train_start(self) -> None:
         trainer = self._trainer()
+        # While all are there, since a worker that is left alone has none to compare with.
+        validations = trainer.fit_loop.epoch_loop.val_loop._combined_loader
+        whole_ones(self._job, [] if validations is None else validations.flattened)
         for timer in (each for each in trainer.callbacks if isinstance(each, Timer)):
             # A restarted worker is told when the first workers began.
             began = time.time() - timer.time_elapsed()
@@ -370,11 +374,20 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             pl.trainer.call._call_callback_hooks(trainer, "on_train_epoch_start")
             pl.trainer.call._call_lightning_module_hook(trainer, "on_train_epoch_start")
             self._callbacks.load_state_dict(saved)
+            self._forget_old_epoch()
         # A worker that replays, or has nothing to do, is given an old batch. No metric counts it.
         for metric in self._metrics() if self._before_idling is not None else []:
             count, state = self._before_idling.get(id(metric)) or (0, _copied(metric._defaults))
             for name, value in state.items() if metric.update_count > count else ():
                 setattr(metric, name, value)
+
+    def _forget_old_epoch(self) -> None:
+        """Its end never came here. Those that are summed are emptied as after an idle batch, since
+        Lightning would leave one that was reset out of the epoch's collectives."""
+        self._before_idling = {}
+        for each in self._trainer().fit_loop.epoch_loop._results.values():
+            if each.is_tensor and not each.meta.sync.should:
+                each.reset()
 
     def _metrics(self) -> list[Metric]:
         """Those that are summed over the workers."""

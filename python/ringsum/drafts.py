@@ -223,7 +223,7 @@ def is_plain_file(name: str) -> bool:
 
 
 def save_alone(
-    write: Callable[[str], T], path: str, on_whole: Callable[[Path], None] = lambda _: None
+    write: Callable[[str], T], path: str, on_whole: Callable[[Path], object] = lambda _: None
 ) -> T:
     """With nobody to agree with. `path` is then whole or untouched, but nobody takes over."""
     draft = Draft(path, new_token())

@@ -1,6 +1,7 @@
 """No step but a run's last is so small that its gradient is mostly noise."""
 
 import copy
+from functools import partial
 from itertools import islice
 
 import numpy as np
@@ -10,7 +11,7 @@ import torch
 from ringsum.torch import DataParallel, Loader
 from ringsum.torch.dealing import ABSENT_STEPS, Dealer, Rules
 from test_right_data import Marks, names, train, vanish
-from torch.utils.checkpoint import checkpoint
+from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_contexts
 from torch.utils.data import DataLoader
 
 start = test_right_data.start
@@ -223,6 +224,24 @@ def test_a_layer_that_is_watched_for_a_void_step_may_be_transformed(start, monke
             norm(inputs)
             train(model, batch)
     assert len(graphs) == (how == "compiled")
+
+
+def test_a_layer_that_is_watched_may_be_checkpointed_selectively(start, monkeypatch):
+    """Its second pass, in which alone it has hooks, must make the very operations of its first."""
+
+    class Selective(Layered):
+        def forward(self, samples):
+            contexts = partial(create_selective_checkpoint_contexts, [torch.ops.aten.mm.default])
+            inputs = samples.float()[:, None]
+            normed = checkpoint(self.norm, inputs, use_reentrant=False, context_fn=contexts)
+            return Marks.forward(self, samples) + normed.square().sum()
+
+    monkeypatch.setattr(test_right_data, "Marks", Selective)
+    monkeypatch.setattr(Dealer, "least", 16)
+    with start(1) as (model,):
+        train(model, next(batches := iter(Loader(model, DataLoader(range(57), 8)))))
+        batches.close()
+        assert not (model.last_step.members or model.module.norm.num_batches_tracked)
 
 
 def test_a_step_of_spare_batches_keeps_what_the_script_wrote_to_a_buffer(start, monkeypatch):

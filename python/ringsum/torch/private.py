@@ -27,6 +27,7 @@ from torch._C._distributed_c10d import PrefixStore, Store, _create_work_from_fut
 from torch.distributed import distributed_c10d
 from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
+from torch.utils._python_dispatch import _disable_current_modes
 from torch.utils._pytree import keystr, tree_flatten_with_path, tree_leaves, tree_map, tree_map_only
 
 from ringsum.settings import SettingError, launcher_rank
@@ -451,6 +452,13 @@ def is_traced() -> bool:
     if torch.compiler.is_compiling() or torch._C._is_tracing():
         return True
     return torch._C._are_functorch_transforms_active()
+
+
+@contextmanager
+def unobserved() -> Iterator[None]:
+    """Selective checkpointing refuses an operation that only one of its two passes makes."""
+    with _disable_current_modes():
+        yield
 
 
 def set_call_hooks(layer: torch.nn.Module, hooks: Sequence[Callable[..., None]] | None) -> None:

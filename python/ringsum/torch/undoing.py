@@ -17,7 +17,8 @@ from ringsum.torch.weak import WeakHook
 class _Hook(WeakHook):
     def __call__(self, *args: object) -> None:
         if not private.is_traced():
-            super().__call__(args[0])
+            with private.unobserved():
+                super().__call__(args[0])
 
 
 class Undo:

@@ -1,6 +1,6 @@
 # A validation that is dealt anew had the wrong labels, or a batch twice in the script's own sum
 
-**Fixed**, by errors, for a plain `zip` and for a sum over the workers. The rest is **given up**. The attack on
+**Fixed**, by errors, for a plain `zip` and for a sum over the workers under `no_grad()`. The rest is **given up**. The attack on
 [the fix for a lost worker's samples](validation-that-cannot-be-cut-anew.md) found it.
 
 ## How it showed
@@ -15,8 +15,8 @@ The others are dealt other batches, and a list of the script's is not. When Acce
 ## Fix
 
 A pass that is dealt anew asks the garbage collector whether a `zip` holds it, before it gives a batch. If that has anything but counters and other prepared
-loaders, it raises `Unsupported`. After a loss in a turn, the next sum over the workers raises `WorkerMissing`, which a script may catch. A sum of zeros passes, so that a flag
-to stop, as in `check_trigger()`, ends no job.
+loaders, it raises `Unsupported`. After a loss in a turn, if gradients are off, the next sum over the workers with gradients off raises `WorkerMissing`, which a script may catch.
+A sum of zeros passes, and so does `check_trigger()`.
 
 ## Why no one rule makes every validation right
 
@@ -43,4 +43,10 @@ Also given up: a mean or a gather of the script's own total. Ordinary scripts, t
 ## Cost
 
 A death ends a job that zips such a loader with something that does not depend on the rank, such as noise. A death inside a loop that gathers ends a job that then makes an unrelated
-sum before its next step or save, and catches nothing. While a worker is gone, each pass walks the heap once.
+sum under `no_grad()` before its next step or save, and catches nothing. While a worker is gone, each pass walks the heap once.
+
+## Attack
+
+A tester of this fix found that at first any sum raised. One kill in a validation then ended, before its save, a job that summed its training loss or had set `set_trigger()` (P83).
+The error is now kept to sums with gradients off: `test_a_loss_in_a_validation_ends_no_job_that_then_sums_a_flag_or_its_training_loss`.
+A validation's total that is summed with gradients on makes the same call as that loss, and is **given up**: `test_a_validations_total_that_is_summed_with_gradients_on_has_no_batch_twice`.

@@ -89,6 +89,8 @@ class _Place:
     """One of those sums has been made."""
     recounts: tuple[str, ...] = ()
     """Workers for whose loss the others read some of a validation's batches a second time."""
+    is_validating: Callable[[], bool] = bool
+    """Whether the script is still in that validation."""
 
 
 def _repeatable(
@@ -277,12 +279,12 @@ class Collectives:
         earlier = frozenset() if place.is_summed else place.holders
         self._place = replace(place, holders=earlier.union(holders), is_summed=False)
 
-    def note_recount(self, lost: Iterable[str]) -> None:
-        """For wrappers: until a save or the top of the loop, the next sum raises.
+    def note_recount(self, lost: Iterable[str], is_validating: Callable[[], bool]) -> None:
+        """For wrappers: until a save or the top of the loop, the validation's next sum raises.
 
         One of zeros, such as a flag to stop, can have counted nothing twice, and passes.
         """
-        self._place = replace(self._locate(), recounts=tuple(lost))
+        self._place = replace(self._locate(), recounts=tuple(lost), is_validating=is_validating)
 
     def note_forward(self) -> None:
         """For wrappers: stands for `begin_step`, in a script that never calls that."""
@@ -527,7 +529,7 @@ class Collectives:
         self.members = tuple(answer.parts)
         if self._place.holders and kind.startswith(_COMBINING) and not kind.endswith(ROLL_CALL):
             self._check_holders(kind, answer)
-        lost = self._place.recounts
+        lost = self._place.recounts if self._place.is_validating() else ()
         if lost and kind.startswith("sum") and any(map(any, answer.parts.values())):
             self._place = replace(self._place, recounts=())
             raise WorkerMissing(

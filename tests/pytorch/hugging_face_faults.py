@@ -625,6 +625,28 @@ def accelerate_loses_workers_in_validations(deaths, habit="", processes=0):
     run(work, 4)
 
 
+def accelerate_sums_after_a_loss_in_a_validation():
+    """A flag to stop, a training loss, and last a total of the validation's own."""
+
+    def work():
+        accelerator, model, steps = accelerated()
+        validation, own = accelerator.prepare(DataLoader(range(24), 2)), 0
+        next(steps)
+        with torch.no_grad():
+            for batch in validation:
+                if RANK == 1:
+                    fail_once("validation")
+                accelerator.gather_for_metrics(batch)
+                own += len(batch)
+            accelerator.set_trigger()
+            assert accelerator.check_trigger()
+        assert accelerator.reduce(torch.tensor(1.5)) == 3
+        Path(f"total-{RANK}").write_text(str(int(accelerator.reduce(torch.tensor(own)))))
+        model.collectives.declare_result()
+
+    run(work, 3)
+
+
 def accelerate_validates_as_a_worker_returns():
     """Rank 1 has missed the last step, and has replayed it by the time of the sum."""
 

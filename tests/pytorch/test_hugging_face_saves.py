@@ -185,6 +185,17 @@ def test_a_loss_in_a_validation_leaves_other_loaders_and_later_gathers_alone(run
 UNSEEN = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing shows it")
 
 
+def test_a_loss_in_a_validation_ends_no_job_that_then_sums_a_flag_or_its_training_loss(run):
+    run("accelerate_sums_after_a_loss_in_a_validation")
+
+
+@UNSEEN
+def test_a_validations_total_that_is_summed_with_gradients_on_has_no_batch_twice(run, tmp_path):
+    run("accelerate_sums_after_a_loss_in_a_validation")
+    if (total := int((tmp_path / "total-0").read_text())) != 24:
+        pytest.fail(f"it counted {total} samples")
+
+
 @pytest.mark.parametrize(
     ("when", "habit"), [("in", "zip"), ("before", "zip"), pytest.param("in", "index", marks=UNSEEN)]
 )

@@ -258,6 +258,10 @@ class Accelerator(Gathering):
             self._job.reduce, tensor, "mean", is_training, error_on_other_type=True
         )
 
+    def check_trigger(self) -> Any:
+        with torch.enable_grad():  # Or it might be taken for a validation's sum.
+            return super().check_trigger()
+
     def wait_for_everyone(self) -> None:
         if not self._job.ends_an_old_epoch:
             super().wait_for_everyone()

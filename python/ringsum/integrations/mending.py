@@ -4,6 +4,7 @@ import logging
 from collections.abc import Callable, Iterator
 from typing import Any, ClassVar
 
+import torch
 from torch.utils.data import BatchSampler, SequentialSampler
 
 from ringsum.integrations.job import Job
@@ -19,7 +20,8 @@ class Mending(Recut):
 
     The gather that first lacks a worker ends before that worker's rows. The batches from there on
     are dealt out among the rest. So the script gets each sample once, and in the usual order.
-    A sum that a worker keeps for itself has the batches that were cut off twice, and so is refused.
+    A sum that a worker keeps for itself has the batches that were cut off twice, and so is refused
+    while gradients are off.
     """
 
     _passes: ClassVar[list[int]] = []
@@ -51,7 +53,9 @@ class Mending(Recut):
         # With the first part gone, no rows could be given that keep the order.
         if all_can_mend and self._is_open and self._gathers == 1 and there[0] and not all(there):
             self._kept, self._left = there.index(False), [r for r in self.ranks if r in parts]
-            self._job.collectives.note_recount(f"w{r}" for r in self.ranks if r not in parts)
+            if _is_validating():
+                lost = (f"w{rank}" for rank in self.ranks if rank not in parts)
+                self._job.collectives.note_recount(lost, _is_validating)
         if self._kept is None:
             return parts
         return {rank: parts[rank] for rank in self.ranks[: self._kept] if rank in parts}
@@ -92,6 +96,11 @@ class Mending(Recut):
                     batches, self.length = usual(loader), turns + len(shard)
         finally:
             self._is_open, self._kept = False, None
+
+
+def _is_validating() -> bool:
+    """Not by `eval()`, which lasts while a script sums its training loss, or a flag to stop."""
+    return not torch.is_grad_enabled()
 
 
 def _is_plain(shard: Any) -> bool:

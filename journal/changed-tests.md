@@ -202,8 +202,8 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | Have two tests keep one Collectives, and count only members' saves | A second `Collectives` is now refused, so the short view's test no longer asks for its first sum twice. A joiner now calls its own `save_state`, which is no member's. |
 | The simulator's ledger keeps the debts of a worker that stays, when a view announces its damage | [It struck out a debt that was owed](bugs/the-ledger-takes-word-of-damage-for-a-write-off.md). It now demands that such a residual is delivered. **Not yet checked by another.** |
 | A tie of two members beside a silent third keeps both, where it kept one | [The old expectation was the bug](bugs/a-tie-lets-the-wrong-member-go-on.md). **Not yet checked by another.** |
-| The zipped validation may raise, and the validation with a sum of its own validates again on `WorkerMissing` | [Both were expected to fail, and the fix is an error](bugs/a-validation-that-is-dealt-anew-misleads-the-script.md). No wrong pair and the whole count are still demanded. The first is now `test_a_validation_without_a_worker_gives_no_batch_anothers_labels`, with two more cases. Not yet checked by another. |
+| The zipped validation may raise, and the validation with a sum of its own validates again on `WorkerMissing` | [Both were expected to fail, and the fix is an error](bugs/a-validation-that-is-dealt-anew-misleads-the-script.md). No wrong pair and the whole count are still demanded. The first is now `test_a_validation_without_a_worker_gives_no_batch_anothers_labels`, with two more cases. Checked by another: as strict about wrong answers, and laxer in that an error passes. It also demands that a healthy `zip` works. It did not show that an unrelated sum ended the job, which now has a test. |
 | The planted bugs "word of a damaged residual is lost with an eviction" and "a leaver goes before it hears of damage in its flush" are gone | Both escape [now that a frame names every worker](bugs/a-damaged-residual-goes-unannounced.md): their scripts hid one's loss behind another's, and the others now announce it. The scripts and the code that they undid stay. **Not yet checked by another.** |
-| A stream that resumes with batches of 3, after two of 2, has three batches left to count as lost, where it had two | The test held [the bug](bugs/a-resize-with-another-batch-size.md): passing over two batches of 3 skipped two samples that had never counted. It is still an equality. |
-| The script that logs the loader's epoch is run from its start, and may be refused before any step | It was expected to fail. An error in place of a silent loss now passes, and an epoch without batches still fails. The form that [is still open](bugs/a-logged-epoch-loses-an-epoch.md) keeps its mark. |
-| The check of the promises no longer excuses a `lost` that is two batches short for a sampler of one's own | Stricter: [that is fixed](bugs/lost-understates.md). |
+| A stream that resumes with batches of 3, after two of 2, has three batches left to count as lost, where it had two | The test held [the bug](bugs/a-resize-with-another-batch-size.md): passing over two batches of 3 skipped two samples that had never counted. It is still an equality. Checked by another: as strict, and right. Four samples had counted, so only one batch of 3 may be passed over, and three of four are left. |
+| The script that logs the loader's epoch is run from its start, and may be refused before any step | It was expected to fail. An error in place of a silent loss now passes, and an epoch without batches still fails. The form that [is still open](bugs/a-logged-epoch-loses-an-epoch.md) keeps its mark. Checked by another: laxer only by that refusal, which must name the line and come before any update. Other tests demand that `range(loader.epoch, n)` is not refused. |
+| The check of the promises no longer excuses a `lost` that is two batches short for a sampler of one's own | Stricter: [that is fixed](bugs/lost-understates.md). Checked by another, by reading: it only removes an excuse. |

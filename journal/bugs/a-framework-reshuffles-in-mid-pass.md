@@ -12,3 +12,5 @@
 
 **Cost.** One more `set_epoch` in each such epoch. To open the pass again would cost a whole seek in each, so that is not done. By reading, a sampler whose `set_epoch` rewinds a pass that is
 under way, as by refilling a queue, therefore still repeats, and so may a stream that is just then being read up to its place.
+
+**Checked** by another, who read the last fix and ran its test on a busy machine, but tried no new script. That found nothing.

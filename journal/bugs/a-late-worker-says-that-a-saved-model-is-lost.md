@@ -15,3 +15,5 @@ Unless it had written the model itself, it said "the model has not been saved". 
 the heartbeat's timeout, all ended with 0.
 
 **Cost.** None. A worker that cannot see the writer's folder still exits 70.
+
+**Checked** by another, who read the last fix and ran its test on a busy machine, but tried no new script. That found nothing.

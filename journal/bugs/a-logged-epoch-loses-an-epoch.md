@@ -17,3 +17,6 @@ first step, and gives the line to write. The flag goes with every copy and later
 
 **Given up.** A script that logs it in every run makes the calls of `range(loader.epoch, n)` in every run, and needs the opposite answer. All that is left is to refuse both,
 by deleting `counts_by_ours`. A documented loop that is right would then fail at a requeue, and always if its saves fall on its epochs' ends.
+
+**Attack.** With `loader.epoch` read on rank 0 alone, loops over `epochs(n)` and `range(loader.epoch, n)` resumed from an epoch's last step with every sample, the latter also after a look at a batch.
+With a count of the script's own, the other two raised and no step was made, but rank 0 waited for them, aloud, until it was stopped a minute later.

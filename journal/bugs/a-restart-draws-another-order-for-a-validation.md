@@ -16,3 +16,6 @@ The tester's three jobs now have 60 of 60 in every epoch.
 
 **Cost.** Under Fabric a shuffled evaluation has another order than under DDP, with no fault too. Under Lightning a sampler of the script's own costs a broadcast of its
 indices in each pass, and `predict()` draws from it once more.
+
+**Attack.** Three healthy Lightning workers had all 60 samples of a `SubsetRandomSampler` in each validation and in `predict`: with persistent loader processes, and with
+rank 0 alone looking at a batch before or after a validation. Fabric's part was only read, and its test run.

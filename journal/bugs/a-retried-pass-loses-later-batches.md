@@ -13,3 +13,5 @@ under DDP it would have been the step's first.
 
 **Cost.** One more copy of the gradient, only in a short step whose `.grad` the script has cleared. As under DDP, the batches whose gradients it cleared are its own loss.
 By reading, one that takes its batches ahead and fails half way through a repeat's backward pass may keep that repeat.
+
+**Checked** by another, who read the last fix and ran its test on a busy machine, but tried no new script. That found nothing.

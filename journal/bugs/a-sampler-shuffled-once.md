@@ -12,3 +12,6 @@ instead, since its share would overlap theirs in every epoch.
 **Test.** `test_a_restart_whose_sampler_has_another_order_counts_that_or_is_refused` in `tests/pytorch/test_place_in_the_data.py`.
 
 **Cost.** A restart lists up to 100,000 batches in a child, as the first workers do, or 4 if the sampler has no `len()`. Nobody waits for that.
+
+**Attack.** Rank 0 of three was killed under a trimmed `DistributedSampler`, a ranked sampler with no `len()`, and one that counts its own passes. No restart was refused,
+every sample counted once in each epoch, and `lost` was 0.

@@ -11,3 +11,5 @@
 **Test.** `test_a_sequential_sampler_over_a_part_leaves_the_rest_held_out`.
 
 **Cost.** None.
+
+**Attack.** With rank 0 of three killed and restarted, each sample of the part counted once in each epoch, and none of the rest did.

@@ -11,3 +11,5 @@
 **Test.** `test_the_step_of_fabrics_model_can_be_set`.
 
 **Cost.** None.
+
+**Checked** by another, who read the last fix and ran its test on a busy machine, but tried no new script. That found nothing.

@@ -34,3 +34,5 @@ That is a replay's own gradient, which counts in no step.
 
 **Both are fixed.** The first pass only served to learn which inputs were missing. A walk of the graph now tells that, and behind which cuts they lie. So each side of a cut is passed once,
 and no graph is kept unasked. It costs that walk, in a replay only.
+
+**Checked** by another, who read the last fix and ran its test on a busy machine, but tried no new script. That found nothing.

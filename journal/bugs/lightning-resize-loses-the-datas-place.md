@@ -14,3 +14,5 @@ without its state, and so forgot its place, what faults still owed, and the drop
 
 **Cost.** Lightning still decides how many steps are left. So its last epoch may lack as much as the data lags, which is logged, or may begin on one more. Where DDP would skip the rest of
 an epoch that was stopped, ringsum trains on it. Under `limit_train_batches`, a resume in the next epoch still begins that one afresh.
+
+**Checked** by another, who read the last fix and ran its test on a busy machine, but tried no new script. That found nothing.

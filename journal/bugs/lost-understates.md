@@ -26,3 +26,6 @@ The state has a number more for each worker, and old states load. A stream that 
 can read it, and that one is gone. Two such lanes of 11 and 60 batches show the survivors the very same, so no number is a bound. To count them beforehand
 would read the whole stream in every epoch, and never end for an endless one. To wait or raise would stop a job for the loss of one worker. Test:
 `test_lost_has_the_rest_of_a_much_longer_lane_that_was_never_read_to_its_end`.
+
+**Attack.** `lost` was never too small in [four resumes with other batches](a-resize-with-another-batch-size.md), and stayed 0 through four restarts with seeded samplers.
+After such a resume it errs far upwards: 78 batches, for 2 samples missed and 2 repeated.

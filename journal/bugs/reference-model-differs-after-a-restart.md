@@ -64,3 +64,5 @@ right if another worker wrote, and raised `SaveFailed` on all if the restart did
 
 The search after a look was attacked in turn. No ordinary script was found that it refuses. **A hole, fixed:** if the set-up had changed the model, the look
 fetched a later one, and a clone of that matched nothing. The weights are now sampled again: the case `True` of that test.
+
+**Attack on the sharded clones.** A replica with bfloat16 mixed precision and uneven shards restarted without a false refusal: plain, with a forward pass in its set-up, and with a tracked sharded average.

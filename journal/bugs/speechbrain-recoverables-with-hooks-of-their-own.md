@@ -14,3 +14,5 @@ in the Brain itself, or in a subclass of a scheduler.
 **Cost.** Such a saver now runs whenever a worker is given a copy, and its file travels as text.
 
 **Left.** One of those three kinds whose saver is given only in `custom_save_hooks`. That is often the whole model's, which would then be sent twice.
+
+**Checked** by another, who read the last fix and ran its test on a busy machine, but tried no new script. That found nothing.

@@ -207,4 +207,4 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | A stream that resumes with batches of 3, after two of 2, has three batches left to count as lost, where it had two | The test held [the bug](bugs/a-resize-with-another-batch-size.md): passing over two batches of 3 skipped two samples that had never counted. It is still an equality. |
 | The script that logs the loader's epoch is run from its start, and may be refused before any step | It was expected to fail. An error in place of a silent loss now passes, and an epoch without batches still fails. The form that [is still open](bugs/a-logged-epoch-loses-an-epoch.md) keeps its mark. |
 | The check of the promises no longer excuses a `lost` that is two batches short for a sampler of one's own | Stricter: [that is fixed](bugs/lost-understates.md). |
-| The check of saves gives its script with files of its own `RINGSUM_START_OVER=always`, where it gave `1` | That is [the new name](bugs/a-restart-inherits-leave-to-start-over.md) of what it had: leave that outlasts a requeue. Not yet checked by another. |
+| The check of saves gives its script with files of its own `RINGSUM_START_OVER=always`, where it gave `1` | That is [the new name](bugs/a-restart-inherits-leave-to-start-over.md) of what it had: leave that outlasts a requeue. Checked by another: as strict, since `always` does just what `1` did, and no rule changed. A run with 4 requeues broke none. |

@@ -9,3 +9,5 @@
 **Test.** `test_a_large_call_that_is_interrupted_at_its_last_piece_can_be_made_again`.
 
 **Cost.** Up to 256 MB more, only after a step with that much in collectives.
+
+**Attack.** Another tester reran the first case, and read what else sends answers. What goes to a worker that replays is bounded apart from this limit.

@@ -11,3 +11,7 @@ A member that finds an unverified view of a later requeue of its own job ends, a
 
 **Cost.** Whoever can write to etcd can end a run at once with a forged view, where garbage took 450 s to stop it. A new secret over an unfinished run of
 another `SLURM_JOB_ID`, as an array's tasks have, is refused even after a requeue.
+
+**Attack.** Another tester requeued with secrets A, B, A and A, B, C, woke the frozen rings, and ran an array's tasks. No file was overwritten, and no requeue skipped its resume.
+If a later job has followed under a third secret, a ring that wakes does not end at once, and its save waits for the store.
+P101 holds as before: a forged view stopped a job in 1 s, and so did garbage, once the lease had run out. Neither adds a member or changes a sum. The guide now says so.

@@ -11,3 +11,5 @@
 **Test.** `test_a_restart_of_the_whole_job_does_not_inherit_leave_to_start_over`, whose last case is expected to fail.
 
 **Cost.** A script that takes checkpoints, never resumes, and is restarted whole needs `always`.
+
+**Attack.** Another tester's requeues inherited the variable and did not resume, with the first secret and with a new one. All were refused, and the checkpoint stayed.

@@ -10,3 +10,5 @@ closed the tester's two cases. It did not hold if the backup was from before a r
 **Test.** `test_a_restart_deletes_no_save_since_a_backup_is_older_than_its_requeue`, and the one after it.
 
 **Cost.** After a restart of etcd, a new job's line that destroys a checkpoint waits 6 s. The observer also asks etcd's members when they started.
+
+**Attack.** Another tester saw both tests fail on the code before the fix, the second by waiting for good at its last line. Both of the first tester's cases keep their result.

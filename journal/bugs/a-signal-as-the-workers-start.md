@@ -9,3 +9,5 @@
 **Test.** `test_a_job_that_is_preempted_as_its_workers_start_has_time_to_save`.
 
 **Cost.** None.
+
+**Attack.** Another tester signalled 12 launches of 24 workers as they started. Every worker that had set its trap saved, none was restarted, and the launcher exited 143.

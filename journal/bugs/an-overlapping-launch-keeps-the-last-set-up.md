@@ -11,3 +11,6 @@ is cancelled in its set-up. A worker with such a log waits in `attach` until som
 **Test.** `tests/test_overlapping_launches.py`.
 
 **Cost.** The second launch must be started again. If the last first worker dies between `join` and `attach`, restarts that have only its small ring's log raise after up to 60 s.
+
+**Attack.** Another tester killed a worker just before it wrapped its model, under PyTorch and each of the five frameworks. One restart sufficed each time.
+With the last first worker killed between `join` and `attach`, the restart raised as above, and the job succeeded after one more. That error blames an earlier launch, though there was none.

@@ -9,3 +9,5 @@
 **Test.** `test_a_slurm_script_restarts_a_worker_unless_its_result_is_missing`, with stand-ins for `srun` and torchrun. The Kubernetes job has never been run.
 
 **Cost.** That policy needs `restartPolicy: Never`, so a restart is a new pod, and its residual is written off.
+
+**Attack.** Another tester ran the wrapper under the real torchrun. It restarts after a kill, starts nothing after 70, and leaves time to save after SIGTERM. After 70 torchrun itself exits 1.

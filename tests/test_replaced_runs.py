@@ -106,3 +106,15 @@ def test_with_no_store_a_new_writer_replaces_what_its_own_run_has_saved(job, out
     hear_from_the_store(monkeypatch, None)
     group.save(file_of("2"), out / "last", remove=[out / "old"])
     assert contents(out) == {"last": "2"}
+
+
+def test_with_no_store_word_of_an_older_save_holds_up_no_writer(job, out, monkeypatch):
+    """A restart hears of the set-up's saves, which the job may have replaced before it began."""
+    (out / "first").write_text("0")
+    (out / "last").write_text("1")
+    monkeypatch.setattr(replaced, "_BEGAN", (out / "last").stat().st_ctime + 1)
+    replaced.hear_of({str(out.resolve() / "last"): replaced._identity(out / "first")})
+    _, (group,) = start(job, 1)
+    hear_from_the_store(monkeypatch, None, True)
+    group.save(file_of("2"), out / "last")
+    assert (out / "last").read_text() == "2"

@@ -36,3 +36,6 @@ After half of the collectives' timeout it fails, and keeps its draft.
 
 Files, folders, merges and Trainer's checkpoints were saved with the store down. **A tester of this fix found** that a job failed if its writer had died, and the store went down before the next save: the new writer took its own run's file for
 another's. A writer's last report now tells all what it has left (`test_with_no_store_a_new_writer_replaces_what_its_own_run_has_saved`). One that was away for that save still waits for the store.
+
+**A tester of that fix found** that it failed a save which used to succeed. A restart heard of the set-up's save of `last`, took the job's later file for another run's, and in an outage waited and raised.
+What a worker has heard is now kept apart from what it has left, and can only end a doubt (`test_with_no_store_word_of_an_older_save_holds_up_no_writer`).

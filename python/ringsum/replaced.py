@@ -22,18 +22,20 @@ _BEGAN = time.time()
 _POLL_SECONDS = 0.25
 Left = dict[str, tuple[int, int] | None]
 _left: Left = {}
-"""What this process, or a save that it had a part in, last put under each name."""
+"""What this process last put under each name."""
+_heard: Left = {}
+"""What a save that it had a part in did. That may be an old one, or on another machine's disk."""
 
 
 def note_left(path: Path | str, source: Path | str) -> Left:
     """Before the rename. After it, and a stall, the name might stand for another run's file."""
-    hear_of(left := {os.path.realpath(path): _identity(source)})
+    _left.update(left := {os.path.realpath(path): _identity(source)})
     return left
 
 
 def hear_of(left: Left) -> None:
     """From a save's writer. Any worker may be the next one."""
-    _left.update(left)
+    _heard.update(left)
 
 
 def forget(path: Path | str) -> None:
@@ -49,6 +51,8 @@ def has_changed(path: Path | str) -> bool:
 def may_be_anothers(path: Path) -> bool:
     with suppress(OSError):
         is_new = path.stat().st_ctime > _BEGAN
+        if _heard.get(os.path.realpath(path)) == _identity(path):
+            return False
         return has_changed(path) or (is_new and os.path.realpath(path) not in _left)
     return False
 

@@ -319,3 +319,26 @@ def test_a_restart_is_no_new_program_for_a_store_that_knows_only_of_a_tool(
         observer.note_start("w0", "tool.py")
     assert "w1 has not started again" in errors_of(url, out, CLEAR, **env)
     assert contents(out) == {"best": "1"}
+
+
+FINDS_NO_STORE_AT_FIRST = """
+import os, pathlib, numpy
+url, os.environ["RINGSUM_COORDINATOR"] = os.environ["RINGSUM_COORDINATOR"], os.environ["DOWN"]
+import ringsum
+os.environ["RINGSUM_COORDINATOR"] = url
+with ringsum.join({"w": (1,)}) as ring:
+    ring.allreduce({"w": numpy.ones(1, "f")})
+"""
+
+
+def test_a_worker_whose_start_the_store_missed_says_what_it_runs_once_it_has_joined(job):
+    """Or its restart would pass for a new program, beside the tool that ran before it."""
+    url = job.coordinator.url
+    observer = ringsum._core.Observer(url, "default", None)
+    observer.note_start("w0", "tool.py")
+    env = {"RINGSUM_COORDINATOR": url, "RINGSUM_STATE_DIR": str(job.state_dir), "DOWN": NO_STORE}
+    env |= {"RANK": "0", "WORLD_SIZE": "1"}
+    command = [sys.executable, "-c", FINDS_NO_STORE_AT_FIRST]
+    subprocess.run(command, env=os.environ | env, check=True, timeout=120)
+    assert observer.note_start("w0", ascii("-c")) is False
+    assert observer.note_start("w0", "another.py") is True

@@ -34,3 +34,7 @@ They raise `JoinError` if the others wait outside ringsum and either have not im
 Next jobs of 2, 3, 4 and 64 workers cleared their folders, on etcd and under `ringsum run`. **A tester of this fix found** that a restart passed for a new script, and deleted the result, if the coordinator had restarted in mid-run
 and another program had since imported ringsum under that name, as in `python prepare.py && python train.py`. Now only a program that started before the run's worker counts as what that ran, and one that starts beside a live worker
 writes nothing (`test_a_restart_is_no_new_program_for_a_store_that_knows_only_of_a_tool`). By reading, a tool that is run alone after a job whose store has lost those keys waits and raises too.
+
+**A tester of that fix found** the same loss with no restart of the store: it had noted a tool, and was paused for the worker's own import. A restart after the end then passed for a new script, and deleted the result.
+A worker whose start went unanswered now tells the store once it has joined (`test_a_worker_whose_start_the_store_missed_says_what_it_runs_once_it_has_joined`), which costs it one read and one write.
+By reading, and not shown: that word is lost too if the store fails again just then, and a tool that starts while the store is empty, before a member has put the view back, also counts as the worker's program.

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ringsum import _core
+from ringsum.keeping import keeper
 from ringsum.options import Options
 from ringsum.ring import Ring
 from ringsum.settings import SettingError, Settings, resolve
@@ -82,6 +83,7 @@ def join(
     _thread.start_new_thread(relay.start, ())
     core = _core.Ring(config, access)
     try:
+        keeper.note_join()
         # `ringsum.torch`, which gives the divisor, watches over its model by itself.
         watched = access if divisor is None else None
         return Ring(core, checked, settings, widths | dict.fromkeys(exact, 32), watched)

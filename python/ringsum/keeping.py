@@ -148,15 +148,6 @@ def _own_name() -> str:
     return os.environ.get("RINGSUM_NAME") or f"w{number}"
 
 
-def _note_start() -> str | None:
-    """Returns the script's name, unless this process can be no restart of one of the workers."""
-    program = ascii(os.path.basename(sys.argv[0]))
-    with suppress(Error, OSError, ValueError):
-        if rank_in(_own_name()) is None or _observer().note_start(_own_name(), program):
-            return None
-    return program
-
-
 def _yet_to_start(program: str) -> str | None:
     """A new run takes every worker, so until all have started again this may be a lone restart."""
     try:
@@ -213,13 +204,27 @@ class _Keeper:
         self._absence: tuple[_Absence, float] | None = None
         """The last answer, if it had no notes, and since when it has been that."""
         self._program: str | None = None
+        """The script's name, unless this process can be no restart of one of the workers."""
+        self._unnoted: str | None = None
+        """That name, until the store has heard of its start."""
         self._awaited: str | None = None
         """A worker of the job's last run that has not started again."""
 
     def start(self) -> None:
         """At a worker's import."""
-        self._program = _note_start()
+        self._program = self._unnoted = ascii(os.path.basename(sys.argv[0]))
+        with suppress(Error, OSError, ValueError):
+            name = _own_name()
+            is_new = rank_in(name) is None or _observer().note_start(name, self._program)
+            if is_new is not None:
+                self._program, self._unnoted = None if is_new else self._program, None
         self.watch()
+
+    def note_join(self) -> None:
+        """Or the store might know only of a tool that ran before, and take that for the worker."""
+        with suppress(Error, KeyError, OSError, ValueError):
+            if self._unnoted and _observer().note_late(_own_name(), self._unnoted):
+                self._unnoted = None
 
     def watch(self, notes: Notes | None = None) -> None:
         """With no notes, the job is asked only if a file is about to be lost."""

@@ -51,9 +51,13 @@ impl Observer {
         py.detach(|| self.runtime.block_on(self.observer.may_be_running())).map_err(to_python)
     }
 
-    fn note_start(&self, py: Python<'_>, name: &str, program: &str) -> PyResult<bool> {
+    fn note_start(&self, py: Python<'_>, name: &str, program: &str) -> PyResult<Option<bool>> {
         py.detach(|| self.runtime.block_on(self.observer.note_start(name, program)))
             .map_err(to_python)
+    }
+
+    fn note_late(&self, py: Python<'_>, name: &str, program: &str) -> bool {
+        py.detach(|| self.runtime.block_on(self.observer.note_late(name, program)))
     }
 
     fn yet_to_start(

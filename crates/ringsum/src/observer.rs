@@ -102,8 +102,9 @@ impl Observer {
     }
 
     /// Tells the store that `program` has started as `name`, after the stored run's worker of that
-    /// name. Returns whether that worker is known to be another program, so that this is no restart.
-    pub async fn note_start(&self, name: &str, program: &str) -> Result<bool, StoreError> {
+    /// name. Returns whether that worker is known to be another program, so that this is no restart,
+    /// or none if the store took too long.
+    pub async fn note_start(&self, name: &str, program: &str) -> Result<Option<bool>, StoreError> {
         let noting = async {
             let view = self.registry.peek_view().await?;
             let last = view.as_ref().and_then(|view| Some(view.find(name)?.0));
@@ -126,7 +127,25 @@ impl Observer {
                 }
             }
         };
-        timeout(START_TIMEOUT, noting).await.unwrap_or(Ok(false))
+        timeout(START_TIMEOUT, noting).await.ok().transpose()
+    }
+
+    /// For a worker that has joined, and whose start the store missed. Says whether that knows now.
+    pub async fn note_late(&self, name: &str, program: &str) -> bool {
+        let noting = async {
+            loop {
+                let (version, mut starts) = self.registry.starts(name).await.ok()?;
+                if starts.iter().any(|(other, _)| other == program) {
+                    return Some(());
+                }
+                starts.insert(0, (program.to_owned(), None));
+                starts.truncate(PROGRAMS_KEPT);
+                if self.registry.swap_starts(name, version, &starts).await.ok()? {
+                    return Some(());
+                }
+            }
+        };
+        matches!(timeout(START_TIMEOUT, noting).await, Ok(Some(())))
     }
 
     /// One of `names` that was in the stored run, and under which `program` has not started since.

@@ -211,7 +211,7 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | The script that logs the loader's epoch is run from its start, and may be refused before any step | It was expected to fail. An error in place of a silent loss now passes, and an epoch without batches still fails. The form that [is still open](bugs/a-logged-epoch-loses-an-epoch.md) keeps its mark. |
 | The check of the promises no longer excuses a `lost` that is two batches short for a sampler of one's own | Stricter: [that is fixed](bugs/lost-understates.md). |
 | The check of saves gives its script with files of its own `RINGSUM_START_OVER=always`, where it gave `1` | That is [the new name](bugs/a-restart-inherits-leave-to-start-over.md) of what it had: leave that outlasts a requeue. Not yet checked by another. |
-| The next run's rename, in `test_with_no_store_a_run_replaces_its_own_saves_and_waits_at_others`, is made in another thread | It failed 12 times of 12 after `test_leaders_own_saves.py` in one process, whose leader still watched the main thread and took that rename for its own. No assertion has changed. Not yet checked by another. |
+| The next run's rename, in `test_with_no_store_a_run_replaces_its_own_saves_and_waits_at_others`, is made in another thread | It failed 12 times of 12 after `test_leaders_own_saves.py` in one process, whose leader still watched the main thread and took that rename for its own. No assertion has changed. Checked by another: as strict, and it fails if a writer no longer doubts another's file. The system was not at fault: a rename by a leader's thread is that process's own, and a real next run is another process. The old form fails after any leader on the main thread, and the new one does not. |
 | 435905a: the simulator's excuses for a worker that ends over other bits | Checked by another. That for being outvoted is stricter: a healthy member may no longer lose a tie. The new one for a deadlock was **too wide**: two wrong rings at any time in the past would do. They must now be wrong about the run's last round. |
-| A tie's view is expected to say `Tied`, and the simulator excuses a deadlock after one wrong result if no two of that ring are left | [The rule has changed](bugs/a-tie-lets-the-wrong-member-go-on.md). The equalities stay. The two wrong rings need no longer be consecutive, since a retry may be put off. Not yet checked by another. |
+| A tie's view is expected to say `Tied`, and the simulator excuses a deadlock after one wrong result if no two of that ring are left | [The rule has changed](bugs/a-tie-lets-the-wrong-member-go-on.md). The equalities stay. The two wrong rings need no longer be consecutive, since a retry may be put off. Checked by another, by reading: the equalities are as strict, and the ledger is stricter. The excuse is wider only as the rule is, and still needs a wrong result in the run's last round, so no healthy job is excused. |
 | ef725a7: the codec's tests of feedback and spikes run in two steady states | Checked by another, by reading: stricter. The second state is the old one, at the same 300 steps, and no limit changed. Its new test across step 100 was split in a6d431e, and the half with a view change stops at its expected failure, so the cases after that one do not run. |

@@ -181,6 +181,26 @@ def test_so_it_is_by_the_member_that_took_it_if_no_watcher_has_learnt_of_it(etcd
         assert "RINGSUM_START_OVER" in str(error)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody is left who knows of it")
+def test_so_it_is_if_the_member_that_took_it_has_died(etcd: Launcher) -> None:
+    def note() -> str | None:
+        return next((each["value"] for each in etcd.call_etcd("range", "run").get("kvs", ())), None)
+
+    def launch() -> list[ringsum.Ring]:
+        return etcd.job.each(["w0", "w1", "w2"], lambda name: etcd.join(name, OLD, workers=3))
+
+    etcd.job.step(rings := launch())
+    before = until(note)
+    rings[2].state_dict()
+    until(lambda: note() != before)
+    crash(rings[2])
+    etcd.call_etcd("deleterange", "run")
+    time.sleep(4)  # Two turns of the watchers. Nothing shows that they have nothing to put back.
+    etcd.job.each(rings[:2], crash)
+    for error in etcd.job.errors(launch(), lambda ring: ring.allreduce(gradient(SHAPES))):
+        assert "RINGSUM_START_OVER" in str(error)
+
+
 FREEZES = """
 import sys, numpy, ringsum
 url, secret, state_dir = sys.argv[1:]

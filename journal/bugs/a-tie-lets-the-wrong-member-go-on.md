@@ -30,3 +30,6 @@ By reading, `min_workers=2` was no cure, since a view commits a round for which 
 and the script `a_member_that_is_left_alone_after_a_tie_ends`.
 
 **Cost.** The survivor ends even if it was the healthy one. A view's `split` has a fourth value.
+
+**Attack.** Real healthy rings of two that loaded a checkpoint every fifth step, through six kills each, never ended. Nor did simulated ones with one tie and then a broken link, a hung trainer or a rollback.
+A member that is only paused in the retry, for long enough to be evicted, is lost too, and both end. If `min_workers` keeps the survivor waiting, a restart copies its codec state, and so checks only its arithmetic.

@@ -20,3 +20,6 @@ Accelerate also gave every worker every batch of a plain loader with `batch_size
 
 **Cost.** Such a sampler's order is not DDP's, but for the first epoch of one with a fresh generator of its own. Each pass takes a fork, and what the sampler
 writes to itself in it is not kept. Making the loader takes six more passes. A sampler that draws with replacement is left as it was.
+
+**Attacked.** `SubsetRandomSampler`, `WeightedRandomSampler`, lhotse's samplers and a stream with a generator were right through a restart, and the first through a resume
+on fewer workers. A tester of this fix found that [a sampler's count stood still](a-drawn-samplers-count-stands-still.md).

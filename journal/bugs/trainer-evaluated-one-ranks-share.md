@@ -13,5 +13,6 @@ in each pass. Otherwise they raise `WorkerMissing`. So does `predict()` for a sp
 
 **Test.** `trainer_evaluates_a_split_loader`, in `tests/pytorch/test_own_loaders.py`.
 
-**Cost.** A job whose ranks each hold a fixed shard ends at its first evaluation without one of them. So should one whose stream
-`datasets` shards, which was not run. One more small gather for such an evaluation. Turns take twice the time, or more.
+**Cost.** A job whose ranks each hold a fixed shard has no score while one of them is gone. One more small gather for such an evaluation. Turns take twice the time, or more.
+
+**Attacked.** A tester of this fix found [two ways in which it ended a job](trainer-ended-at-an-evaluation.md), and mended both.

@@ -1,7 +1,9 @@
 """Frameworks' jobs whose loaders the script has split itself, or whose samplers are random."""
 
 import os
+import sys
 from collections import Counter
+from types import SimpleNamespace
 
 import forked_jobs
 import pytest
@@ -14,7 +16,13 @@ from lightning_faults import Module, rows, trainer_of
 from ringsum import WorkerMissing, ending
 from ringsum.errors import Unfinished
 from ringsum.torch import Unsupported
-from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, RandomSampler
+from torch.utils.data import (
+    BatchSampler,
+    DataLoader,
+    DistributedSampler,
+    IterableDataset,
+    RandomSampler,
+)
 
 os.environ.update(MASTER_ADDR="127.0.0.1", MASTER_PORT="1")  # Only Accelerate looks at them.
 
@@ -69,6 +77,74 @@ def trainer_evaluates_a_split_loader():
             trainer.predict(["sampler"])
 
     assert run(work, 3, min_workers=2) == [0, -9, 0]
+
+
+def trainer_trains_on_without_a_ranks_shard():
+    """Rank 1 dies after the first evaluation. Later ones would seem better without its shard."""
+    samples = [{"x": index, "labels": index % 3 == 1} for index in range(12)]
+
+    def work(rank):
+        from ringsum.integrations.transformers import Trainer
+
+        class Net(torch.nn.Linear):
+            def forward(self, x, labels):
+                if (rank, trainer.state.global_step) == (1, 3):
+                    die()
+                return {"loss": 0 * self.weight.sum() + labels.float().mean()}
+
+        class Own(Trainer):
+            def get_eval_dataloader(self, _):
+                return DataLoader(samples[rank::3], 4)
+
+        options = {"use_cpu": True, "disable_tqdm": True, "report_to": [], "save_total_limit": 1}
+        options |= {"eval_strategy": "steps", "eval_steps": 2, "save_strategy": "best"}
+        arguments = transformers.TrainingArguments(
+            "out", max_steps=6, metric_for_best_model="loss", **options
+        )
+        trainer = Own(Net(1, 1), arguments, train_dataset=samples, eval_dataset=samples)
+        trainer.train()
+        assert trainer.state.best_model_checkpoint == "out/checkpoint-2"
+        with pytest.raises(Unfinished, match="last evaluation"):
+            ending.close(trainer._job.model.ring)
+
+    assert run(work, 3, min_workers=2) == [0, -9, 0]
+    assert {"checkpoint-2", "checkpoint-6"} <= {*os.listdir("out")}
+
+
+def trainer_evaluates_all_of_a_stream_that_shards_itself():
+    """As one of `datasets` does, into parts of unlike lengths."""
+
+    class Stream(IterableDataset):
+        n_shards = 3
+
+        def __init__(self, samples=range(7)):
+            self.samples = samples
+
+        def shard(self, num_shards, index):
+            return Stream(self.samples[index::num_shards])
+
+        def __iter__(self):
+            return ({"x": index, "labels": index} for index in self.samples)
+
+    def work(_):
+        import accelerate.data_loader
+        from ringsum.integrations.transformers import Trainer
+
+        class Net(torch.nn.Linear):
+            def forward(self, x, labels):
+                return {"loss": self.weight.sum(), "logits": x}
+
+        options = {"use_cpu": True, "disable_tqdm": True, "save_strategy": "no", "report_to": []}
+        arguments = transformers.TrainingArguments(
+            "out", max_steps=1, per_device_eval_batch_size=1, **options
+        )
+        trainer = Trainer(Net(1, 1), arguments, train_dataset=[*Stream()])
+        trainer.train()
+        sys.modules["datasets"] = SimpleNamespace(IterableDataset=Stream)
+        accelerate.data_loader.is_datasets_available = lambda: True
+        assert trainer.predict(Stream()).predictions.tolist() == [*range(7)]
+
+    assert run(work, 2) == [0, 0]
 
 
 def accelerate_shards_one_random_order():

@@ -20,6 +20,8 @@ from torch.utils.data import BatchSampler, DataLoader, SubsetRandomSampler
     "case",
     [
         "trainer_evaluates_a_split_loader",
+        "trainer_trains_on_without_a_ranks_shard",
+        "trainer_evaluates_all_of_a_stream_that_shards_itself",
         "accelerate_shards_one_random_order",
         "lightning_tells_shards_from_copies",
     ],
@@ -116,3 +118,29 @@ def test_a_restart_has_the_others_order_of_a_random_sampler(kind, cut):
 def test_a_sampler_that_goes_by_a_hidden_count_is_refused():
     with pytest.raises(Unsupported, match="out of step"):
         agreed(Counting, "accelerate")
+
+
+class Rotating(InPlace):
+    """Each pass has the first 90 samples, and the next two of the rest."""
+
+    def __init__(self, cursors):
+        self.cursors = cursors
+
+    def __len__(self):
+        return 92
+
+    def __iter__(self):
+        self.cursors[0] = at = (self.cursors[0] + 2) % 8
+        return iter(random.sample([*range(90), 90 + at, 91 + at], 92))
+
+
+@pytest.mark.parametrize("cut", ["accelerate", "lightning"])
+def test_a_sampler_that_goes_by_a_count_and_a_generator_is_refused(cut):
+    with pytest.raises(Unsupported, match="out of step"):
+        agreed(lambda: Rotating({0: 0}), cut)
+
+
+@pytest.mark.xfail(strict=True, reason="a list that changes may only have been shuffled, or cached")
+def test_a_sampler_with_a_cursor_in_a_list_is_refused():
+    with pytest.raises(Unsupported, match="out of step"):
+        agreed(lambda: Rotating([0]), "accelerate")

@@ -75,6 +75,7 @@ _COPIED = (
     *("best_metric", "best_global_step", "total_flos", "num_input_tokens_seen"),
     *("logging_steps", "eval_steps", "save_steps"),  # A resumed job keeps its checkpoint's.
 )
+_SKIPPED = "eval_skipped"
 _LOSSES = ("_total_loss_scalar", "_globalstep_last_logged", "_initial_global_step")
 _KNOWN_OPTIONS = re.compile(
     r"""(adam|ddp|dataloader|do|eval|hub|include|log|logging|lr|per_device|trackio)_.*
@@ -262,8 +263,9 @@ class Trainer(transformers.Trainer):
 
     def evaluation_loop(self, dataloader: Any, *args: Any, **kwargs: Any) -> Any:
         """The workers that are there share all the samples. If one goes, they start again."""
-        if is_unsharded := isinstance(stream := dataloader.dataset, IterableDatasetShard):
-            # Its shards are filled up with repeats, and nothing says which those are.
+        stream = getattr(dataloader, "_whole_stream", dataloader.dataset)
+        if is_unsharded := isinstance(stream, IterableDatasetShard | DataLoader):
+            # Its shards differ in length, or are filled up with repeats that nothing marks.
             whole = DataLoader(stream.dataset, stream.batch_size, **loading_settings(dataloader))
             dataloader = prepare_data_loader(whole, num_processes=1, process_index=0)
         samplers = (dataloader.batch_sampler, getattr(dataloader, "sampler", None))
@@ -311,11 +313,31 @@ class Trainer(transformers.Trainer):
             if covered or readable:
                 return loader if covered else _InTurns(loader, self.accelerator, self._job)
         gone = sorted({*range(size)} - {*there})
-        raise WorkerMissing(
+        raise _ShardMissing(
             f"ranks {gone} are gone, and the others cannot read their part of a loader that the "
             "script has split. Give Trainer the whole dataset, and let it make the loader",
             tuple(f"w{rank}" for rank in gone),
         )
+
+    def _evaluate(self, *args: Any, **kwargs: Any) -> Any:
+        """Training goes on without a score that would lack a rank's samples."""
+        try:
+            return super()._evaluate(*args, **kwargs)
+        except _ShardMissing as missing:
+            logger.warning("step %d is not evaluated: %s", self.state.global_step, missing)
+            self.state.log_history.append({_SKIPPED: 1, "step": self.state.global_step})
+            self.control.should_evaluate = False
+            return None
+
+    def _determine_best_metric(self, metrics: Any, trial: Any) -> bool:
+        """With no score it may be the best, so `save_strategy="best"` saves it, unranked."""
+        return metrics is None or bool(super()._determine_best_metric(metrics, trial))
+
+    def _knows_the_best(self) -> bool:
+        """Not if the last evaluation was skipped. A restart has that from the job's history."""
+        keys = (key for entry in reversed(self.state.log_history) for key in entry)
+        last = next((key for key in keys if key.startswith("eval_")), None)
+        return last != _SKIPPED or self.args.metric_for_best_model is None
 
     def store_flos(self) -> None:
         with self._job.over_present():
@@ -592,6 +614,10 @@ class _SharerGone(Exception):
     pass
 
 
+class _ShardMissing(WorkerMissing):
+    pass
+
+
 class _Accelerator(Gathering):
     sharers: list[str] | None = None
     """The workers among which the data of the evaluation under way is sharded."""
@@ -603,6 +629,13 @@ class _Accelerator(Gathering):
         if self.exchange is not None:
             self.exchange.note_loss(loss)
         return super().backward(loss, **kwargs)
+
+    def prepare_data_loader(self, data_loader: Any, *args: Any, **kwargs: Any) -> Any:
+        """A stream of `datasets` shards itself, and its shard does not lead back to it."""
+        prepared = super().prepare_data_loader(data_loader, *args, **kwargs)
+        if prepared.dataset is not data_loader.dataset:
+            prepared._whole_stream = data_loader
+        return prepared
 
     def gather(self, tensor: Any) -> Any:
         """Trainer sums the tokens of each batch, where all would wait for the latest worker."""
@@ -681,7 +714,13 @@ class _Follower(transformers.TrainerCallback):
 
     def on_train_end(self, args: Any, state: TrainerState, *_: Any, **__: Any) -> None:
         self._loader.warn_of_samples_left()
-        self._trainer._keep_only_the_best()
+        if self._trainer._knows_the_best():
+            self._trainer._keep_only_the_best()
+        else:
+            self._trainer._job.collectives.doubt(
+                "the last evaluation was skipped, so the newest checkpoint may be better than the "
+                "best one. Evaluate both"
+            )
         self._trainer._has_trained = True
         with watch.excusing():
             state.is_world_process_zero = self._trainer.is_world_process_zero()

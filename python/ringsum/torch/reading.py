@@ -157,7 +157,7 @@ class Reader:
         """A restart would put the workers' generators out of step, so each pass gets a seed.
         Digests are all by seed 0."""
         self._seed = 0
-        if not looks or self.length is None or counts:
+        if not looks or self.length is None or counts or drawing.counts_passes(self.sampler):
             return {"follows_seed": False}
         seen = shards.in_a_child(self._try_out) | {"seed": drawing.seed_of(self.sampler)}
         del seen["indices"]

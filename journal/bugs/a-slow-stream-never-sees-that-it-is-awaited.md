@@ -13,3 +13,5 @@ the worker asks to be evicted. Only a late timer let it pass the mark.
 **Test.** That one, unchanged.
 
 **Cost.** None.
+
+**Attacked.** By reading, and by six runs of that test on busy cores. Nothing was found.

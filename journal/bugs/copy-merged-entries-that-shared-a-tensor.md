@@ -13,3 +13,5 @@ that is kept, so what is tied on every worker stays tied. The header says nothin
 **Test.** `test_entries_that_share_our_memory_get_their_own_values`, in `tests/pytorch/test_packing.py`.
 
 **Cost.** Memory for each such entry during a copy, and one comparison. The model's own tied weights take none.
+
+**Attacked.** By reading, and by rerunning the case with a paused worker. Nothing was found. Two buffers of the model itself that are one tensor on one worker only were not tried.

@@ -14,3 +14,5 @@ and remember the outcome for when fewer are left. Otherwise the validation is pa
 
 **Cost.** One more small gather for each evaluation. While a rank is gone, copies under other paths count as shards, as does a set that
 a lone worker reads for the first time. The digest sees what a `Loader`'s does, and so not a shard that is chosen by a global variable.
+
+**Attacked.** By reading, and by running its test again on busy cores. Nothing was found.

@@ -15,3 +15,7 @@ again when the step's last backward pass ends, or in `replay()`. A copy is writt
 
 **Cost.** From a copy to that step's end, host memory for those tensors: 4.8 GB for an average of the reference job's weights. Their
 `load_state_dict` is called twice. A healthy step pays nothing.
+
+**Attacked.** A tester of this fix found the bug in a restart too, which applied its copy at the first gradient. With activation checkpointing, the rest of that pass
+counted once more, silently. A restart now loads the state again as well, at the same cost: `test_a_restart_does_not_count_a_recomputed_forward_pass_twice`.
+Pauses held with recomputed activations, with a sharded average in `also=`, and under Trainer with accumulation. SpeechBrain's met [another bug](speechbrain-copy-moves-the-count-of-batches.md).

@@ -11,3 +11,5 @@ the workers are not marked as reset, or a copy in an epoch's last step would lea
 **Test.** `tests/pytorch/test_framework_state.py`, `test_a_copy_from_a_later_epoch_leaves_the_old_ones_batches_out_of_lightnings_means`.
 
 **Cost.** A metric that the script never resets loses this worker's part, as it does in a restart.
+
+**Attacked.** Only by reading it, and by repeating its test on busy cores. Nothing was found.

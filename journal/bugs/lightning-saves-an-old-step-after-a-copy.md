@@ -7,14 +7,18 @@
 gathers them. A copy that comes before a step's last batch leaves `global_step` as it was until the optimizer's step. So the worker gathered
 where the job did not, or the other way round. The copy also brought the job's `_last_global_step_saved`, so the old step looked unsaved.
 
-**Fix.** No worker looks again at a step that has been saved, and one that has taken a copy does not look until that step ends.
+**Fix.** No worker looks again at a step that has been saved, and one that has taken a copy looks by the job's step until that step ends.
 A first try, which only put off loading the callbacks' state, still made the gathers, and died whenever the copy's step was not due too.
 
 **Test.** `tests/pytorch/test_framework_state.py`, `test_a_copy_inside_a_step_does_not_make_lightning_save_an_old_step_again`.
 
-**Cost.** A step after a save makes fewer collectives. The case below used to pass if both the old step and the copy's were due.
+**Cost.** A step after a save makes fewer collectives.
 
-**Still open.** If a step was due and its score was no better, the job does look again in the next step's batches, and a worker with a copy does
-not. If the script makes a collective in those batches too, as by `sync_dist`, that worker raises `CallMismatch`. Nothing is lost.
+**Attacked.** A worker with a copy at first did not look at all, and so raised `CallMismatch` where the job had looked and found no better score,
+which used to pass with `every_n_train_steps=1`. Test: `test_a_copy_inside_a_step_follows_a_checkpoint_that_found_no_better_score`.
+Healthy jobs left the same 191 checkpoints as DDP, over 12 callbacks and 3 settings of accumulation and validation.
+
+**Still open.** A copy says that its step has been saved, but not whether that was at the step's end, or after one of the next one's batches. In the latter case the
+job has looked, and the worker does not. If the script makes a collective in those batches too, as by `sync_dist`, that worker raises `CallMismatch`. Nothing is lost.
 Never looking inside a step would end this, but that is where Lightning sees the score of a validation that followed the step, so best checkpoints would be missed.
-`test_a_copy_inside_a_step_follows_a_checkpoint_that_found_no_better_score` is expected to fail.
+`test_a_copy_inside_a_step_follows_a_checkpoint_that_was_saved_inside_it` is expected to fail.

@@ -393,6 +393,8 @@ class _Keeper:
         """One that it wrote itself, once the job was training. Only its writer knew its name."""
         if self._began is None or path in self._written or path.is_symlink():
             return False
+        if self._made >= {path, path.parent}:  # A scratch folder's.
+            return False
         with suppress(OSError):
             return path.stat().st_mtime > self._began - _TICK_SECONDS and is_checkpoint(path)
         return False

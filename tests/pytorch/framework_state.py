@@ -1,7 +1,9 @@
 """What a script keeps in its framework's objects reaches ringsum, and a worker that restarts."""
 
 import os
+import tempfile
 import time
+from pathlib import Path
 
 import forked_jobs
 import torch
@@ -157,6 +159,88 @@ def pause_accelerate():
     assert forked_jobs.run(work, 3, history=0, min_workers=2) == [0, 0, 0]
 
 
+def speechbrain_with_accumulation(fault, kind):
+    from ringsum.integrations.speechbrain import Brain
+    from speechbrain.core import Brain as Plain
+    from speechbrain.utils import checkpoints
+    from speechbrain.utils.epoch_loop import EpochCounter
+
+    class Recipe(Brain):
+        def compute_forward(self, batch, stage):
+            self.hparams.counter.add()
+            return self.modules.layer(batch)
+
+        def compute_objectives(self, outputs, batch, stage):
+            return outputs.square().mean()
+
+        def on_fit_batch_end(self, batch, outputs, loss, should_step):
+            if should_step:
+                assert self.hparams.counter.counts() == {3 * self.optimizer_step}
+                if fault == "kill" and (self.hparams.rank, self.step) == (2, 6) and once("killed"):
+                    die()
+                if fault == "kill" or _pause_after_step_2(self.hparams.rank, self._job.model):
+                    self._epochs.limit = self._epochs.current
+
+    @checkpoints.register_checkpoint_hooks
+    class Saving(Recipe):
+        @checkpoints.mark_as_saver
+        def write(self, path):
+            Plain._save(self, path)
+
+    def work(rank):
+        tempfile.tempdir = os.getcwd()
+        checkpointer = checkpoints.Checkpointer(
+            "saved",
+            {"counter": (counter := _Counter())},
+            custom_save_hooks={"counter": lambda part, path: torch.save(part.state_dict(), path)},
+            custom_load_hooks={
+                "counter": lambda part, path, _: vars(part).update(torch.load(path))
+            },
+        )
+        recipe = (Saving if kind == "own saver" else Recipe)(
+            {"layer": torch.nn.Linear(4, 4)},
+            torch.optim.SGD,
+            {"sorting": "none", "counter": counter, "rank": rank},
+            {"noprogressbar": True, "device": "cpu", "grad_accumulation_factor": 3},
+            checkpointer,
+        )
+        recipe.fit(EpochCounter(10**6), torch.ones(36, 4), train_loader_kwargs={"batch_size": 1})
+        assert ("brain" in recipe._recoverables()) == (kind == "own saver")
+
+    settings = {"history": 0, "min_workers": 2} if fault == "pause" else {"min_workers": 3}
+    assert forked_jobs.run(work, 3, restarts=True, **settings) == [0, 0, 0]
+    assert not [*Path().glob("*/part.ckpt")]
+
+
+def restart_with_recomputed_activations():
+    from ringsum.torch import DataParallel
+    from torch.utils.checkpoint import checkpoint
+
+    def work(rank):
+        class Recomputing(torch.nn.Sequential):
+            def forward(self, inputs):
+                return self[1](checkpoint(self[0], inputs, use_reentrant=True))
+
+            def get_extra_state(self):
+                return counter.state_dict()
+
+            def set_extra_state(self, state):
+                counter.load_state_dict(state)
+
+        counter, layers = _Counter(), Recomputing(torch.nn.Linear(4, 4), torch.nn.Linear(4, 4))
+        layers[0].register_forward_hook(lambda *_: counter.add())
+        model = DataParallel(layers, optimizer := torch.optim.SGD(layers.parameters(), 0.01))
+        for step in model.steps(6):
+            if (rank, step) == (1, 3) and once("killed"):
+                die()
+            model(torch.ones(4, requires_grad=True)).sum().backward()
+            optimizer.step()
+            optimizer.zero_grad()
+            assert counter.counts() == {2 * model.step}
+
+    assert forked_jobs.run(work, 2, restarts=True, min_workers=2) == [0, 0]
+
+
 def pause_lightning(kind):
     """An epoch has four steps, so the copy is of a later one."""
     from lightning.pytorch.callbacks import ModelCheckpoint
@@ -178,7 +262,8 @@ def pause_lightning(kind):
                 self.log("metric", self.mean, on_step=False, on_epoch=True)
                 loss = super().training_step(batch)
                 if kind in saves:  # A collective in every batch, among the checkpoint's.
-                    self.log("score", 0.0, sync_dist=True)
+                    improves = kind == "better" and self.trainer.fit_loop._should_accumulate()
+                    self.log("score", -1.0 * improves * self.global_step, sync_dist=True)
                 return loss
 
             def on_train_batch_end(self, _, batch, index):
@@ -215,9 +300,10 @@ def pause_lightning(kind):
     saves = {
         "saves": Early("saved", every_n_train_steps=2),
         "no better": ModelCheckpoint("saved", monitor="score", every_n_train_steps=1),
+        "better": ModelCheckpoint("saved", monitor="score", every_n_train_steps=1),
     }
     codes = forked_jobs.run(work, 3, history=0, min_workers=2)
-    assert codes == [0, 0, 0] or (kind == "no better" and notes("mismatch"))
+    assert codes == [0, 0, 0] or (kind == "better" and notes("mismatch"))
 
 
 if __name__ == "__main__":

@@ -28,12 +28,29 @@ def test_a_copy_inside_a_step_does_not_make_lightning_save_an_old_step_again(tmp
     check("framework_state.py", tmp_path, "pause_lightning", "saves")
 
 
+def test_a_copy_inside_a_step_follows_a_checkpoint_that_found_no_better_score(tmp_path):
+    check("framework_state.py", tmp_path, "pause_lightning", "no better")
+
+
+@pytest.mark.parametrize("kind", ["usual", "own saver"])
+def test_a_copy_leaves_speechbrains_count_of_a_steps_batches_alone(tmp_path, kind):
+    check("framework_state.py", tmp_path, "speechbrain_with_accumulation", "pause", kind)
+
+
+def test_a_speechbrain_restart_removes_its_scratch_files(tmp_path):
+    check("framework_state.py", tmp_path, "speechbrain_with_accumulation", "kill", "usual")
+
+
+def test_a_restart_does_not_count_a_recomputed_forward_pass_twice(tmp_path):
+    check("framework_state.py", tmp_path, "restart_with_recomputed_activations")
+
+
 class Mismatch(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=Mismatch, reason="it cannot tell whether the job looked")
-def test_a_copy_inside_a_step_follows_a_checkpoint_that_found_no_better_score(tmp_path):
-    check("framework_state.py", tmp_path, "pause_lightning", "no better")
+@pytest.mark.xfail(strict=True, raises=Mismatch, reason="it cannot tell when the job saved")
+def test_a_copy_inside_a_step_follows_a_checkpoint_that_was_saved_inside_it(tmp_path):
+    check("framework_state.py", tmp_path, "pause_lightning", "better")
     if (tmp_path / "mismatch.notes").exists():
         raise Mismatch

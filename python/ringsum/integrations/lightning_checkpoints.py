@@ -6,6 +6,7 @@ import shutil
 import signal
 from collections import ChainMap
 from collections.abc import Callable
+from contextlib import ExitStack
 from functools import partial
 from typing import Any
 
@@ -44,12 +45,12 @@ class Keeper:
         """Lightning looks at a step that is due again after each of the next one's batches, and
         that makes collectives. A worker that takes a copy there still has its old `global_step`."""
         callback, model = self._callback, self._job.model
-        is_saved = 0 < trainer.global_step == callback._last_global_step_saved
-        has_copy = model is not None and model._replica.load_again is not None
-        if not (is_saved or has_copy):
-            return usual(trainer, *args)
-        with overriding(callback, _every_n_train_steps=0):
-            return usual(trainer, *args)
+        with ExitStack() as stack:
+            if model is not None and model._replica.load_again is not None:
+                stack.enter_context(overriding(type(trainer), global_step=model.step))
+            if 0 < trainer.global_step == callback._last_global_step_saved:
+                stack.enter_context(overriding(callback, _every_n_train_steps=0))
+            usual(trainer, *args)
 
     def _exists(self, usual: Callable[..., bool], path: str, trainer: pl.Trainer) -> bool:
         """Every worker looks, since rank 0 may be gone."""

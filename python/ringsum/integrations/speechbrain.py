@@ -3,6 +3,7 @@
 import base64
 import copy
 import functools
+import inspect
 import logging
 import os
 import pickle
@@ -373,16 +374,19 @@ class _ByItsHooks:
     def is_usual(self) -> bool:
         """Its class saves only a `state_dict()`, or what `_Recipe` carries."""
         save = checkpoints.get_default_hook(self._part, checkpoints.DEFAULT_SAVE_HOOKS)
-        usual = None, checkpoints.torch_save, sb.Brain._save, InputNormalization._save
-        return save in usual or save.__module__ == NoamScheduler.__module__
+        if save is None or save.__module__ in (checkpoints.__name__, NoamScheduler.__module__):
+            return True
+        return inspect.unwrap(save) in (sb.Brain._save, InputNormalization._save)
 
     def state_dict(self) -> str:
-        with _scratch() as folder, _alone():
+        with tempfile.TemporaryDirectory() as folder, _alone():
             self.save(self._part, path := Path(folder, "part.ckpt"))
             return base64.b64encode(path.read_bytes()).decode()
 
     def load_state_dict(self, state: str) -> None:
-        with _scratch() as folder:
+        # A Brain tells by its own count of batches which one ends a step.
+        own = {"step": self._part.step} if isinstance(self._part, sb.Brain) else {}
+        with tempfile.TemporaryDirectory() as folder, overriding(self._part, **own):
             (path := Path(folder, "part.ckpt")).write_bytes(base64.b64decode(state))
             self._load(self._part, path, False)
 
@@ -449,11 +453,6 @@ class _Recipe:
         for each, (count, *moments) in zip(self._normalizers, state["statistics"], strict=True):
             each.count = count.item()
             each.glob_mean, each.glob_std = (moment.to(brain.device) for moment in moments)
-
-
-def _scratch() -> "tempfile.TemporaryDirectory[str]":
-    """A restart's set-up is kept from deleting files, so it leaves this folder behind."""
-    return tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
 
 
 def _plain(loader: Any) -> Any:

@@ -2,7 +2,7 @@
 
 Members give out a copy from inside `backward()`. So it is right only at that point of the loop, and
 that is where a joiner applies it for the last time, over whatever its script has done until then.
-A worker that has trained may get one in an earlier forward pass, and so loads some of it twice too.
+What the rest of the step's batches may change is loaded once more, when that `backward()` ends.
 """
 
 import logging
@@ -74,13 +74,13 @@ class _Copy:
     """A running job's state, most of which lies in this worker's own tensors."""
 
     def __init__(self, unpacking: Unpacking, state: dict[str, Any], buffers: Buffers) -> None:
-        self.state, self._unpacking = state, unpacking
+        self.state, self.unpacking = state, unpacking
         # Any forward pass changes these, and the next step brings the job's.
         self._ignored = {buffer.data_ptr() for buffer in buffers.shared().values()}
         self._checksums = unpacking.checksums(self._ignored)
 
     def is_intact(self) -> bool:
-        return self._unpacking.checksums(self._ignored) == self._checksums
+        return self.unpacking.checksums(self._ignored) == self._checksums
 
 
 class Replica:
@@ -208,6 +208,8 @@ class Replica:
             reload()
         if self._copy is not None:
             self._apply(self._intact_state(reload), self._find_parts(), is_final=True)
+            # The rest of this pass may recompute activations, or run the script's hooks.
+            self.load_again = self._keep(self._copy.unpacking, self._copy.state)
             self._copy, self._searched_at = None, self._stage()
             self.on_load()
         elif (stage := self._stage()) != self._searched_at:

@@ -215,6 +215,5 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | 435905a: the simulator's excuses for a worker that ends over other bits | Checked by another. That for being outvoted is stricter: a healthy member may no longer lose a tie. The new one for a deadlock was **too wide**: two wrong rings at any time in the past would do. They must now be wrong about the run's last round. |
 | A tie's view is expected to say `Tied`, and the simulator excuses a deadlock after one wrong result if no two of that ring are left | [The rule has changed](bugs/a-tie-lets-the-wrong-member-go-on.md). The equalities stay. The two wrong rings need no longer be consecutive, since a retry may be put off. Not yet checked by another. |
 | ef725a7: the codec's tests of feedback and spikes run in two steady states | Checked by another, by reading: stricter. The second state is the old one, at the same 300 steps, and no limit changed. Its new test across step 100 was split in a6d431e, and the half with a view change stops at its expected failure, so the cases after that one do not run. |
-
-- `test_a_copy_inside_a_step_follows_a_checkpoint_that_found_no_better_score` passes now, so it has lost its xfail mark and its excuse for a `CallMismatch`. A new xfail shows what is left.
-  A tester checked the earlier changes to `pause_lightning` and its pause: they add a collective to each batch, and make sure that the copy comes before the forward pass, so they are as strict.
+| 26c4c1b, 9e8b935: `pause_lightning` and its pause | Checked by another: as strict. They add a collective to each batch, and make sure that the copy comes before the forward pass. |
+| `test_a_copy_inside_a_step_follows_a_checkpoint_that_found_no_better_score` loses its xfail mark, and its excuse for a `CallMismatch` | It passes now. A new xfail shows what is left. |

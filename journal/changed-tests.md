@@ -209,7 +209,7 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | The planted bugs "word of a damaged residual is lost with an eviction" and "a leaver goes before it hears of damage in its flush" are gone | Both escape [now that a frame names every worker](bugs/a-damaged-residual-goes-unannounced.md): their scripts hid one's loss behind another's, and the others now announce it. The scripts and the code that they undid stay. Checked by another: **weaker**, since no test guarded those two lines, which matter when the others are lost too. Both are planted again, and a unit test catches each. |
 | A stream that resumes with batches of 3, after two of 2, has three batches left to count as lost, where it had two | The test held [the bug](bugs/a-resize-with-another-batch-size.md): passing over two batches of 3 skipped two samples that had never counted. It is still an equality. |
 | The script that logs the loader's epoch is run from its start, and may be refused before any step | It was expected to fail. An error in place of a silent loss now passes, and an epoch without batches still fails. The form that [is still open](bugs/a-logged-epoch-loses-an-epoch.md) keeps its mark. |
-| In `a_stalled_writer_calls_save_pretrained` a successor's `on_save` of step 1 returns at once | [It is now run again](bugs/what-a-callback-exports-is-not-confirmed.md), and would have played the stalled writer's part too, and killed the last worker. The stall, the late write and the check are the same. Not yet checked by another. |
+| In `a_stalled_writer_calls_save_pretrained` a successor's `on_save` of step 1 returns at once | [It is now run again](bugs/what-a-callback-exports-is-not-confirmed.md), and would have played the stalled writer's part too, and killed the last worker. The stall, the late write and the check are the same. Checked by a tester of the fix: as strict. It still fails with the fence of `save_pretrained` taken out. |
 | The check of the promises no longer excuses a `lost` that is two batches short for a sampler of one's own | Stricter: [that is fixed](bugs/lost-understates.md). |
 | The check of saves gives its script with files of its own `RINGSUM_START_OVER=always`, where it gave `1` | That is [the new name](bugs/a-restart-inherits-leave-to-start-over.md) of what it had: leave that outlasts a requeue. Not yet checked by another. |
 | The next run's rename, in `test_with_no_store_a_run_replaces_its_own_saves_and_waits_at_others`, is made in another thread | It failed 12 times of 12 after `test_leaders_own_saves.py` in one process, whose leader still watched the main thread and took that rename for its own. No assertion has changed. Not yet checked by another. |

@@ -283,10 +283,18 @@ def test_another_program_is_neither_a_restart_nor_company_for_one(job, out):
     assert contents(out)["best"] == "1"
 
 
-@pytest.mark.parametrize("marks", ["attributes", "none"])
+NO_MARKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a log")
+
+
+@pytest.mark.parametrize("marks", ["attributes", "none", pytest.param("seconds", marks=NO_MARKS)])
 def test_a_lone_restart_overwrites_no_save_of_another_format(job, out, monkeypatch, marks):
-    if marks == "none":
+    def in_seconds(path, times=None, *, ns=None, usual=os.utime):
+        usual(path, tuple(each // 10**9 for each in ns) if ns else times)
+
+    if marks != "attributes":
         monkeypatch.setattr(os, "setxattr", lambda *_: None)
+    if marks == "seconds":
+        monkeypatch.setattr(os, "utime", in_seconds)
     try:
         os.setxattr(out, "user.test", b"1")
     except OSError:

@@ -39,3 +39,9 @@ After half of the collectives' timeout it fails, and keeps its draft. `save_mode
 
 Files, folders, merges and Trainer's checkpoints were saved with the store down. **A tester of this fix found** that a job failed if its writer had died, and the store went down before the next save: the new writer took its own run's file for
 another's. A writer's last report now tells all what it has left (`test_with_no_store_a_new_writer_replaces_what_its_own_run_has_saved`). One that was away for that save still waits for the store.
+
+## Attack
+
+A tester of the fix found that `accelerator.save()` in a forked child raised, since it could not ask the store, so that a healthy job ended well without the file. A child no longer asks, and so has no such guard
+(`test_accelerate_saves_in_a_forked_process`). A thread does. The freeze before a rename has `test_a_lone_save_that_freezes_before_its_rename_spoils_no_file_of_the_next_run`, which is expected to fail.
+By reading, a first leader also waits in an outage at a checkpoint that its own script has copied there.

@@ -32,3 +32,6 @@ A deletion before that group was made, or under NCCL, still raised, and no longe
 Another program that listened at a closed member's very address passed too, until [the observer was mended](a-new-worker-on-an-old-port-passes-for-the-old.md).
 
 **The present rule was attacked** too, and [one hole was closed](start-over-lets-a-restart-delete-the-result.md#attacked).
+
+**Attack on the mark by time**, by reading. Times are only rounded up, so two saves may tie within a millisecond and never swap. A save may pass another file that was written less than a millisecond after it.
+A file system with neither attributes nor nanoseconds is that test's case `seconds`, which is expected to fail.

@@ -29,3 +29,10 @@ and `test_save_pretrained_removes_its_old_shards_and_no_others`.
 An export is synced, needs room for its draft, asks the store once, and holds a small hidden file. In `on_save`, an unguarded `save_pretrained` writes on the writer and on rank 0, where it wrote on all.
 With a callback of the script's, each checkpoint has one more gather, in which all wait for the writer's `on_save`, as under DDP.
 After a lost writer, one worker runs `on_save` twice. What that changes outside the callback's own attributes, and their lists, dicts and sets, is changed twice there.
+
+## Attack
+
+A tester of the fix found [an export that was passed over](an-export-is-passed-over-after-save-model.md) and [a race of two writers of shards](two-writers-take-each-others-spare-shards.md), both fixed.
+These held: `save_model()` in `on_save`, guarded or not, with and without a dying writer, `evaluate()` there with no fault, a slow `on_save`, and a writer or another worker that is paused at the new gather.
+An `on_save` that calls `evaluate()` cannot be repeated. So if its writer dies there the job exits 70 at its end, unless that checkpoint is rotated away, even if the callback writes nothing.
+A write by another library has `test_a_stalled_writers_export_by_another_library_spoils_no_later_model`, which is expected to fail.

@@ -6,7 +6,9 @@ Every weight equals the number of steps that it has had.
 
 import errno
 import json
+import multiprocessing
 import os
+import shutil
 import signal
 import sys
 import time
@@ -19,7 +21,7 @@ import ringsum.torch
 import torch
 import torch._dynamo
 import transformers.trainer
-from safetensors.torch import load_file
+from safetensors.torch import load_file, save_file
 from torch.utils.data import DataLoader, IterableDataset
 from tqdm import tqdm
 from transformers import EarlyStoppingCallback, TrainerCallback
@@ -440,7 +442,7 @@ def a_writer_dies_in_on_save():
     run(work, 2)
 
 
-def a_stalled_writer_calls_save_pretrained():
+def a_stalled_writer_calls_save_pretrained(is_another_librarys=False):
     """It wakes once another has saved a later step there, and is killed before its next step."""
 
     class Export(TrainerCallback):
@@ -449,7 +451,10 @@ def a_stalled_writer_calls_save_pretrained():
                 if Path("fault-export").exists():
                     return  # Its successor.
                 fail_once("export", "SIGSTOP")
-                model.save_pretrained("latest", is_main_process=True)
+                if is_another_librarys:  # As PEFT's ends.
+                    save_file(model.state_dict(), "latest/model.safetensors")
+                else:
+                    model.save_pretrained("latest", is_main_process=True)
                 Path("late").touch()
                 os.kill(os.getpid(), signal.SIGKILL)
             elif state.is_world_process_zero:
@@ -528,6 +533,62 @@ def save_pretrained_replaces_shards():
     visible = {path.name for path in Path("final").glob("[!.]*")} - {"config.json"}
     assert visible == {"model.safetensors", "model.fp16-00001-of-00002.safetensors"}
     assert steps_in("final") == 2
+
+
+def save_pretrained_follows_save_model_under_another_name():
+    def work():
+        trainer = trainer_with(max_steps=2, save_strategy="no")
+        trainer.train()
+        trainer.save_model("first")
+        trainer.save_model("second")
+        if trainer.is_world_process_zero():
+            shutil.copytree("first", "copied")
+            os.symlink("first", "linked")
+            os.rename("second", "moved")
+            (merged := Model()).weight.data.fill_(7)
+            for name in names:
+                merged.save_pretrained(name)
+
+    names = "copied", "linked", "moved"
+    run(work, 2)
+    assert [*map(steps_in, names)] == [7, 7, 7]
+
+
+def accelerate_saves_in_a_child():
+    def work():
+        accelerator, _, steps = accelerated()
+        next(steps)
+        child = multiprocessing.get_context("fork").Process(None, accelerator.save, args=(1, "one"))
+        child.start()
+        child.join()
+
+    run(work, 1)
+    assert torch.load("one") == 1
+
+
+def a_lone_save_freezes_after_the_stores_answer():
+    """The next run begins just then, and saves step 100."""
+
+    def ask(_):
+        ringsum.replaced._ask = lambda _: False
+
+        def write(draft):
+            save_file({"weight": torch.full([4], 100.0)}, f"{draft}/model.safetensors")
+
+        assert write_into(Path("out"), Turn("next", 100, 2), write)
+        return False
+
+    def work():
+        accelerator, model, steps = accelerated()
+        next(steps)
+        ringsum.replaced._ask = ask
+        with suppress(ringsum.Error, OSError):
+            accelerator.save_model(model, "out")
+
+    from ringsum.integrations.lone_saves import Turn, write_into
+
+    run(work, 1)
+    Path("steps").write_text(str(steps_in("out")))
 
 
 def accelerate_saves_in_a_run_that_may_be_replaced(saver):

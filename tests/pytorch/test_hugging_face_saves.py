@@ -112,6 +112,31 @@ def test_a_replaced_run_of_accelerate_spoils_no_file_of_the_next(run, saver):
     run("accelerate_saves_in_a_run_that_may_be_replaced", saver)
 
 
+UNFENCED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has no fence")
+
+
+@UNFENCED
+def test_a_lone_save_that_freezes_before_its_rename_spoils_no_file_of_the_next_run(run, tmp_path):
+    run("a_lone_save_freezes_after_the_stores_answer")
+    if (tmp_path / "steps").read_text() != "100":
+        pytest.fail("the old run has replaced the next one's model")
+
+
+@UNFENCED
+def test_a_stalled_writers_export_by_another_library_spoils_no_later_model(run, tmp_path):
+    run("a_stalled_writer_calls_save_pretrained", True)
+    if (tmp_path / "steps").read_text() != "2":
+        pytest.fail("the job succeeded, and an earlier model has replaced a later one")
+
+
+def test_save_pretrained_writes_where_a_saved_model_was_moved_copied_or_linked(run):
+    run("save_pretrained_follows_save_model_under_another_name")
+
+
+def test_accelerate_saves_in_a_forked_process(run):
+    run("accelerate_saves_in_a_child")
+
+
 def test_save_pretrained_removes_its_old_shards_and_no_others(run):
     run("save_pretrained_replaces_shards")
 
@@ -365,6 +390,38 @@ def test_a_model_in_shards_is_never_a_mix_of_two_saves(tmp_path, monkeypatch, re
     assert len(held()) == 1
     write_into(tmp_path, Turn("run", 3, 0), partial(write, "last"))
     assert held() == {"last"} and len(os.listdir(tmp_path)) == 4
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize("renames", range(8))
+def test_rank_0_and_the_leader_may_write_the_same_shards_at_once(
+    tmp_path, monkeypatch, renames, is_killed
+):
+    """One writes all of them before that rename of the other's, which may die after it."""
+
+    def write(draft):
+        shards = {name: f"model-{name}.safetensors" for name in "ab"}
+        Path(draft, "model.index.json").write_text(json.dumps({"weight_map": shards}))
+        for shard in shards.values():
+            Path(draft, shard).touch()
+
+    def rename(source, target):
+        if is_time := next(counts) == renames:
+            assert write_into(tmp_path, Turn("run", 2, 0), write)
+        os.rename(source, target)
+        if is_time and is_killed:
+            sys.exit()
+
+    write_into(tmp_path, Turn("run", 1, 0), write)
+    counts = iter(range(99))
+    with monkeypatch.context() as patch, suppress(SystemExit):
+        patch.setattr(Path, "replace", rename)
+        patch.setattr(Path, "rename", rename)
+        assert write_into(tmp_path, Turn("run", 2, 0), write)
+        assert len(os.listdir(tmp_path)) == 4
+    shards = json.loads((tmp_path / "model.index.json").read_text())["weight_map"]
+    assert all((tmp_path / shard).exists() for shard in shards.values())
+    assert write_into(tmp_path, Turn("run", 3, 0), write) and len(os.listdir(tmp_path)) == 4
 
 
 def test_a_folder_is_replaced_in_one_step_unless_it_has_subfolders_of_the_scripts(tmp_path):

@@ -113,7 +113,9 @@ class LoneSaves:
     def export(self, write: Callable[[str], object], folder: str) -> None:
         """By this worker alone. It takes no new turn, since the others could not count that."""
         write = partial(self._write_unless_replaced, write, Path(folder))
-        if not write_into(Path(folder), self._last_turn(folder), write):
+        # What this process saved under another name may have been moved, copied or linked here.
+        turn = max([self._last_turn(folder), *_done_here(Path(folder), self._run)])
+        if not write_into(Path(folder), turn, write):
             why = "%s: it leaves %s as it is, since a later model has been saved there"
             logger.warning(why, self._job.collectives.name, folder)
 
@@ -292,13 +294,16 @@ def write_into(folder: Path, turn: Turn, write: Callable[[str], object]) -> bool
                 _sync(each)
         indexes = [each for each in entries if each.name.endswith(".index.json")]
         for index in indexes:
-            _switch_shards(index, folder)
+            _switch_shards(index, folder, attempt.stem)
         for entry in sorted(entries, key=indexes.__contains__):
             _move(entry, folder / entry.name)
         _sync(folder)
         for index in indexes:
             for spare in folder.glob(f"{_SPARE}{glob.escape(index.name)}-*"):
-                spare.rename(draft / spare.name)
+                # Rank 0 and the leader may write one turn at once, and each needs its own spares.
+                if attempt.stem in spare.name or f"{_mark(turn)}-" not in spare.name:
+                    with suppress(FileNotFoundError):
+                        spare.rename(draft / spare.name)
         # As `save_pretrained` does where it finds shards of another count.
         names = {each.name for each in entries}
         wholes = {_SHARD.sub("", name) for name in names}
@@ -306,7 +311,7 @@ def write_into(folder: Path, turn: Turn, write: Callable[[str], object]) -> bool
             if _SHARD.sub("", name) in wholes:
                 with suppress(FileNotFoundError):
                     (folder / name).rename(draft / name)
-        (folder / _mark(turn)).write_text(_DONE)
+        (folder / _mark(turn)).write_text(_signed())
         return True
     except Exception:
         if _is_overtaken(folder, turn):
@@ -326,12 +331,12 @@ def replace_files(folder: str, write: Callable[[str], object]) -> None:
             save_alone(copy, os.path.join(folder, name))
 
 
-def _switch_shards(index: Path, folder: Path) -> None:
+def _switch_shards(index: Path, folder: Path, token: str) -> None:
     """Shards cannot all be replaced at once, but their index can. So while they are replaced, it
     names the new ones under spare names."""
     if not (folder / index.name).exists():
         return
-    draft, contents, token = index.parent, json.loads(index.read_text()), secrets.token_hex(4)
+    draft, contents = index.parent, json.loads(index.read_text())
     shards = contents.get("weight_map", {})
     spares = {shard: f"{_SPARE}{index.name}-{token}-{shard}" for shard in shards.values()}
     for shard, spare in spares.items():
@@ -364,8 +369,20 @@ def _is_done(folder: Path, turn: Turn) -> bool:
     """Its writer may have gone only afterwards."""
     with suppress(FileNotFoundError):
         marks = [path for other, path in _marks_and_drafts(folder, turn.run) if other >= turn]
-        return any(path.is_file() and path.read_text() == _DONE for path in marks)
+        return any(path.is_file() and path.read_text().startswith(_DONE) for path in marks)
     return False
+
+
+def _done_here(folder: Path, run: str) -> list[Turn]:
+    """The turns that this process has made, which cannot be later than its next."""
+    with suppress(FileNotFoundError):
+        marks = _marks_and_drafts(folder, run)
+        return [turn for turn, path in marks if path.is_file() and path.read_text() == _signed()]
+    return []
+
+
+def _signed() -> str:
+    return f"{_DONE} by {own_saves._PROCESS}-{os.getpid()}"
 
 
 def _has_marks(folder: Path) -> bool:

@@ -42,3 +42,7 @@ another's. A writer's last report now tells all what it has left (`test_with_no_
 
 **A tester of that fix found** that it failed a save which used to succeed. A restart heard of the set-up's save of `last`, took the job's later file for another run's, and in an outage waited and raised.
 What a worker has heard is now kept apart from what it has left, and can only end a doubt (`test_with_no_store_word_of_an_older_save_holds_up_no_writer`).
+
+A tester of the fix found that `accelerator.save()` in a forked child raised, since it could not ask the store, so that a healthy job ended well without the file. A child no longer asks, and so has no such guard
+(`test_accelerate_saves_in_a_forked_process`). A thread does. The freeze before a rename has `test_a_lone_save_that_freezes_before_its_rename_spoils_no_file_of_the_next_run`, which is expected to fail.
+By reading, a first leader also waits in an outage at a checkpoint that its own script has copied there.

@@ -197,29 +197,18 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | d421f9f: a damaged word may be told of twice | Laxer, and rightly. A step that commits in the new view swaps in a copy of the word, which that view then clears, so two is the most. The old bug gave one every other step, of 20. By reading. |
 | The recipe's fault test demands an update for each step that had a member, where it demanded one for each step | [A frozen worker may have the only batch of an epoch's last step](bugs/the-recipes-test-counts-an-empty-step.md). The count is still exact, and at most three steps may be empty. The resumes run under the same wrapper, to report theirs. Checked by another: laxer only by those steps, and rightly. Every checkpoint's count is still an equality, so an update that is lost in a step with members, or made in one without, fails. It takes `last_step` at its word for up to three steps; the differential oracle judges who may be left out. |
 | 83bfff8: the replicas that are to be refused wait until both have joined | [A close could overtake the other's join](bugs/a-close-overtakes-a-first-workers-join.md). Checked by another, by reading: as strict, with the same 14 cases and assertions. |
-| Expect a next job to be known by all its workers' starts, and by no variable | [The rule has changed](bugs/start-over-lets-a-restart-delete-the-result.md). `RINGSUM_START_OVER=1` and a lone worker that had closed were expected to delete, which was the bug, and now must not. Two next jobs start both other workers, where they started one, and the message is new. Not yet checked by another. |
-| Replace the test of an unasked save with one in real replicas | It saved from a thread that had no ring at all, and so stood for no replica. The new one also has a rename, and files of each replica's own. Not yet checked by another. |
 | Have two tests keep one Collectives, and count only members' saves | A second `Collectives` is now refused, so the short view's test no longer asks for its first sum twice. A joiner now calls its own `save_state`, which is no member's. Checked by another, by reading: as strict. The sleeper must still be given both sums, the first from the record, and every member's save is still counted. |
 | Expect a next job to be known by all its workers' starts, and by no variable | [The rule has changed](bugs/start-over-lets-a-restart-delete-the-result.md). `RINGSUM_START_OVER=1` and a lone worker that had closed were expected to delete, which was the bug, and now must not. Two next jobs start both other workers, where they started one, and the message is new. Checked by another: stricter about every restart. It is laxer only in that a next job must show all its workers, which is the new rule, and three expected failures now pass. |
 | Replace the test of an unasked save with one in real replicas | It saved from a thread that had no ring at all, and so stood for no replica. The new one also has a rename, and files of each replica's own. Checked by another: stricter for a replica, and it must pass. No test now shows that a save from another thread is unfenced. |
-| Have two tests keep one Collectives, and count only members' saves | A second `Collectives` is now refused, so the short view's test no longer asks for its first sum twice. A joiner now calls its own `save_state`, which is no member's. |
 | The simulator's ledger keeps the debts of a worker that stays, when a view announces its damage | [It struck out a debt that was owed](bugs/the-ledger-takes-word-of-damage-for-a-write-off.md). It now demands that such a residual is delivered. Checked by another, by replaying the seed: the checker was wrong. It is laxer only for damage in an attempt that aborted, and stricter otherwise. It did not ask that the norm be NaN, and now does. |
 | A tie of two members beside a silent third keeps both, where it kept one | [The old expectation was the bug](bugs/a-tie-lets-the-wrong-member-go-on.md). Checked by another: as strict. It is still an equality, and the silent member still goes. |
-| The zipped validation may raise, and the validation with a sum of its own validates again on `WorkerMissing` | [Both were expected to fail, and the fix is an error](bugs/a-validation-that-is-dealt-anew-misleads-the-script.md). No wrong pair and the whole count are still demanded. The first is now `test_a_validation_without_a_worker_gives_no_batch_anothers_labels`, with two more cases. Not yet checked by another. |
 | The planted bugs "word of a damaged residual is lost with an eviction" and "a leaver goes before it hears of damage in its flush" are gone | Both escape [now that a frame names every worker](bugs/a-damaged-residual-goes-unannounced.md): their scripts hid one's loss behind another's, and the others now announce it. The scripts and the code that they undid stay. Checked by another: **weaker**, since no test guarded those two lines, which matter when the others are lost too. Both are planted again, and a unit test catches each. |
-| A stream that resumes with batches of 3, after two of 2, has three batches left to count as lost, where it had two | The test held [the bug](bugs/a-resize-with-another-batch-size.md): passing over two batches of 3 skipped two samples that had never counted. It is still an equality. |
-| The script that logs the loader's epoch is run from its start, and may be refused before any step | It was expected to fail. An error in place of a silent loss now passes, and an epoch without batches still fails. The form that [is still open](bugs/a-logged-epoch-loses-an-epoch.md) keeps its mark. |
 | In `a_stalled_writer_calls_save_pretrained` a successor's `on_save` of step 1 returns at once | [It is now run again](bugs/what-a-callback-exports-is-not-confirmed.md), and would have played the stalled writer's part too, and killed the last worker. The stall, the late write and the check are the same. Checked by a tester of the fix: as strict. It still fails with the fence of `save_pretrained` taken out. |
-| The check of the promises no longer excuses a `lost` that is two batches short for a sampler of one's own | Stricter: [that is fixed](bugs/lost-understates.md). |
-| The check of saves gives its script with files of its own `RINGSUM_START_OVER=always`, where it gave `1` | That is [the new name](bugs/a-restart-inherits-leave-to-start-over.md) of what it had: leave that outlasts a requeue. Not yet checked by another. |
 | The next run's rename, in `test_with_no_store_a_run_replaces_its_own_saves_and_waits_at_others`, is made in another thread | It failed 12 times of 12 after `test_leaders_own_saves.py` in one process, whose leader still watched the main thread and took that rename for its own. No assertion has changed. Checked by another: as strict, and it fails if a writer no longer doubts another's file. The system was not at fault: a rename by a leader's thread is that process's own, and a real next run is another process. The old form fails after any leader on the main thread, and the new one does not. |
 | 435905a: the simulator's excuses for a worker that ends over other bits | Checked by another. That for being outvoted is stricter: a healthy member may no longer lose a tie. The new one for a deadlock was **too wide**: two wrong rings at any time in the past would do. They must now be wrong about the run's last round. |
 | A tie's view is expected to say `Tied`, and the simulator excuses a deadlock after one wrong result if no two of that ring are left | [The rule has changed](bugs/a-tie-lets-the-wrong-member-go-on.md). The equalities stay. The two wrong rings need no longer be consecutive, since a retry may be put off. Checked by another, by reading: the equalities are as strict, and the ledger is stricter. The excuse is wider only as the rule is, and still needs a wrong result in the run's last round, so no healthy job is excused. |
 | ef725a7: the codec's tests of feedback and spikes run in two steady states | Checked by another, by reading: stricter. The second state is the old one, at the same 300 steps, and no limit changed. Its new test across step 100 was split in a6d431e, and the half with a view change stops at its expected failure, so the cases after that one do not run. |
-| The simulator's ledger keeps the debts of a worker that stays, when a view announces its damage | [It struck out a debt that was owed](bugs/the-ledger-takes-word-of-damage-for-a-write-off.md). It now demands that such a residual is delivered. **Not yet checked by another.** |
-| A tie of two members beside a silent third keeps both, where it kept one | [The old expectation was the bug](bugs/a-tie-lets-the-wrong-member-go-on.md). **Not yet checked by another.** |
 | The zipped validation may raise, and the validation with a sum of its own validates again on `WorkerMissing` | [Both were expected to fail, and the fix is an error](bugs/a-validation-that-is-dealt-anew-misleads-the-script.md). No wrong pair and the whole count are still demanded. The first is now `test_a_validation_without_a_worker_gives_no_batch_anothers_labels`, with two more cases. Checked by another: as strict about wrong answers, and laxer in that an error passes. It also demands that a healthy `zip` works. It did not show that an unrelated sum ended the job, which now has a test. |
-| The planted bugs "word of a damaged residual is lost with an eviction" and "a leaver goes before it hears of damage in its flush" are gone | Both escape [now that a frame names every worker](bugs/a-damaged-residual-goes-unannounced.md): their scripts hid one's loss behind another's, and the others now announce it. The scripts and the code that they undid stay. **Not yet checked by another.** |
 | A stream that resumes with batches of 3, after two of 2, has three batches left to count as lost, where it had two | The test held [the bug](bugs/a-resize-with-another-batch-size.md): passing over two batches of 3 skipped two samples that had never counted. It is still an equality. Checked by another: as strict, and right. Four samples had counted, so only one batch of 3 may be passed over, and three of four are left. |
 | The script that logs the loader's epoch is run from its start, and may be refused before any step | It was expected to fail. An error in place of a silent loss now passes, and an epoch without batches still fails. The form that [is still open](bugs/a-logged-epoch-loses-an-epoch.md) keeps its mark. Checked by another: laxer only by that refusal, which must name the line and come before any update. Other tests demand that `range(loader.epoch, n)` is not refused. |
 | The check of the promises no longer excuses a `lost` that is two batches short for a sampler of one's own | Stricter: [that is fixed](bugs/lost-understates.md). Checked by another, by reading: it only removes an excuse. |

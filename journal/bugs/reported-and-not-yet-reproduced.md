@@ -6,3 +6,23 @@ that were listed here now have files of their own.
 - One run under random faults raised `CallMismatch` in a script that makes the same calls everywhere. Several causes of a false mismatch have
   been fixed since, as in [a save](a-save-raises-a-false-mismatch.md) and [a replay](a-replay-skips-a-save-of-one-other.md), but none is shown to be that one.
 - [A joiner once had no state for 120 s](a-joiner-had-no-state.md).
+
+Seen once each, on a machine that was far overloaded:
+
+- `test_the_ring_waits_once_a_late_worker_has_no_room_for_more_steps` evicted its late worker as silent. It then passed 18 times on two busy cores.
+- `test_a_death_is_noticed_and_frees_the_residual_though_a_child_lives` found the dead worker's file still locked.
+- A first worker that was frozen for 9 s was not evicted. The result was right.
+- A test of replicas with a collective in every step never ended. It was rewritten, and not traced.
+
+Leads of the testers, from reading. None has been run:
+
+- SpeechBrain's `avg_train_loss` includes spare batches, and `InputNormalization` may be skewed if a worker dies between its three sums.
+- A loop that stops at `len(loader)` drops the samples that were dealt again, and does not log them.
+- A void step may wipe gradients that were accumulated without `no_sync()`.
+- A restart may lack Lightning's pending `should_stop`.
+- A restart that takes a save over in an earlier epoch's turn would write that turn's variables.
+- A restart reads the set-up's notes from one member, which may lag.
+- A `set_epoch` that rewinds an open pass, and a resize of a loader with neither `batch_size` nor `len()`.
+- A folder that is copied with `cp -L` in the middle of a switch may bar later merges.
+- A lone tool in a worker's environment waits and raises at a deletion if the store has lost word of the starts.
+- `state_dict()` after an interrupted copy of a list of arrays.

@@ -1,5 +1,7 @@
 # A SpeechBrain restart died as it removed a scratch folder
 
+**Fixed.** Found by the suite, and traced by a tester of that fix.
+
 **How it showed.** An existing test hung: the restarted rank 0 raised `Directory not empty`. It came with the copy of recoverables that have savers of their own.
 
 **Cause.** Such a recoverable is loaded through a file in a temporary folder. A restart's set-up may not delete what looks like a checkpoint, is newer than

@@ -386,3 +386,44 @@ P90 (kills and freezes), P96 (`status`), P97 (forged records and one drill), P99
 
 Nothing here tested a power cut, a real NFS, cuts under PyTorch, a GPU or a ring of over 18. The plants were not run again. `talk` was shown to fail: without its `begin_step()` it catches finding 4.
 No rule of the earlier checkers changed.
+
+## 2027-01-06, briefly at f35c0ba
+
+64 runs, 1,387 faults and 11,524 steps in under five minutes, with up to 20 jobs on 14 cores: 6 of `sum`, 18 of `talk`, 12 of `training`, 17 of `saves` and 11 of `scenes`.
+Seeds were drawn from 500693098 on, and for 14 runs of `talk` from 505662810 on. That is under a third of the last check. No record had a wrong sum, gradient or answer, or a lost save.
+
+**One run failed:** `sum` 500693104, on P25, "w5 was written off at step 93 with a good disk". It is no known issue, and by its record it is the checker's mistake. The disk was not good: the fault `twin` had emptied it
+under a frozen w5. That process woke, kept its name, and was killed, so its residual was rightly written off, aloud. The checker looks only 15 s back for such a cause, and this one was 38 s old, since no process of the run,
+the harness included, recorded anything for 32 s. The machine seems to have stalled, or its clock to have jumped. The seed was not run again, and the rule is unchanged.
+
+Known issues that showed: a worker came back too late and failed aloud (X14; P36, P60, P65, P83), a job that writes its own files exited 70 (P60), a stream or a sampler of a script's own missed or repeated samples (P74),
+and a last epoch of Lightning's or Trainer's lacked what faults had cost (P84).
+
+### The 39 promises that were broken
+
+The fixes' tests were read from the full CI of 95ef291, which has the same code: 2,236 Python tests passed, and 58 failed as expected. The findings' own scripts were not run again.
+All nine findings have a fix whose tests pass. Finding 4 is still open for a restart that outlives all the others.
+
+| now hold (4) | by |
+|---|---|
+| P3, P26 | `test_damage_to_two_workers_is_announced_for_both_though_one_is_lost` and `a_worker_brings_in_no_residual_that_is_not_owed`, whose failure was the simulator's mistake. P23 and P26 held in these runs. X3 and X4 stand. |
+| P58 | `test_a_restart_that_has_found_its_job_waits_for_no_second_set_up`, and these runs |
+| P94 | `tests/test_overlapping_launches.py`, and these runs |
+
+| still broken (35) | by, in the README's known issues unless it says otherwise |
+|---|---|
+| P6, P7, P46, P52 | untracked variables, sums divided by `world_size`, and the rest of finding 4 |
+| P8, P59, P60, P87, P91 | a restart that deletes saves, a script's own files and exports, and a replaced run that cannot reach the store |
+| P53, P56 | the rest of finding 4, and a call that is taken for the repeat of an interrupted one |
+| P1, P13, P41 | two runs at once after the store forgets |
+| P4, P35, P37 | jobs that end after the store forgets, or with the last holder of an answer |
+| P36, P65, P66, P83, P85 | workers that come back at the end, or with a copy from a later epoch or from inside a step; clones; exports that are left to rank 0. `autograd.grad` in a replay is fixed. |
+| P38 | a member that cannot be heard may evict healthy ones |
+| P71 | an epoch counter of the script's own, a save after a `break`, a warm start |
+| P74, P76, P77, P79 | streams and samplers of a script's own |
+| P84, P86 | the last epoch under Lightning and Trainer; a validation under Accelerate and Fabric |
+| P89, P92 | what a replica's script reads from `RANK` |
+| P40, P57 | as worded, and on purpose. They are not among the known issues. |
+| P78 | the last check's step of 9 samples. It did not come again in 12 runs, but I found no fix, test or known issue for it. |
+
+The plants were not run, and no rule of a checker changed for these runs. What the last check did not cover, this one did not either.

@@ -242,3 +242,17 @@ def test_a_restart_that_the_store_refuses_deletes_no_save(job, group, out):
     clear = "shutil.rmtree('.', ignore_errors=True)"
     assert "JoinError" in errors_of(job.coordinator.url, out, clear, **env)
     assert contents(out) == {"best.pt": "1"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a scratch folder")
+def test_a_restart_spares_a_checkpoint_that_has_replaced_a_file_that_it_made(job, out):
+    rings, (group,) = start(job, 1)
+    job.step(rings)
+    group.barrier()
+    stage = "os.mkdir('new'); open('new/last.pt', 'w').close(); print(); input(); "
+    with restart(job.coordinator.url, out, f"{stage}shutil.rmtree('new', True)") as late:
+        late.stdout.readline()
+        with zipfile.ZipFile(out / "new/last.pt", "w") as archive:
+            archive.writestr("last/data.pkl", "1")
+        late.communicate("\n")
+    assert (out / "new/last.pt").exists()

@@ -46,3 +46,6 @@ What a worker has heard is now kept apart from what it has left, and can only en
 A tester of the fix found that `accelerator.save()` in a forked child raised, since it could not ask the store, so that a healthy job ended well without the file. A child no longer asks, and so has no such guard
 (`test_accelerate_saves_in_a_forked_process`). A thread does. The freeze before a rename has `test_a_lone_save_that_freezes_before_its_rename_spoils_no_file_of_the_next_run`, which is expected to fail.
 By reading, a first leader also waits in an outage at a checkpoint that its own script has copied there.
+
+In a forked child `accelerator.save()` and `save_pretrained` held, but [`save_model()` raises](save-model-raises-in-a-forked-child.md).
+Keeping what was heard apart was attacked with a pause, a kill and an outage, and the save went through. By reading only, a leader's own rename waits in an outage if it once saved that name, and another has since.

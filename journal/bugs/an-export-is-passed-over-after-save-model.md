@@ -11,3 +11,5 @@
 **Test.** `test_save_pretrained_writes_where_a_saved_model_was_moved_copied_or_linked`.
 
 **Cost.** A mark holds a few more bytes.
+
+**Attacked.** Exports into a copy, and into that once moved, held, as did five sharded exports of three sizes over each other. [`save_model()` itself has this bug](save-model-is-passed-over-in-a-moved-folder.md).

@@ -13,3 +13,5 @@ the job, and was not written by its own `torch.save`. This file was such a one's
 `test_a_speechbrain_restart_removes_its_scratch_files`.
 
 **Cost.** None. What the job has confirmed as saved is still spared, wherever it is.
+
+**Attacked.** [The job's own folder can pass for a scratch folder](a-jobs-folder-passes-for-a-scratch-folder.md).

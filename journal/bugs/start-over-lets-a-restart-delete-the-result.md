@@ -38,3 +38,5 @@ writes nothing (`test_a_restart_is_no_new_program_for_a_store_that_knows_only_of
 **A tester of that fix found** the same loss with no restart of the store: it had noted a tool, and was paused for the worker's own import. A restart after the end then passed for a new script, and deleted the result.
 A worker whose start went unanswered now tells the store once it has joined (`test_a_worker_whose_start_the_store_missed_says_what_it_runs_once_it_has_joined`), which costs it one read and one write.
 By reading, and not shown: that word is lost too if the store fails again just then, and a tool that starts while the store is empty, before a member has put the view back, also counts as the worker's program.
+
+That fix was attacked with a store that was down or paused at the import, and with a fork before the join. Each time a lone restart spared the result, and next jobs of the same script and of another cleared it.

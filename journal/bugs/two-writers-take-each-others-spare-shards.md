@@ -12,3 +12,5 @@ With renames in a chosen order, one that died left an index whose shards were go
 **Test.** `test_rank_0_and_the_leader_may_write_the_same_shards_at_once`.
 
 **Cost.** If one of the two dies, its spares stay until the next save there.
+
+**Attacked** by reading, and by five sharded exports of one writer in one turn, which left no spare. Nothing was found.

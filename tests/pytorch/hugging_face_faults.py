@@ -554,6 +554,20 @@ def save_pretrained_follows_save_model_under_another_name():
     assert [*map(steps_in, names)] == [7, 7, 7]
 
 
+def save_model_follows_two_under_another_name():
+    def work():
+        trainer = trainer_with(max_steps=2, save_strategy="no")
+        trainer.train()
+        trainer.save_model("first")
+        trainer.save_model("first")
+        os.rename("first", "final")
+        trainer.accelerator.unwrap_model(trainer.model).weight.data.fill_(7)
+        trainer.save_model("final")
+
+    run(work, 1)
+    Path("steps").write_text(str(steps_in("final")))
+
+
 def accelerate_saves_in_a_child():
     def work():
         accelerator, _, steps = accelerated()

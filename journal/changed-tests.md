@@ -214,4 +214,4 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | The check of the promises no longer excuses a `lost` that is two batches short for a sampler of one's own | Stricter: [that is fixed](bugs/lost-understates.md). Checked by another, by reading: it only removes an excuse. |
 | The check of saves gives its script with files of its own `RINGSUM_START_OVER=always`, where it gave `1` | That is [the new name](bugs/a-restart-inherits-leave-to-start-over.md) of what it had: leave that outlasts a requeue. Checked by another: as strict, since `always` does just what `1` did, and no rule changed. A run with 4 requeues broke none. |
 | 9be2189, 1361039: `pause_lightning` and its pause | Checked by another: as strict. They add a collective to each batch, and make sure that the copy comes before the forward pass. |
-| `test_a_copy_inside_a_step_follows_a_checkpoint_that_found_no_better_score` loses its xfail mark, and its excuse for a `CallMismatch` | It passes now. A new xfail shows what is left. |
+| `test_a_copy_inside_a_step_follows_a_checkpoint_that_found_no_better_score` loses its xfail mark, and its excuse for a `CallMismatch` | It passes now. A new xfail shows what is left. | Checked by another: stricter. It has the same workload, with a score that is always zero, and all three workers must now exit 0. Only the new case has the excuse. |

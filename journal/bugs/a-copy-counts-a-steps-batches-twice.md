@@ -19,3 +19,5 @@ again when the step's last backward pass ends, or in `replay()`. A copy is writt
 **Attacked.** A tester of this fix found the bug in a restart too, which applied its copy at the first gradient. With activation checkpointing, the rest of that pass
 counted once more, silently. A restart now loads the state again as well, at the same cost: `test_a_restart_does_not_count_a_recomputed_forward_pass_twice`.
 Pauses held with recomputed activations, with a sharded average in `also=`, and under Trainer with accumulation. SpeechBrain's met [another bug](speechbrain-copy-moves-the-count-of-batches.md).
+
+Another tester attacked the restart's second load, in six jobs with kills of rank 0 or 1: a tracked average, a dict, a count in a gradient's hook, and `replay()`. Nothing was found.

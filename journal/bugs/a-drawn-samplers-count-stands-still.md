@@ -15,3 +15,5 @@ it trained on 64 samples of 96, and nothing was said.
 
 **Open.** State in a list or a global is not seen (`test_a_sampler_with_a_cursor_in_a_list_is_refused`). A list also changes when it is shuffled in place,
 or caches the last pass as Lightning's does, and those are sound. Drawing all earlier passes in the child would be exact, at a cost that grows with the epoch. That was not tried.
+
+**Attacked.** Samplers that shuffle lists in place, or count within a pass, were rightly accepted. [A cursor that is no plain integer](a-drawn-samplers-float-stands-still.md) still stands still.

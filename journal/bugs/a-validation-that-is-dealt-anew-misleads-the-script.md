@@ -50,3 +50,5 @@ sum under `no_grad()` before its next step or save, and catches nothing. While a
 A tester of this fix found that at first any sum raised. One kill in a validation then ended, before its save, a job that summed its training loss or had set `set_trigger()` (P83).
 The error is now kept to sums with gradients off: `test_a_loss_in_a_validation_ends_no_job_that_then_sums_a_flag_or_its_training_loss`.
 A validation's total that is summed with gradients on makes the same call as that loss, and is **given up**: `test_a_validations_total_that_is_summed_with_gradients_on_has_no_batch_twice`.
+
+Another tester tried that narrowing with `dist.all_reduce`, `reduce` and `collectives.sum`, under `no_grad()` and `inference_mode()`. In all six jobs the flag and the training loss passed, the total raised, and the next validation was right.

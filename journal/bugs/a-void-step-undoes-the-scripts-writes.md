@@ -22,3 +22,5 @@ or from a compiled part that the script calls itself: use `model.call` for those
 **Attack.** A tester of this fix found that it ended every job of nine workers or more that checkpoints a layer with buffers *selectively*, in its first step and with no fault. The hooks run only in
 the second pass, and PyTorch refuses operations that the first did not make. They now run outside all dispatch modes: `test_a_layer_that_is_watched_may_be_checkpointed_selectively`.
 With the hooks forced on in three workers, BatchNorm matched a plain reference: with spectral norm, with both other kinds of checkpointing, and with the layer, model or wrapper compiled, in one graph each.
+
+Another tester ran nine workers with no fault. With selective checkpointing, also under `FlopCounterMode`, the weights had the sum that they have without it. Nothing was found.

@@ -22,3 +22,5 @@ Healthy jobs left the same 191 checkpoints as DDP, over 12 callbacks and 3 setti
 job has looked, and the worker does not. If the script makes a collective in those batches too, as by `sync_dist`, that worker raises `CallMismatch`. Nothing is lost.
 Never looking inside a step would end this, but that is where Lightning sees the score of a validation that followed the step, so best checkpoints would be missed.
 `test_a_copy_inside_a_step_follows_a_checkpoint_that_was_saved_inside_it` is expected to fail.
+
+**Attacked again.** Eight jobs with accumulation paused rank 0 or 2, or killed rank 0, with and without `monitor`. All 37 checkpoints had the weights and the optimizer's count of their step.

@@ -12,3 +12,5 @@ Its loader sets `brain.step`, by which `fit_batch` tells a step's last batch, an
 **Test.** `test_a_copy_leaves_speechbrains_count_of_a_steps_batches_alone`.
 
 **Cost.** None.
+
+**Attacked.** Only by reading it. Nothing was found.

@@ -13,3 +13,5 @@ of 60, and the third raised `CallMismatch`. With even shards, or fixed ones of t
 **Test.** `trainer_evaluates_all_of_a_stream_that_shards_itself` and `trainer_trains_on_without_a_ranks_shard`, in `tests/pytorch/own_loaders.py`.
 
 **Cost.** More workers do not make such a stream's evaluation faster. A model whose evaluation was skipped cannot become the best.
+
+**Attacked.** Four jobs lost a rank in an evaluation, with early stopping, a plateau scheduler and `load_best_model_at_end`. With a restart, all had one history and the right scores. Without one, they kept the best and the newest checkpoint, and raised `Unfinished`. Nothing was found.

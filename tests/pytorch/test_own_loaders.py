@@ -144,3 +144,16 @@ def test_a_sampler_that_goes_by_a_count_and_a_generator_is_refused(cut):
 def test_a_sampler_with_a_cursor_in_a_list_is_refused():
     with pytest.raises(Unsupported, match="out of step"):
         agreed(lambda: Rotating([0]), "accelerate")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it sees only some integers")
+@pytest.mark.parametrize("start", [float, torch.tensor])
+def test_a_sampler_with_a_cursor_that_is_no_plain_integer_is_refused(start):
+    class Moving(Rotating):
+        def __iter__(self):
+            self.cursors = (self.cursors + 2) % 8
+            at = 90 + int(self.cursors)
+            return iter(random.sample([*range(90), at, at + 1], 92))
+
+    with pytest.raises(Unsupported, match="out of step"):
+        agreed(lambda: Moving(start(0)), "accelerate")

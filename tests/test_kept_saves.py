@@ -244,7 +244,6 @@ def test_a_restart_that_the_store_refuses_deletes_no_save(job, group, out):
     assert contents(out) == {"best.pt": "1"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a scratch folder")
 def test_a_restart_spares_a_checkpoint_that_has_replaced_a_file_that_it_made(job, out):
     rings, (group,) = start(job, 1)
     job.step(rings)

@@ -1,12 +1,12 @@
 # A restart takes the job's folder for a scratch folder, and deletes a checkpoint there
 
-**Open**. It came with [the fix for scratch folders](speechbrain-restart-dies-on-a-scratch-folder.md), and a tester of that fix found it.
+**Fixed.** It came with [the fix for scratch folders](speechbrain-restart-dies-on-a-scratch-folder.md), and a tester of that fix found it.
 
 **How it showed.** A restarted rank 0 made `out`, which was not there yet, and copied a file to `out/model.pt`. The live worker then wrote its own checkpoint under that name, not with `save`.
 The restart's `rmtree` deleted it, 3 times of 3. It is spared if the folder was there before, and without that fix.
 
 **Cause.** `_is_scripts_checkpoint` goes by the names that this process has made, though another may have written there since.
 
-**Against the old bug.** It is far rarer, but worse in kind: that one left temporary files behind. Excusing only folders from `tempfile.mkdtemp` should end both.
+**Fix.** Only a folder from `tempfile.mkdtemp` is excused, whose name no other process knows. Nobody has attacked this yet.
 
-**Test.** `test_a_restart_spares_a_checkpoint_that_has_replaced_a_file_that_it_made` is expected to fail.
+**Test.** `test_a_restart_spares_a_checkpoint_that_has_replaced_a_file_that_it_made`.

@@ -6,4 +6,4 @@
 
 **Cause.** Unlike `accelerator.save()`, `LoneSaves.save` uses the ring without asking whether this is the process that joined it.
 
-**Test.** None yet.
+**Test.** `test_accelerate_saves_a_model_in_a_forked_process` is expected to fail.

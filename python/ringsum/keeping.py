@@ -41,7 +41,7 @@ _SKEW_SECONDS = 1.0
 _TICK_SECONDS = 0.01
 """By which a file's time may lag the clock."""
 _EVENTS = frozenset({"open", "os.truncate", "os.remove", "os.rename", "os.mkdir", "os.rmdir"})
-_EVENTS |= {"os.system", "subprocess.Popen"}
+_EVENTS |= {"os.system", "subprocess.Popen", "tempfile.mkdtemp"}
 _SUFFIXES = frozenset({".pt", ".pth", ".ckpt", ".safetensors", ".distcp"})
 _DRAFT = re.compile(r"\.ringsum-[\w-]+\.(draft|switch|kept)")
 _NO_ANSWER = ConnectionError, PermissionError
@@ -198,6 +198,8 @@ class _Keeper:
         self._began: float | None = None
         self._written: set[Path] = set()
         """By this process, with `torch.save` or a rename."""
+        self._scratch: set[Path] = set()
+        """Folders whose names no other process knows."""
         self._made: set[Path] = set()
         """By this process, where nothing was."""
         self._asked_at = self._answered_at = 0.0
@@ -265,6 +267,8 @@ class _Keeper:
             self._check_program(given[1], given[2])
         elif event in ("os.remove", "os.rmdir"):
             self._check("delete", *given)
+        elif event == "tempfile.mkdtemp":
+            return self._scratch.add(_entry(os.fsdecode(given[0])))
         elif event == "os.mkdir":
             self._note_made(given[0], given[2])
         elif event == "os.rename":
@@ -398,7 +402,7 @@ class _Keeper:
         """One that it wrote itself, once the job was training. Only its writer knew its name."""
         if self._began is None or path in self._written or path.is_symlink():
             return False
-        if self._made >= {path, path.parent}:  # A scratch folder's.
+        if path in self._made and path.parent in self._scratch:
             return False
         with suppress(OSError):
             return path.stat().st_mtime > self._began - _TICK_SECONDS and is_checkpoint(path)

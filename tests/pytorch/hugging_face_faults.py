@@ -580,6 +580,17 @@ def accelerate_saves_in_a_child():
     assert torch.load("one") == 1
 
 
+def accelerate_saves_a_model_in_a_child():
+    def work():
+        accelerator, model, steps = accelerated()
+        next(steps)
+        fork = multiprocessing.get_context("fork")
+        (child := fork.Process(None, accelerator.save_model, args=(model, "final"))).start()
+        child.join()
+
+    run(work, 1)
+
+
 def a_lone_save_freezes_after_the_stores_answer():
     """The next run begins just then, and saves step 100."""
 

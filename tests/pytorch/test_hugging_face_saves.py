@@ -133,11 +133,17 @@ def test_save_pretrained_writes_where_a_saved_model_was_moved_copied_or_linked(r
     run("save_pretrained_follows_save_model_under_another_name")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="turns go by the name")
 def test_save_model_writes_where_a_model_that_was_saved_twice_was_moved(run, tmp_path):
     run("save_model_follows_two_under_another_name")
     if (tmp_path / "steps").read_text() != "7":
         pytest.fail("the job succeeded, and the folder holds the earlier model")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a child has no ring")
+def test_accelerate_saves_a_model_in_a_forked_process(run, tmp_path):
+    run("accelerate_saves_a_model_in_a_child")
+    if not any(tmp_path.glob("final/*.safetensors")):
+        pytest.fail("the job succeeded, and the model is missing")
 
 
 def test_accelerate_saves_in_a_forked_process(run):

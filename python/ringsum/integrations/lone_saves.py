@@ -107,7 +107,8 @@ class LoneSaves:
         job.withdraw_result()
         if job.writes_unasked():
             with alone():
-                request.is_written = write_into(Path(folder), turn, write)
+                ours = max([turn, *_done_here(Path(folder), self._run)])  # As in `export`.
+                request.is_written = write_into(Path(folder), ours, write)
         return request.is_written
 
     def export(self, write: Callable[[str], object], folder: str) -> None:

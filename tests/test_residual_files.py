@@ -190,3 +190,17 @@ def test_damage_to_two_workers_is_announced_for_both_though_one_is_lost(job: Job
     assert "w0" in names
     if "w1" not in names:
         pytest.fail("no write-off names the lost worker")
+
+
+@pytest.mark.parametrize(
+    "mistake", [{"bits": 32}, {"shapes": {"w": (1000,)}}, {"shapes": {"w": (900_000,)}}], ids=str
+)
+def test_a_restart_that_is_refused_leaves_the_residual_to_the_next(job: Job, mistake: dict) -> None:
+    rings = job.found(3, SHAPES)
+    job.step(rings)
+    residual, files = bits_of(rings[1].residuals()), {*job.state_dir.iterdir()}
+    crash(rings[1])
+    with pytest.raises(ringsum.JoinError):
+        job.join("w1", workers=3, **{"shapes": SHAPES, **mistake})
+    until(lambda: {*job.state_dir.iterdir()} == files)
+    assert bits_of(job.join("w1", SHAPES, workers=3).residuals()) == residual

@@ -13,12 +13,17 @@ pub struct Backing {
     path: PathBuf,
     /// Where the file is until we are sure that the name is ours.
     draft: Option<PathBuf>,
+    /// It held something when we came. That may be the residual of a worker with other tensors,
+    /// which the job still wants if it refuses us.
+    was_found: bool,
 }
 
 impl Backing {
     /// Fails with `ResourceBusy` if the file `is_anothers`, which is told whether a process holds it.
     pub fn open(path: PathBuf, is_anothers: impl Fn(&File, bool) -> bool) -> io::Result<Self> {
-        let mut backing = Self { file: open_ours(&path)?, path, draft: None };
+        let file = open_ours(&path)?;
+        let was_found = file.metadata()?.len() > 0;
+        let mut backing = Self { file, path, draft: None, was_found };
         let locked = backing.file.try_lock();
         if is_anothers(&backing.file, matches!(locked, Err(TryLockError::WouldBlock))) {
             return Err(ErrorKind::ResourceBusy.into());
@@ -39,8 +44,13 @@ impl Backing {
         Ok(backing)
     }
 
-    pub fn map(&self, len: usize) -> io::Result<Floats> {
+    pub fn map(&mut self, len: usize) -> io::Result<Floats> {
         let found = self.file.metadata()?.len();
+        // Another model's file stays whole until we are admitted, if there is room for both.
+        let is_anothers = self.draft.is_none() && found > 0 && found != 4 * len as u64;
+        if is_anothers && let Ok(floats) = self.map_beside(len) {
+            return Ok(floats);
+        }
         // A larger model's file is cut down, so that the seal's page ends it.
         if found > 4 * len as u64 {
             self.file.set_len(4 * len as u64)?;
@@ -51,6 +61,19 @@ impl Backing {
                 _ = fs::remove_file(&self.path);
             }
         })
+    }
+
+    fn map_beside(&mut self, len: usize) -> io::Result<Floats> {
+        let (draft, file) = create_beside(&self.path)?;
+        let beside = Self { file, path: self.path.clone(), draft: Some(draft), was_found: true };
+        beside.file.lock()?;
+        let floats = Floats::in_file(&beside.file, len)?;
+        *self = beside;
+        Ok(floats)
+    }
+
+    pub fn was_found(&self) -> bool {
+        self.was_found
     }
 
     /// Takes the file's name over from the earlier life that still held it when we started.

@@ -74,7 +74,7 @@ impl Residual {
         let open = |suffix| Slot::open(home, suffix, codec);
         let first = open("0")?;
         let second = open("1").inspect_err(|_| {
-            if first.stamp().is_none() {
+            if first.is_blank() {
                 first.remove();
             }
         })?;
@@ -249,9 +249,9 @@ impl Residual {
 }
 
 impl Drop for Residual {
-    /// A worker that never got into its job leaves nothing behind.
+    /// A worker that never got into its job leaves nothing of its own behind.
     fn drop(&mut self) {
-        if self.slots.iter().all(|slot| slot.stamp().is_none()) {
+        if self.slots.iter().all(Slot::is_blank) {
             self.remove_files();
         }
     }

@@ -72,8 +72,8 @@ impl Slot {
             theirs != store && (is_held || is_another_live_store(url.trim_end_matches('\0'), ours))
         };
         let backing = home.path(suffix).map(|path| Backing::open(path, is_anothers));
-        let backing = backing.transpose()?;
-        let floats = match &backing {
+        let mut backing = backing.transpose()?;
+        let floats = match &mut backing {
             Some(backing) => backing.map(len)?,
             None => Floats::zeroed(len)?,
         };
@@ -201,6 +201,11 @@ impl Slot {
 
     pub fn unlock(&self) {
         self.backing.iter().for_each(Backing::unlock);
+    }
+
+    /// Whether this process made the file, and has sealed nothing in it.
+    pub fn is_blank(&self) -> bool {
+        self.stamp().is_none() && !self.backing.as_ref().is_some_and(Backing::was_found)
     }
 
     /// Removes the file, unless a later life has taken its name over. The mapping stays usable.

@@ -45,3 +45,20 @@ def test_a_doubted_view_from_before_the_first_step_holds_a_restart_once_its_memb
         store.restore()
         observer = ringsum._core.Observer(store.url, "default", None)
         until(lambda: observer.yet_to_start(["w1"], "") == "w1")
+
+
+def test_a_doubted_view_of_another_run_does_not_clear_a_run_to_save(job, monkeypatch):
+    """Its writer then looks at the disk, as in an outage."""
+    monkeypatch.setenv("SLURM_RESTART_COUNT", "0")
+    with contextlib.closing(Site(None)) as site:
+        (store := EtcdStore(site)).start()
+        (old,), _ = start(job, 1, coordinator=store.url)
+        crash(old)
+        monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
+        (new,), _ = start(job, 1, coordinator=store.url)
+        until(old._core.is_replaced)
+        crash(new)
+        store.back_up()
+        store.restore()
+        until(lambda: new._core.is_replaced() is False)
+        assert all(old._core.is_replaced() is None for _ in range(3))

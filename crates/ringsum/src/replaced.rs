@@ -12,7 +12,7 @@ use crate::registry::Registry;
 /// The caller decides whether to ask again.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
-/// `None` if the store has not answered.
+/// `None` if the store has not answered, or cannot vouch for another run that it holds.
 pub fn is_replaced(config: &Config, run: u64, launch: Launch) -> Option<bool> {
     let asking = async {
         let registry = Registry::open(&config.coordinator, &config.job, &config.secret).ok()?;
@@ -20,7 +20,8 @@ pub fn is_replaced(config: &Config, run: u64, launch: Launch) -> Option<bool> {
         match registry.inspect_view().await {
             // A store that has come back old may hold an earlier run.
             Ok(Stored { view, may_be_rolled_back, .. }) => {
-                Some(!may_be_rolled_back && view.is_some_and(|view| view.run != run))
+                let is_another = view.is_some_and(|view| view.run != run);
+                (!(is_another && may_be_rolled_back)).then_some(is_another)
             }
             Err(StoreError::Denied(_)) => {
                 registry.is_requeued_under_another_secret(launch).await.then_some(true)

@@ -421,3 +421,12 @@ def test_from_the_top_of_its_loop_a_restarted_worker_gets_the_answers_of_the_cur
         group, ring = start_again(lambda group: None)
         assert (at_top(group, ring), group.members) == (100 + ring.next_step, ("w1",))
         assert ring.next_step > 0 and not group.is_leader
+
+
+def test_other_calls_may_follow_a_gather_that_was_too_large(job, monkeypatch):
+    monkeypatch.setattr(ringsum.exchanges, "MAX_BYTES", 2000)
+    _, groups = start(job, 3)
+    errors = job.errors(groups, lambda group: group.gather(np.zeros(1000, np.uint8)))
+    assert all("too large" in str(error) for error in errors)
+    assert job.each(groups, lambda group: len(group.gather(np.zeros(10)))) == [3] * 3
+    job.each(groups, lambda group: group.barrier())

@@ -123,7 +123,7 @@ def _repeatable(
         before = self._locate(), self._set_up.cursor
         try:
             return method(self, *args, **kwargs)
-        except (CollectiveTimeout, SaveFailed, WorkerMissing):
+        except (CollectiveTimeout, SaveFailed, WorkerMissing, exchanges.TooLarge):
             raise
         except BaseException:
             self._place, self._set_up.cursor = before
@@ -585,7 +585,7 @@ class Collectives:
         if (ring := self._set_up.ring) is not None and self._is_recalling():
             self._look_for(ring, kind, site)
         if ring is None or self._is_recalling():
-            return self._set_up.recall(kind, site, timeout)
+            return self._set_up.recall(kind, site, timeout).unless_refused()
         wait = Wait(for_behind, timeout, self.quorum_timeout, give_up_after)
         since_top = self._place.since_top
         answer = self._ask(ring, kind, site, data, wait)
@@ -598,7 +598,7 @@ class Collectives:
             self._set_up.note_call(kind, site, answer)
         if self._place.round == 0 or self._is_pinned:
             self._set_up.record(replace(answer, is_in_loop=self._place.since_top is not None))
-        return answer
+        return answer.unless_refused()
 
     def _look_for(self, ring: Ring, kind: str, site: int) -> None:
         """A restart's call is no part of set-up if the others make it in the round of its copy.

@@ -58,6 +58,16 @@ class Answer:
     sites: tuple[int, ...] = ()
     is_in_loop: bool = False
     """In the set-up's log: it came after the top of the loop."""
+    refused_bytes: int = 0
+    """What the parts came to, if that was over `MAX_BYTES`. They are then empty."""
+
+    def unless_refused(self) -> "Answer":
+        if self.refused_bytes:
+            raise TooLarge(
+                f"a {self.kind} of {self.refused_bytes} bytes in all is too large: these "
+                "collectives are for metrics and the like, and every worker gets every part"
+            )
+        return self
 
     def that_are(self, *reasons: Absence) -> tuple[str, ...]:
         return tuple(
@@ -87,10 +97,9 @@ def gather(
     parts = {name: part for name, part in parts.items() if calls[name].kind == kind}
     is_first = 2 * sum(calls[name].is_first for name in parts) > len(parts)
     if (total := sum(lengths[name] for name in parts)) > MAX_BYTES:
-        raise TooLarge(
-            f"a {kind} of {total} bytes in all is too large: these collectives are for metrics "
-            "and the like, and every worker gets every part"
-        )
+        sites = tuple(sorted({calls[name].site for name in parts}))
+        empty = dict.fromkeys(sorted(parts, key=by_number), b"")
+        return Answer(kind, empty, first.missing, is_first, sites, refused_bytes=total), index + 1
 
     missing = first.missing
     while unfinished := [name for name, part in parts.items() if len(part) < lengths[name]]:

@@ -255,3 +255,18 @@ def test_a_restart_spares_a_checkpoint_that_has_replaced_a_file_that_it_made(job
             archive.writestr("last/data.pkl", "1")
         late.communicate("\n")
     assert (out / "new/last.pt").exists()
+
+
+def test_a_restart_may_clear_a_checkpoint_deep_in_its_temporary_folder(job, out):
+    rings, (group,) = start(job, 1)
+    job.step(rings)
+    group.barrier()
+    lines = """
+import tempfile, zipfile
+with tempfile.TemporaryDirectory() as scratch:
+    os.mkdir(f"{scratch}/unpacked")
+    with zipfile.ZipFile(f"{scratch}/unpacked/last.pt", "w") as archive:
+        archive.writestr("last/data.pkl", "1")
+assert not os.path.exists(scratch)
+"""
+    assert "Traceback" not in errors_of(job.coordinator.url, out, lines)

@@ -7,6 +7,8 @@ The restart's `rmtree` deleted it, 3 times of 3. It is spared if the folder was 
 
 **Cause.** `_is_scripts_checkpoint` goes by the names that this process has made, though another may have written there since.
 
-**Fix.** Only a folder from `tempfile.mkdtemp` is excused, whose name no other process knows. Nobody has attacked this yet.
+**Fix.** Only a folder from `tempfile.mkdtemp` is excused, whose name no other process knows.
+
+**A tester of this fix found** that a restart now died on a checkpoint in a subfolder of its temporary folder. That is excused too (`test_a_restart_may_clear_a_checkpoint_deep_in_its_temporary_folder`).
 
 **Test.** `test_a_restart_spares_a_checkpoint_that_has_replaced_a_file_that_it_made`.

@@ -402,7 +402,7 @@ class _Keeper:
         """One that it wrote itself, once the job was training. Only its writer knew its name."""
         if self._began is None or path in self._written or path.is_symlink():
             return False
-        if path in self._made and path.parent in self._scratch:
+        if path in self._made and not self._scratch.isdisjoint(path.parents):
             return False
         with suppress(OSError):
             return path.stat().st_mtime > self._began - _TICK_SECONDS and is_checkpoint(path)

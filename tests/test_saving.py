@@ -343,3 +343,33 @@ def test_a_save_spares_a_checkpoint_in_another_folder_that_its_name_leads_to(job
     (out / "best").symlink_to(earlier)
     group.save(file_of("20"), out / "best")
     assert earlier.read_text() == "9"
+
+
+@pytest.mark.parametrize("merge", [False, True])
+def test_a_folder_is_not_replaced_at_the_cost_of_a_save_deep_inside_it(job, out, merge):
+    _, groups = start(job)
+
+    def save(group, name):
+        def write(draft):
+            Path(draft, "ckpt/model").mkdir(parents=True)
+            Path(draft, "ckpt/model", name).write_text(name)
+
+        group.save(write, out / "run", merge=merge)
+
+    for _ in range(2):
+        job.each(groups, lambda group: save(group, "1"))
+    errors = job.errors(groups, lambda group: save(group, "2"))
+    assert all(isinstance(error, SaveFailed) and "model/1" in str(error) for error in errors)
+    assert contents(out / "run/ckpt") == {"model": {"1": "1"}}
+
+
+def test_a_worker_that_the_job_has_passed_replaces_no_later_save(job, out):
+    """As when each saves on its own SIGTERM, and a skipped worker hears that in an earlier step."""
+    rings, groups = start(job, straggler_wait=0.1)
+    for _ in range(2):
+        job.each(rings[:2], lambda ring: ring.allreduce(gradient(SHAPES)))
+    job.each(groups[:2], lambda group: group.save(file_of("3"), out / "last"))
+    job.each(rings[:2], ringsum.Ring.close)
+    with pytest.raises(SaveFailed, match="has made later steps"):
+        groups[2].save(file_of("1"), out / "last")
+    assert contents(out) == {"last": "3"}

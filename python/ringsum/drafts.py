@@ -14,7 +14,7 @@ import re
 import secrets
 import shutil
 import stat
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -91,11 +91,12 @@ class Draft:
         """A folder may hold more than an earlier save, such as all the run's checkpoints."""
         for source, target in self._moves():
             is_swap = is_folder(source) and target.is_dir()
-            lost = {*dict(switches.entries(target))} - {*os.listdir(source)} if is_swap else set()
+            lost = _lacking(source, target) if is_swap else ()
             if more := sorted(each for each in lost if not _token_in(each, target.name, "draft")):
                 raise FileExistsError(
-                    f"{target} holds {', '.join(more[:3])}, which the new folder lacks. Save "
-                    "under another name, or give merge=True to keep what else is there"
+                    f"{target} holds {', '.join(more[:3])}, which the new folder lacks. Remove "
+                    "that, save under another name, or save to the folder that holds it, with "
+                    "merge=True"
                 )
 
     def fence(self, tokens: Iterable[str]) -> list[Path]:
@@ -198,6 +199,15 @@ class FileDraft(Draft):
             self.new.replace(self.path)
         except OSError:  # A file that is a mount, or a file system with no renames.
             shutil.copyfile(self.new, self.path)
+
+
+def _lacking(new: Path, old: Path) -> Iterator[str]:
+    """The paths inside `old`, at any depth, that `new` does not have."""
+    for name, place in switches.entries(old):
+        if not os.path.lexists(new / name):
+            yield name
+        elif is_folder(place):
+            yield from (os.path.join(name, each) for each in _lacking(new / name, place))
 
 
 def led_to(path: str) -> str:

@@ -35,6 +35,10 @@ PathLike = str | os.PathLike[str]
 _POLL_SECONDS = 10.0
 """While a slow writer is waited for. No other worker can delay a save's stage by more."""
 _INTERRUPTED = "every worker that could have written it was interrupted"
+_BEHIND = (
+    "the job has made later steps without this call, and may have saved them. Call it on every "
+    "worker in the same step. Agree on a signal or a clock first, as by collectives.max()"
+)
 _UNFIT = (
     "only restarted workers are left to write it, whose set-up may have changed the job's state. "
     "Loop over model.steps(), or call model.collectives.begin_step() at the top of the loop"
@@ -122,6 +126,10 @@ class _Change:
                 drafts.delete([*fenced, draft.folder])
             return left
 
+        ring = self.calls._set_up.ring
+        if ring is not None and not self.calls._is_current(ring, self.calls._place.round):
+            self.kept = None
+            raise _Failed(_BEHIND)
         left: replaced.Left = self.on_first(work)
         self.kept = None
         self.note_applied()

@@ -1,0 +1,14 @@
+# A skipped worker that was far behind saved over a later checkpoint
+
+**Fixed.** A tester of the core found it.
+
+**How it showed.** Each worker saved on its own SIGTERM, with no agreement. Two saved step 53 and closed. The third, which the ring had been skipping, then saved step 15 over that. All exited 0.
+Two of four that stalled together, and saved by their clocks, did the same.
+
+**Cause.** A save was refused only if most live workers had passed it by. Nobody asked whether the writer's step was the job's latest.
+
+**Fix.** Just before its rename or removal, the writer fails if it knows of a later step. A job cannot step while all are in a save, so no save that all have called meets this.
+
+**Test.** `test_a_worker_that_the_job_has_passed_replaces_no_later_save`. The finder's script is OK.
+
+**Cost.** Such a save raises `SaveFailed`, even under a name that is free.

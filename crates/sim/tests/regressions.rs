@@ -107,3 +107,9 @@ fn a_rough_schedule_recovers_within_its_bound() {
 fn a_worker_brings_in_no_residual_that_is_not_owed() {
     assert_eq!(sweep(8771065668..8771065669, None, 1, 1).1, []);
 }
+
+/// A tie's retry loses its second member, just as the tie's other side is admitted again.
+#[test]
+fn a_member_that_returns_after_a_retry_cannot_vouch_for_it() {
+    assert_eq!(sweep(5601001244..5601001245, None, 1, 1).1, []);
+}

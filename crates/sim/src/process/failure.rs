@@ -36,7 +36,12 @@ impl Process {
                 rings.iter().any(|&(&ring, wrong)| {
                     let Some(last) = env.checker.view(ring) else { return false };
                     let members = view.members.iter().map(|it| it.worker.incarnation);
-                    let stayed = Vec::from_iter(members.filter(|&it| last.rank_of(it).is_some()));
+                    // One that was out of our last ring has had no part in a retry.
+                    let ours =
+                        env.checker.view(self.ring).filter(|_| self.ring.number > ring.number);
+                    let has_stayed =
+                        |it| [last, ours.unwrap_or(last)].iter().all(|v| v.rank_of(it).is_some());
+                    let stayed = Vec::from_iter(members.filter(|&it| has_stayed(it)));
                     let right = stayed.iter().filter(|it| !wrong.contains(it)).count();
                     (rings.len() > 1 || stayed.len() < 2) && (right < 2 || wrong.len() > 1)
                 })

@@ -24,7 +24,12 @@ from ringsum.integrations.fabric import STATE_KEY, Following
 from ringsum.integrations.job import Job, overriding, received, sendable
 from ringsum.integrations.left_to_rank_0 import watch, watched
 from ringsum.integrations.lightning_checkpoints import Keeper, Requeuing
-from ringsum.integrations.lightning_evaluation import ignore_partial_scores, share_among_the_living
+from ringsum.integrations.lightning_evaluation import (
+    BESTS,
+    ignore_partial_scores,
+    share_among_the_living,
+)
+from ringsum.integrations.lightning_logs import reduce_by_name
 from ringsum.integrations.lightning_names import fabric, pl
 from ringsum.integrations.shares import whole_ones
 from ringsum.torch import DataParallel, Unsupported
@@ -123,6 +128,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             if isinstance(metric, Metric) and metric.dist_sync_fn is None:
                 metric.dist_sync_fn = _gather_metric
         share_among_the_living(trainer, self._job)
+        reduce_by_name(trainer, self._job)
         if trainer.state.fn == TrainerFn.FITTING:
             try:
                 _check(trainer, module)
@@ -521,6 +527,9 @@ class _Callbacks:
                 for each in self._callbacks
                 if isinstance(each, ModelCheckpoint)
             },
+            "shares' bests": [
+                vars(x).get(BESTS, {}) for x in self._trainer.early_stopping_callbacks
+            ],
             "averages": [
                 [each._average_model.state_dict(), each._latest_update_epoch]
                 for each in self._averaging()
@@ -539,6 +548,9 @@ class _Callbacks:
             vars(each).update(saved["unsaved"].get(each.state_key, {}))
             if state := saved["states"].get(each.state_key):
                 each.load_state_dict(received(state))
+        stoppers = self._trainer.early_stopping_callbacks
+        for each, bests in zip(stoppers, saved["shares' bests"], strict=True):
+            vars(each)[BESTS] = dict(bests)
         if state := saved["states"].get("data"):
             self._trainer.datamodule.load_state_dict(received(state))
         checkpoint = self._checkpoint() | received(saved["added"])

@@ -1,12 +1,14 @@
 """Lightning's validation, test and prediction cover every sample, whichever workers are gone."""
 
 import logging
+import math
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
-from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from itertools import islice
 from typing import Any
 
+import torch
 import torch.distributed as dist
 from torch.utils import data
 
@@ -15,6 +17,7 @@ from ringsum.integrations import shares
 from ringsum.integrations.fabric import KNOWN_ORDERS, wrapped_order
 from ringsum.integrations.job import Job, overriding
 from ringsum.integrations.lightning_names import fabric, pl
+from ringsum.integrations.lightning_undoing import Snapshot
 from ringsum.torch.reading import is_stream
 
 logger = logging.getLogger("ringsum")
@@ -26,6 +29,8 @@ _KNOWN_ORDERS = (
     pl.overrides.distributed.UnrepeatedDistributedSamplerWrapper.__iter__,
 )
 _SIZES = ("num_replicas", "world_size")
+BESTS = "_bests_by_share"
+"""On an `EarlyStopping` whose scores differ by worker, each share's best score and wait."""
 _UNCUT = (
     "ranks {} are gone, and the others cannot read their samples from a stream or a sampler that "
     "has fixed its part. Give the evaluation a plain DataLoader"
@@ -43,7 +48,7 @@ def ignore_partial_scores(trainer: pl.Trainer, job: Job) -> None:
 
     def check(stopping: Any, *args: Any) -> None:
         if stopping.monitor not in job.partial_scores:
-            type(stopping)._run_early_stopping_check(stopping, *args)
+            _check_own_share(job, stopping, *args)
 
     def update(usual: Callable[..., None], *args: Any, **kwargs: Any) -> None:
         configs = trainer.lr_scheduler_configs
@@ -59,6 +64,25 @@ def ignore_partial_scores(trainer: pl.Trainer, job: Job) -> None:
     loop._update_learning_rates = partial(update, loop._update_learning_rates)
 
 
+def _check_own_share(job: Job, stopping: Any, trainer: pl.Trainer) -> None:
+    """Without `sync_dist` a score is of this worker's share, and one vote stops all. So it is
+    compared only with that share's best, whoever read it. All know every share's, for a restart."""
+    everyone = [*range(dist.get_world_size())]
+    ranks = vars(trainer.fit_loop.epoch_loop.val_loop).get("_evaluators") or everyone
+    share = f"{ranks.index(dist.get_rank())} of {len(ranks)}" if dist.get_rank() in ranks else ""
+    if bests := vars(stopping).setdefault(BESTS, {}):
+        worst = math.inf if stopping.mode == "min" else -math.inf
+        best, stopping.wait_count = bests.get(share, (worst, 0))
+        stopping.best_score = torch.tensor(best, dtype=stopping.best_score.dtype)
+    type(stopping)._run_early_stopping_check(stopping, trainer)
+    if (score := trainer.callback_metrics.get(stopping.monitor)) is None:
+        return
+    own = share, repr(float(score)), (float(stopping.best_score), stopping.wait_count)
+    parts = job.collectives.gather_objects(own, what="best scores").values()
+    if bests or len({score for share, score, _ in parts if share}) > 1:
+        bests.update(sorted((share, best) for share, _, best in parts if share))
+
+
 def _evaluate(job: Job, loop: Any) -> Any:
     if loop.trainer.sanity_checking:
         return type(loop).run(loop)
@@ -66,7 +90,9 @@ def _evaluate(job: Job, loop: Any) -> Any:
         with _Evaluation(job, loop) as attempt:
             outputs = type(loop).run(loop)
         if not attempt.lost:
+            loop._evaluators = attempt._ranks
             return outputs
+        attempt.snapshot.restore()
         logger.warning("ranks %s went during an evaluation, so it starts again", attempt.lost)
 
 
@@ -105,18 +131,25 @@ class _Pass(ExitStack):
         self._ranks = ranks = self._job.present("evaluators")
         for order in filter(None, (wrapped_order(_sampler(x)) for x in self._movable.values())):
             self._agree_on(order)
-        if not 0 < len(ranks) < dist.get_world_size():
+        is_short = 0 < len(ranks) < dist.get_world_size()
+        followers = self._that_follow_their_rank() if is_short else {}
+        if (ranks := self._ranks) and dist.get_rank() not in ranks:
+            self._job.collectives.note_repeat()
+        if not is_short:
             return
-        followers = self._that_follow_their_rank()
-        ranks = self._ranks
         self._check_can_cover(ranks, {*self._movable, *followers})
         # Any other worker only listens, and must make as many calls as these do.
         place = ranks.index(dist.get_rank()) if dist.get_rank() in ranks else 0
         batches = self._loop.max_batches
         self.callback(batches.__setitem__, slice(None), [*batches])
         for index, loader in self._movable.items():
+            is_limited = batches[index] < len(loader)
             self.enter_context(_moved(_sampler(loader), place, len(ranks)))
-            batches[index] = self._batches(loader)
+            if is_limited and self._loop.trainer.state.fn == pl.trainer.states.TrainerFn.FITTING:
+                self.enter_context(_limited(loader, batches[index]))
+                batches[index] = len(loader)
+            else:
+                batches[index] = self._batches(loader)
         for index, loader in followers.items():
             self.enter_context(_told(loader, place, len(ranks)))
             batches[index] = len(_listed(loader))
@@ -182,11 +215,14 @@ class _Pass(ExitStack):
 
 class _Evaluation(_Pass):
     """One that has lost a worker ends as a sanity check does. So the script's hooks clear what
-    they have collected, and no logger, checkpoint or early stop takes notice of it."""
+    they have collected, and no logger, checkpoint or early stop takes notice of it. What it still
+    leaves behind is taken back by `snapshot`."""
 
     def __init__(self, job: Job, loop: Any) -> None:
         super().__init__(job, loop)
         self.lost: list[int] = []
+        self.snapshot: Snapshot
+        self._wrap(loop, "on_run_start", self._begin)
         self._wrap(loop, "on_run_end", self._check)
         # By then the last reduction has been made.
         self._wrap(loop.trainer._logger_connector, "log_eval_end_metrics", self._judge)
@@ -205,6 +241,10 @@ class _Evaluation(_Pass):
             self._covered, self._readable = shares.stand_ins(
                 self._job.gather, self._uncut, self._ranks
             )
+
+    def _begin(self, usual: Callable[[], None]) -> None:
+        self.snapshot = Snapshot(self._loop.trainer)
+        usual()
 
     def _gone(self) -> list[int]:
         return sorted({*range(dist.get_world_size())} - {*self._ranks})
@@ -257,6 +297,7 @@ class _Evaluation(_Pass):
         if not self.lost:
             self.lost = sorted({*self._ranks} - {*self._job.present("evaluators at the end")})
             if self.lost:
+                self.snapshot.note_weights()
                 self.enter_context(overriding(type(self._loop.trainer), sanity_checking=True))
                 self.enter_context(overriding(self._loop, verbose=False))
         return usual(*args)
@@ -387,6 +428,18 @@ def _part(loader: Any, rank: int, size: int) -> set[str]:
 
 def _listed(loader: Any) -> list[Any]:
     return [each for each in _index_sampler(loader)]  # `list` would ask for a length.
+
+
+def _limited(loader: Any, batches: int) -> AbstractContextManager[None]:
+    """To the samples that all ranks read in so many batches each, with which the scores are ranked.
+    The next few samples make the parts even."""
+    sampler, outer = _sampler(loader), _index_sampler(loader)
+    samples = batches * (1 if outer is sampler else outer.batch_size) * dist.get_world_size()
+    own = -(-samples // sampler.num_replicas)
+    if own >= sampler.num_samples:
+        return nullcontext()
+    total = own * sampler.num_replicas
+    return overriding(sampler, num_samples=own, total_size=total, drop_last=True)
 
 
 @contextmanager

@@ -1,0 +1,267 @@
+"""Small jobs of Lightning's, whose scores must be those of a job that met no fault."""
+
+import os
+
+import forked_jobs
+import lightning
+import pytest
+import torch
+import torch.distributed as dist
+from forked_jobs import die, freeze, note, notes, once, run, wake
+from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint
+from lightning_faults import Module, rows, trainer_of
+from torch.utils.data import DataLoader
+from torchmetrics import MaxMetric, MeanMetric, SumMetric
+
+
+class Restarting(Module):
+    """Rank 2 dies inside the third of the epochs of four steps. The job waits for its restart."""
+
+    def on_train_batch_start(self, *_):
+        if (self.global_rank, self.global_step) == (2, 10) and once("killed"):
+            die()
+
+
+def names_in_another_order():
+    """The restart also lacks the names that only an epoch's first batch logs."""
+    epochs = {"sync_dist": True, "on_step": False, "on_epoch": True}
+
+    class Logging(Restarting):
+        def __init__(self):
+            super().__init__()
+            self.first = MaxMetric()
+
+        def log_both(self, where):
+            if self.current_epoch:
+                self.log(f"{where} late", 30.0, **epochs)
+            self.log(f"{where} always", 2.0, **epochs)
+
+        def training_step(self, batch, index):
+            if index == 0:
+                self.first.update(9.0)
+                self.log("first metric", self.first, on_step=False, on_epoch=True)
+                self.log("first", 7.0, **epochs)
+            self.log_both("training")
+            return super().training_step(batch)
+
+        def validation_step(self, batch):
+            self.log_both("validation")
+
+        def on_validation_epoch_end(self):
+            self.log_both("validation's end")
+
+        def on_train_epoch_end(self):
+            self.log_both("epoch's end")
+
+    class Looking(lightning.Callback):
+        def on_train_epoch_end(self, trainer, module):
+            if trainer.global_rank == 0:
+                _ = trainer.progress_bar_metrics  # As a progress bar, before the module's hook.
+
+        def on_train_epoch_start(self, trainer, module):
+            if trainer.current_epoch > 2:
+                note("scores", {key: float(x) for key, x in trainer.callback_metrics.items()})
+
+    def work(_):
+        trainer = trainer_of(Looking(), max_epochs=5, num_sanity_val_steps=0)
+        trainer.fit(Logging(), rows(12), rows(6))
+
+    assert run(work, 3, restarts=True, min_workers=3) == [0, 0, 0]
+    right = {"first": 7, "first metric": 9}
+    for where in "training", "validation", "validation's end", "epoch's end":
+        right |= {f"{where} late": 30, f"{where} always": 2}
+    assert notes("scores") == [pytest.approx(right)] * 6
+
+
+def an_average_in_a_lost_validation():
+    """Each of two pairs of hooks puts other weights in, and leaves a sanity check alone."""
+
+    class Averaging(lightning.Callback):
+        def on_validation_start(self, trainer, module):
+            if not trainer.sanity_checking and trainer.current_epoch == 0:
+                module.put_in()
+
+        def on_validation_end(self, trainer, module):
+            if not trainer.sanity_checking and trainer.current_epoch == 0:
+                module.weight.data.copy_(module.kept)
+
+    class Counting(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.weight = torch.nn.Parameter(torch.zeros(1))
+
+        def training_step(self, batch):
+            return -self.weight.sum()
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), 1.0)
+
+        def put_in(self):
+            self.kept = self.weight.detach().clone()
+            self.weight.data.fill_(-5)
+
+        def on_validation_epoch_start(self):
+            if not self.trainer.sanity_checking and self.current_epoch == 1:
+                self.put_in()
+
+        def on_validation_epoch_end(self):
+            if not self.trainer.sanity_checking and self.current_epoch == 1:
+                self.weight.data.copy_(self.kept)
+
+        def validation_step(self, batch):
+            if self.trainer.validating and self.global_rank == 3 - self.current_epoch:
+                die()
+
+    def work(_):
+        (trainer := trainer_of(Averaging(), max_epochs=2)).fit(module := Counting(), *data)
+        note("weights", [module.weight.item(), trainer.global_step])
+
+    data = rows(12), rows(12)
+    assert run(work, 4, min_workers=2, bits=32) == [0, 0, -9, -9]
+    assert notes("weights") == [[6, 6]] * 2
+
+
+def totals_that_no_hook_clears():
+    class Meter:
+        count = 0
+
+    class Scoring(Module):
+        def __init__(self):
+            super().__init__()
+            self.metric, self.meter, self.lists = SumMetric(), Meter(), {"ids": []}
+            self.register_buffer("total", torch.zeros(()))
+
+        def test_step(self, ids, index):
+            if (self.global_rank, index) == (2, 2):
+                die()
+            self.metric.update(len(ids))
+            self.meter.count += len(ids)
+            self.lists["ids"] += ids.tolist()
+            self.total += len(ids)
+
+    def work(_):
+        trainer_of().test(module := Scoring(), DataLoader(range(60), 5), verbose=False)
+        own = [module.meter.count, len(module.lists["ids"]), module.total.item()]
+        note("counts", [module.metric.compute().item(), *own])
+
+    assert run(work, 3, min_workers=2) == [0, 0, -9]
+    assert notes("counts") == [[60, 30, 30, 30]] * 2
+
+
+def a_hooks_own_best(when):
+    """Rank 2 has the wrong answers. It dies in the batches, or as the score is summed."""
+
+    class Scoring(Module):
+        def __init__(self):
+            super().__init__()
+            self.accuracy, self.best, self.number = MeanMetric(), MaxMetric(), 0
+
+        def configure_optimizers(self):
+            optimizer = super().configure_optimizers()
+            self.schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+            return optimizer
+
+        def meet_fault(self, here):
+            if (self.global_rank, self.current_epoch, here) == (2, 1, when):
+                die()
+
+        def validation_step(self, ids):
+            self.meet_fault("batches")
+            self.accuracy.update((ids % 3 != 2).float())
+
+        def on_validation_epoch_end(self):
+            self.meet_fault("end")
+            self.best.update(score := self.accuracy.compute())
+            self.accuracy.reset()
+            self.schedule.step()
+            if score > self.number:
+                self.number = score.item()
+                note("written", self.number)
+
+    def work(_):
+        trainer = trainer_of(max_epochs=3, num_sanity_val_steps=0)
+        trainer.fit(module := Scoring(), rows(6), DataLoader(range(60), 5))
+        rate = trainer.optimizers[0].param_groups[0]["lr"]
+        note("bests", [module.best.compute().item(), module.number, rate])
+
+    assert run(work, 3, min_workers=2) == [0, 0, -9]
+    assert notes("bests") == [pytest.approx([2 / 3, 2 / 3, 0.01 / 8])] * 2
+
+
+def a_return_during_a_validation():
+    class Scoring(Module):
+        def on_train_batch_end(self, *_):
+            if (self.global_rank, self.global_step) == (2, 2):
+                freeze()
+
+        def on_validation_epoch_start(self):
+            self.count = torch.zeros(1)
+            if once("woken"):
+                wake()
+            note("validating")
+            forked_jobs.wait_until(lambda: len(notes("validating")) >= 3)
+
+        def validation_step(self, ids):
+            self.count += len(ids)
+
+        def on_validation_epoch_end(self):
+            dist.all_reduce(self.count)
+            note("counts", self.count.item())
+
+    def work(_):
+        trainer = trainer_of(max_epochs=2, num_sanity_val_steps=0)
+        trainer.fit(Scoring(), rows(6), DataLoader(range(60), 5))
+
+    assert run(work, 3, min_workers=2) == [0, 0, 0]
+    assert notes("counts") == [60] * 6
+
+
+def a_limited_validation(limit):
+    """Later samples are harder."""
+
+    class Scoring(Module):
+        def on_train_epoch_start(self):
+            if (self.global_rank, self.current_epoch) == (2, 1):
+                die()
+
+        def validation_step(self, ids):
+            note(f"epoch-{self.current_epoch}", ids.tolist())
+            self.log("error", ids.float().mean() - self.current_epoch, sync_dist=True)
+
+    def work(_):
+        best = ModelCheckpoint("best", "{epoch}", monitor="error")
+        options = {"limit_val_batches": float(limit) if "." in limit else int(limit)}
+        trainer = trainer_of(best, max_epochs=2, num_sanity_val_steps=0, **options)
+        trainer.fit(Scoring(), rows(6), DataLoader(range(120), 4))
+
+    assert run(work, 3, min_workers=2) == [0, 0, -9]
+    for epoch in 0, 1:
+        assert sorted(x for ids in notes(f"epoch-{epoch}") for x in ids) == [*range(36)]
+    assert os.listdir("best") == ["epoch=1.ckpt"]
+
+
+def early_stopping_by_shares(fault):
+    """Rank 2's samples are harder. All improve until the seventh epoch, and then none does."""
+
+    class Scoring(Restarting):
+        def on_train_batch_start(self, *args):
+            if fault != "none":
+                super().on_train_batch_start(*args)
+
+        def validation_step(self, ids):
+            error = (ids % 3 == 2).float().mean() - min(self.current_epoch, 6) / 64
+            self.log("error", error, sync_dist=fault == "loss, with sync_dist")
+
+    def work(_):
+        trainer = trainer_of(EarlyStopping("error", patience=2), max_epochs=12)
+        trainer.fit(Scoring(), rows(12), DataLoader(range(24), 4))
+        note("epochs", trainer.current_epoch)
+
+    is_lost = fault.startswith("loss")
+    codes = run(work, 3, restarts=not is_lost, min_workers=3 - is_lost)
+    assert codes == [0, 0, -9 * is_lost]
+    assert notes("epochs") == [9] * (3 - is_lost)
+
+
+if __name__ == "__main__":
+    forked_jobs.main(globals())

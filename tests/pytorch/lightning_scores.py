@@ -263,5 +263,24 @@ def early_stopping_by_shares(fault):
     assert notes("epochs") == [9] * (3 - is_lost)
 
 
+def fabrics_dict_in_another_order():
+    from ringsum.integrations.fabric import RingsumStrategy
+
+    def work(rank):
+        (fabric := lightning.Fabric(strategy=RingsumStrategy(), accelerator="cpu")).launch()
+        model, scores = torch.nn.Linear(4, 4), {}
+        model, optimizer = fabric.setup(model, torch.optim.SGD(model.parameters(), 0.01))
+        for step in model.steps(6):
+            if (rank, step) == (2, 3) and once("killed"):
+                die()
+            fabric.backward(model(torch.ones(4)).sum())
+            optimizer.step()
+            scores |= {"late": 30.0} if step else {}
+            scores["always"] = 2.0
+            note("always", fabric.all_reduce(scores)["always"].item())
+
+    assert run(work, 3, restarts=True, min_workers=3) == [0, 0, 0]
+
+
 if __name__ == "__main__":
     forked_jobs.main(globals())

@@ -49,3 +49,14 @@ def test_a_limited_validation_has_the_same_samples_without_a_worker(tmp_path, li
 @pytest.mark.parametrize("fault", ["none", "restart", "loss", "loss, with sync_dist"])
 def test_early_stopping_compares_a_shares_score_only_with_its_own_best(tmp_path, fault):
     job(tmp_path, "early_stopping_by_shares", fault)
+
+
+class Mixed(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=Mixed, strict=True, reason="the strategy is not told the keys")
+def test_fabric_reduces_a_restarts_dict_by_its_keys(tmp_path):
+    job(tmp_path, "fabrics_dict_in_another_order")
+    if {*(tmp_path / "always.notes").read_text().split()} != {"2.0"}:
+        raise Mixed

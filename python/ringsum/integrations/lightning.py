@@ -26,6 +26,7 @@ from ringsum.integrations.left_to_rank_0 import watch, watched
 from ringsum.integrations.lightning_checkpoints import Keeper, Requeuing
 from ringsum.integrations.lightning_evaluation import (
     BESTS,
+    SHARE,
     ignore_partial_scores,
     share_among_the_living,
 )
@@ -550,7 +551,7 @@ class _Callbacks:
                 each.load_state_dict(received(state))
         stoppers = self._trainer.early_stopping_callbacks
         for each, bests in zip(stoppers, saved["shares' bests"], strict=True):
-            vars(each)[BESTS] = dict(bests)
+            vars(each).update({BESTS: dict(bests), SHARE: None})
         if state := saved["states"].get("data"):
             self._trainer.datamodule.load_state_dict(received(state))
         checkpoint = self._checkpoint() | received(saved["added"])

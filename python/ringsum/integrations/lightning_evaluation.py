@@ -31,6 +31,8 @@ _KNOWN_ORDERS = (
 _SIZES = ("num_replicas", "world_size")
 BESTS = "_bests_by_share"
 """On an `EarlyStopping` whose scores differ by worker, each share's best score and wait."""
+SHARE = "_share"
+"""And the share that its own `best_score` is of, if that is known."""
 _UNCUT = (
     "ranks {} are gone, and the others cannot read their samples from a stream or a sampler that "
     "has fixed its part. Give the evaluation a plain DataLoader"
@@ -70,10 +72,12 @@ def _check_own_share(job: Job, stopping: Any, trainer: pl.Trainer) -> None:
     everyone = [*range(dist.get_world_size())]
     ranks = vars(trainer.fit_loop.epoch_loop.val_loop).get("_evaluators") or everyone
     share = f"{ranks.index(dist.get_rank())} of {len(ranks)}" if dist.get_rank() in ranks else ""
-    if bests := vars(stopping).setdefault(BESTS, {}):
+    bests = vars(stopping).setdefault(BESTS, {})
+    if bests and vars(stopping).get(SHARE) != share:  # Otherwise the script may have reset it.
         worst = math.inf if stopping.mode == "min" else -math.inf
         best, stopping.wait_count = bests.get(share, (worst, 0))
         stopping.best_score = torch.tensor(best, dtype=stopping.best_score.dtype)
+    vars(stopping)[SHARE] = share
     type(stopping)._run_early_stopping_check(stopping, trainer)
     if (score := trainer.callback_metrics.get(stopping.monitor)) is None:
         return

@@ -146,6 +146,10 @@ class Ring:
             raise ValueError(f"steps are numbered from 0, so there is no step {step} to flush")
         self._core.request_flush(step)
 
+    def _note_unwanted(self, step: int) -> None:
+        """The caller has thrown those sums away. What the next step flushes is written off."""
+        self._core.note_unwanted(step)
+
     def divert(self, names: Set[str]) -> Outputs:
         """For `ringsum.torch`: takes these tensors out of `step.sums` for good."""
         self._sums.omit(names)

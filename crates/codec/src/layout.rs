@@ -171,7 +171,7 @@ impl Layout {
         self.flushes.iter().any(Option::is_some)
     }
 
-    pub(crate) fn flush_bits(&self, tensor: usize) -> Option<u8> {
+    pub fn flush_bits(&self, tensor: usize) -> Option<u8> {
         self.flushes[tensor]
     }
 

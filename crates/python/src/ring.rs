@@ -125,6 +125,10 @@ impl Ring {
         py.detach(|| self.ring.request_flush(step));
     }
 
+    fn note_unwanted(&self, py: Python<'_>, step: u64) {
+        py.detach(|| self.ring.note_unwanted(step));
+    }
+
     fn refuse(&self, py: Python<'_>, tensor: String, reason: String) {
         py.detach(|| self.ring.refuse(tensor, reason));
     }

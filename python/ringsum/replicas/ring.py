@@ -94,6 +94,10 @@ class SharedRing:
         if self._real is not None:
             self._real.request_flush(step)
 
+    def _note_unwanted(self, step: int) -> None:
+        if self._real is not None:
+            self._real._note_unwanted(step)
+
     def residuals(self) -> dict[str, Array]:
         return self.call("residuals()", lambda _: self._real.residuals())
 

@@ -4,7 +4,7 @@ import math
 import os
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any
 
 import torch
@@ -20,6 +20,7 @@ from ringsum.saving import PathLike, Saved
 from ringsum.step import Step
 from ringsum.torch import private
 from ringsum.torch.checkpoint import RingsumState
+from ringsum.torch.discards import Discards
 from ringsum.torch.discovery import find_scaler, unwrap
 from ringsum.torch.exchange import Exchange
 from ringsum.torch.memory import allocate
@@ -87,6 +88,9 @@ class HookState:
         self._collectives.quorum_timeout = quorum_timeout
         self._update = _Update(parameters.values())
         weakref.finalize(self, after_any_update.add(self._update.note).remove)
+        self._discards, note = Discards(), partial(_note_gradient, weakref.ref(self))
+        for parameter in parameters.values():
+            weakref.finalize(self, parameter.register_post_accumulate_grad_hook(note).remove)
         self.ringsum_state = RingsumState(self.ring, model.module, None, self._update.is_due)
         self._collectives.has_resumed = weakref.WeakMethod(self.ringsum_state._has_resumed)
         self.last_step: Step | None = None
@@ -123,6 +127,7 @@ class HookState:
             self._buckets = []
             self._loss_scale = 1.0 if self._scaler is None else self._scaler.get_scale()
             self.ringsum_state.check_weights()
+            self._discards.request_flush(self.ring)
             self._exchange.begin(private.weight_in_join(self._model()), self._loss_scale)
         buffer, parameters = bucket.buffer(), bucket.parameters()
         if buffer.is_sparse:  # It has the bucket to itself.
@@ -160,6 +165,8 @@ class HookState:
         self._update.has_gradients = isinstance(outcome, Step)
         if isinstance(outcome, Step):
             averages = self._exchange.averages(outcome, self._loss_scale)
+            self._discards.note_step(outcome.number, averages)
+            self._update.not_called = weakref.WeakSet(self._update.optimizers)
             for first, buffer, future in self._buckets:
                 future.set_result(averages[first] if buffer.is_sparse else buffer)
         else:
@@ -177,14 +184,24 @@ class _Update:
 
     def __init__(self, parameters: Iterable[Tensor]) -> None:
         self.has_gradients = False
+        self.optimizers, self.not_called = (weakref.WeakSet[Optimizer]() for _ in range(2))
+        """Those that have ever updated the model, and those that have not since the last step."""
         self._parameters = set(parameters)
 
     def note(self, optimizer: Optimizer) -> None:
         if any(p in self._parameters for group in optimizer.param_groups for p in group["params"]):
             self.has_gradients = False
+            self.optimizers.add(optimizer)
+            self.not_called.discard(optimizer)
 
     def is_due(self) -> bool:
         return self.has_gradients and any(map(has_gradient, self._parameters))
+
+
+@torch.compiler.disable
+def _note_gradient(state: "weakref.ref[HookState]", leaf: Tensor) -> None:
+    if (alive := state()) is not None:
+        alive._discards.note_gradient(leaf, alive._update.not_called, alive.ring)
 
 
 def ddp_hook(state: HookState, bucket: GradBucket) -> Future[Tensor]:

@@ -33,6 +33,7 @@ from ringsum.torch import backend, fingerprint, private
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.copies import Copies, check_no_teacher
+from ringsum.torch.discards import Discards
 from ringsum.torch.discovery import unwrap
 from ringsum.torch.exchange import Exchange, Outcome, is_void
 from ringsum.torch.flushes import Flushes
@@ -136,6 +137,7 @@ class DataParallel(nn.Module):
         self._graph_splitter = private.GraphSplitter(self._summed)
         self._graph_cutter = private.GraphCutter()
         self._guard, self._flushes, self._bystanders = Guard(self._summed), Flushes(), Bystanders()
+        self._discards = Discards()
 
         self._has_looped = self._is_step_read = self._has_jumped = False
         self._first_stop = -1
@@ -623,6 +625,7 @@ class DataParallel(nn.Module):
     def _on_gradient(self, leaf: Tensor) -> None:
         only_accumulates = not (self._forward_syncs and self.require_backward_grad_sync)
         self._repeats.note_gradient(leaf, only_accumulates)
+        self._discards.note_gradient(leaf, self._progress.yet_to_update, self.ring)
         if only_accumulates:
             self._guard.objection = NOT_SYNCHRONIZED
             return
@@ -674,6 +677,7 @@ class DataParallel(nn.Module):
         self._look_for_missed()
         if self._takes_part:
             self._flushes.request(self.ring, self._progress.step_after_next_pass)
+            self._discards.request_flush(self.ring)
             abstains = self._is_stale or self._is_idle or self._progress.is_untried
             weight = 0.0 if self._is_empty else self._weight
             self._exchange.begin(None if abstains else weight, self._replica.loss_scale())
@@ -763,6 +767,8 @@ class DataParallel(nn.Module):
         self._guard.note_step(self.last_step is not None and not self.last_step.members)
         if isinstance(outcome, Step):
             self._note_own_files(outcome)
+            is_training = self._progress.first_step is None and not self._guard.is_empty
+            self._discards.note_step(outcome.number, gradients if is_training else ())
             if self.ring.name not in (*outcome.members, *outcome.skipped):
                 self._note_eviction()
         self._uses.forget()

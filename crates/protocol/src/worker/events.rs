@@ -325,7 +325,12 @@ impl<B: Backend> Worker<B> {
         if self.failure.is_none() {
             for worker in self.consensus.unannounced_damage() {
                 let step = self.consensus.position().step;
-                self.write_off_at(step, worker, f64::NAN, "a damaged part of it was dropped");
+                self.write_off_at(
+                    step,
+                    worker,
+                    f64::NAN,
+                    "a damaged or unwanted part of it was dropped",
+                );
             }
         }
         self.consensus.excuse(Reason::Closed, now);

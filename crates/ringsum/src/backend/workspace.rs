@@ -4,6 +4,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use ringsum_codec::{Cause, Codec, Encode, Layout, Measure, Message, Sink, Source};
@@ -114,6 +115,8 @@ pub struct Workspace {
     delivers: bool,
     /// The rounds since the last step that were refused for an overflow.
     overflows: u32,
+    /// The step after one that the caller has thrown away.
+    pub drops_in: AtomicU64,
     /// How many may decode a step that is replayed.
     pub threads: usize,
 }
@@ -135,6 +138,7 @@ impl Workspace {
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
             overflows: 0,
+            drops_in: AtomicU64::new(u64::MAX),
             threads: 1,
         })
     }
@@ -150,6 +154,20 @@ impl Workspace {
 
     fn codec_step(&self, step: u64) -> u64 {
         step.wrapping_add(self.step_offset)
+    }
+
+    fn reason_to_drop(&self, step: u64, chunk: &Chunk, residual: &[f32]) -> Option<&'static str> {
+        if self.overflows >= MOST_OVERFLOWS && residual.iter().any(|value| value.abs() > HUGE) {
+            return Some(
+                "is so large that it may be what overflows the sum, and is dropped if this step \
+                 commits; the gradients have diverged",
+            );
+        }
+        let layout = self.codec.layout();
+        let is_unwanted = step == self.drops_in.load(Relaxed)
+            && layout.tensors_in(chunk.blocks.clone()).any(|it| layout.flush_bits(it).is_some())
+            && residual.iter().any(|&value| value != 0.0);
+        is_unwanted.then_some("is dropped, since it is left from a step that the script skipped")
     }
 
     /// The result of the step that the codec is about to commit, if it may have to be decoded later.
@@ -217,8 +235,8 @@ impl Backend for Workspace {
         let mut residual = self.residual.checked_values(&self.codec, chunk.blocks.clone());
         // SAFETY: chunks are disjoint, and a run gives out only one job that encodes this one.
         let mut holdback = unsafe { self.holdbacks.of(chunk) };
-        if self.overflows >= MOST_OVERFLOWS && residual.iter().any(|value| value.abs() > HUGE) {
-            residual = self.residual.drop_as_too_large(residual.len());
+        if let Some(why) = self.reason_to_drop(step, chunk, &residual) {
+            residual = self.residual.drop_part(residual.len(), why);
             holdback.take().into_iter().for_each(|it| it.staged.fill(0.0));
         }
         let encoded = self.codec.encode(Encode {

@@ -181,11 +181,9 @@ impl Residual {
     }
 
     /// What an attempt feeds back in place of so many values. If it commits, they are lost.
-    pub fn drop_as_too_large(&self, len: usize) -> Cow<'static, [f32]> {
+    pub fn drop_part(&self, len: usize, why: &str) -> Cow<'static, [f32]> {
         if self.slots[self.spare()].note_loss() {
-            let line = "part of this worker's residual is so large that it may be what overflows \
-                        the sum, and is dropped if this step commits; the gradients have diverged";
-            self.log.say(Level::Warning, line.to_owned());
+            self.log.say(Level::Warning, format!("part of this worker's residual {why}"));
         }
         zeros(len)
     }

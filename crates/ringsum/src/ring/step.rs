@@ -65,6 +65,12 @@ impl Ring {
         self.node.state.lock().worker.request_flush(step);
     }
 
+    /// The caller has thrown this step's sums away. If the next one flushes a tensor, as it does
+    /// after a spike, our residual for that is written off and not delivered.
+    pub fn note_unwanted(&self, step: u64) {
+        self.node.workspace.read().drops_in.store(step + 1, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Makes this round a refusal on every member. `reason` follows "tensor T of worker W".
     pub fn refuse(&self, tensor: String, reason: String) {
         self.node.state.lock().worker.refuse(tensor, reason);

@@ -1,0 +1,34 @@
+# A gradient that the script threw away came back in later steps
+
+**Fixed** for `DataParallel` and `ddp_hook`. **Given up** for `ringsum.join`. A tester of the clients found it, in two forms, with no fault.
+
+## How it showed
+
+A script skipped `optimizer.step()` for a corrupt batch. The next gradient held 46% of that spike, and wrecked the weights.
+In a GAN, the generator's pass also fills the critic's `.grad`, which the script clears. Over 200 turns, what the critic's optimizer got was 59% off the true sum.
+
+## Cause
+
+The residual keeps a part of every step, and delivers it later, whether or not an optimizer applied that step.
+
+## Fix
+
+`discards.py`. At a pass's first gradient, the last step counts as thrown away if an optimizer has not been called since, and the gradients that it was given are gone.
+
+- If the next step flushes, as it does after a spike, each worker leaves out its residual for the chunks that are flushed. That is announced as a write-off.
+- After two such steps in 32, every step is a flush, so nothing is put off.
+
+Neither needs agreement, so a worker that judges wrongly costs only bytes, or a write-off.
+
+## What is left
+
+A script on `ringsum.join` makes the very same calls whether it applies a step or not, so nothing can tell. It has `load_state_dict` and `request_flush` to say so.
+A worker that is skipped or evicted in the step after a spike still delivers its own part. A single step that is thrown away and is no spike leaks as much as any step's error.
+
+## Test
+
+`tests/pytorch/test_discards.py`. Both of the finder's scripts are OK. `test_a_spike_that_a_numpy_script_skips_does_not_come_back` is expected to fail.
+
+## Cost
+
+Such a GAN sends float32, about 15 times the bytes, and its history covers fewer steps. So do LBFGS and SAM, and any script for 32 steps after it has skipped two. A skipped spike loses about one ordinary step's gradient, and changes the view.

@@ -1,0 +1,62 @@
+"""Keeps a gradient that the script has thrown away from coming back in a later step.
+
+Compression puts a part of each step off. So a spike that the script skips would be applied all the
+same, and so would what a GAN's generator leaves in the critic's `.grad`.
+"""
+
+import logging
+import math
+from collections.abc import Iterable
+
+from torch import Tensor
+from torch.optim import Optimizer
+
+from ringsum.ring import Ring
+from ringsum.torch import private
+
+logger = logging.getLogger("ringsum")
+
+_RECENT_STEPS = 32
+
+
+class Discards:
+    def __init__(self) -> None:
+        self._filled: Iterable[Tensor] = ()
+        """The parameters that the last step gave a gradient, until the next pass has begun."""
+        self._step = 0
+        self._earlier = self._latest = -math.inf
+        """The last two steps that were thrown away."""
+        self._has_warned = False
+
+    def note_step(self, number: int, filled: Iterable[Tensor]) -> None:
+        self._step, self._filled = number, [*filled]
+
+    def note_gradient(self, leaf: Tensor, not_called: Iterable[Optimizer], ring: Ring) -> None:
+        """At a pass's first, any other `.grad` that is left is still the last step's."""
+        filled, self._filled = self._filled, ()
+        for optimizer in not_called if filled else ():
+            own = {p for group in optimizer.param_groups for p in group["params"]}
+            others = [p for p in filled if p in own and p is not leaf]
+            if others and not any(map(_is_kept, others)):
+                self._earlier, self._latest = self._latest, self._step
+                return ring._note_unwanted(self._step)
+
+    def request_flush(self, ring: Ring) -> None:
+        """While it keeps happening, nothing may be put off at all."""
+        if ring.next_step > self._earlier + _RECENT_STEPS or min(ring.tensor_bits.values()) == 32:
+            return
+        ring.request_flush(ring.next_step + 1)
+        if not self._has_warned:
+            self._has_warned = True
+            logger.warning(
+                "%s: the script keeps clearing gradients that no optimizer has applied. Steps "
+                "travel as float32 while it does, or those would leak into others. In a GAN, "
+                "call zero_grad() straight after each step(), and freeze the critic for the "
+                "generator's pass",
+                ring.name,
+            )
+
+
+def _is_kept(parameter: Tensor) -> bool:
+    gradient = private.local(parameter.grad)
+    return gradient is not None and (gradient.is_sparse or bool(gradient.any()))

@@ -1,0 +1,108 @@
+"""A gradient that the script throws away moves no weight, though compression had put some off."""
+
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+import torch
+from test_replicas import wrap  # noqa: F401
+from torch import nn
+
+WIDTH = 128
+
+
+def test_a_spike_that_the_script_skips_does_not_come_back(job, wrap):  # noqa: F811
+    def train(rank):
+        module, random = nn.Linear(WIDTH, WIDTH), torch.Generator().manual_seed(rank)
+        optimizer = torch.optim.SGD(module.parameters(), 0.01)
+        model, norms = wrap(module, optimizer, rank, 3, min_workers=3), []
+        for step in model.steps(30):
+            loss = model(torch.randn(64, WIDTH, generator=random)).square().mean()
+            (loss * (1e4 if (step, rank) == (20, 1) else 1)).backward()
+            if step != 20:
+                norms.append(module.weight.grad.norm().item())
+                optimizer.step()
+            optimizer.zero_grad()
+        return norms, model.ring.write_offs
+
+    for norms, write_offs in job.each(range(3), train):
+        assert max(norms[20:]) < 3 * max(norms[:20]) and write_offs
+
+
+def critics_errors(job, wrap, is_frozen):  # noqa: F811
+    """Of each turn's gradient, and how many turns ended in a flush."""
+
+    def train(rank):
+        parts, random = [nn.Linear(WIDTH, WIDTH) for _ in "gd"], torch.Generator().manual_seed(rank)
+        optimizers = [torch.optim.SGD(each.parameters(), 0.01) for each in parts]
+        model = wrap(nn.ModuleList(parts), optimizers, rank, 3, min_workers=3)
+        (generator, critic), errors, flushes = parts, [], 0
+        for _ in model.steps(10):
+            fake = generator(torch.randn(64, WIDTH, generator=random))
+            model.zero_grad()
+            loss = critic(fake.detach()).square().mean()
+            (own,) = torch.autograd.grad(loss, critic.weight, retain_graph=True)
+            loss.backward()
+            true = torch.as_tensor(model.collectives.sum(own.numpy())) / 3
+            errors.append(((critic.weight.grad - true).norm() / true.norm()).item())
+            optimizers[1].step()
+            model.zero_grad()
+            critic.requires_grad_(not is_frozen)
+            (1 - critic(fake)).square().mean().backward()
+            critic.requires_grad_(True)
+            optimizers[0].step()
+            flushes += model.last_step.flushed
+        return errors, flushes
+
+    return job.each(range(3), train)[0]
+
+
+def test_a_critic_gets_nothing_of_the_generators_gradient(job, wrap):  # noqa: F811
+    errors, _ = critics_errors(job, wrap, is_frozen=False)
+    assert max(errors[4:]) < 1e-5
+
+
+def test_a_gan_whose_critic_is_frozen_for_the_generator_stays_compressed(job, wrap):  # noqa: F811
+    assert critics_errors(job, wrap, is_frozen=True)[1] == 0
+
+
+UNDER_THE_HOOK = """
+import sys, torch, torch.distributed as dist, ringsum.torch
+rank, url, folder = int(sys.argv[1]), *sys.argv[2:]
+dist.init_process_group("gloo", f"file://{folder}/group", rank=rank, world_size=2)
+torch.manual_seed(rank)
+model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(128, 128))
+state = ringsum.torch.HookState(model, coordinator=url, state_dir=folder)
+model.register_comm_hook(state, ringsum.torch.ddp_hook)
+optimizer, norms = torch.optim.SGD(model.parameters(), 0.01), []
+for step in range(30):
+    (model(torch.randn(64, 128)).square().mean() * (1e4 if step == 20 else 1)).backward()
+    if step != 20:
+        norms.append(model.module.weight.grad.norm().item())
+        optimizer.step()
+    optimizer.zero_grad()
+state.ring.close()
+dist.destroy_process_group()
+assert max(norms[20:]) < 3 * max(norms[:20]), norms
+"""
+
+
+def test_the_hook_keeps_a_skipped_spike_out_of_the_next_step(job):
+    def run(rank):
+        line = [sys.executable, "-c", UNDER_THE_HOOK, str(rank), job.coordinator.url, job.state_dir]
+        subprocess.run(line, check=True)
+
+    job.each(range(2), run)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no call says that it was skipped")
+def test_a_spike_that_a_numpy_script_skips_does_not_come_back(job):
+    def train(ring):
+        random = np.random.default_rng(int(ring.name[1:]))
+        values = (random.standard_normal(20_000, np.float32) for _ in range(22))
+        scaled = (each * (1e4 if step == 20 else 1) for step, each in enumerate(values))
+        return [np.linalg.norm(ring.allreduce({"w": each}).sums["w"]) for each in scaled]
+
+    norms = job.each(job.found(3, {"w": (20_000,)}), train)[0]
+    assert norms[21] < 3 * max(norms[:20])

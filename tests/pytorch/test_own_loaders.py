@@ -140,13 +140,11 @@ def test_a_sampler_that_goes_by_a_count_and_a_generator_is_refused(cut):
         agreed(lambda: Rotating({0: 0}), cut)
 
 
-@pytest.mark.xfail(strict=True, reason="a list that changes may only have been shuffled, or cached")
 def test_a_sampler_with_a_cursor_in_a_list_is_refused():
     with pytest.raises(Unsupported, match="out of step"):
         agreed(lambda: Rotating([0]), "accelerate")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it sees only some integers")
 @pytest.mark.parametrize("start", [float, torch.tensor])
 def test_a_sampler_with_a_cursor_that_is_no_plain_integer_is_refused(start):
     class Moving(Rotating):

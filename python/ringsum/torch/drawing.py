@@ -4,8 +4,7 @@ import base64
 import pickle
 import random
 from collections.abc import Iterable, Iterator
-from itertools import count, islice
-from numbers import Integral
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -29,22 +28,12 @@ def drawn(sampler: Any, seed: int) -> list[Any]:
     """In a child, so that no pass depends on an earlier one, as by shuffling a list in place."""
 
     def draw() -> str:
-        return base64.b64encode(pickle.dumps(_pass(sampler, seed))).decode()
+        return base64.b64encode(pickle.dumps(seeded_pass(sampler, seed))).decode()
 
     return list(pickle.loads(base64.b64decode(in_a_child(draw))))
 
 
-def counts_passes(sampler: Any) -> bool:
-    """Whether it keeps a count or a cursor, which would stand still if it were `drawn`."""
-
-    def after_a_pass() -> list[str]:
-        _pass(sampler, 0)
-        return [repr(each) for each in _held(sampler) if isinstance(each, Integral | count)]
-
-    return bool(in_a_child(lambda: after_a_pass() != after_a_pass()))
-
-
-def _pass(sampler: Any, seed: int) -> list[Any]:
+def seeded_pass(sampler: Any, seed: int) -> list[Any]:
     usual: list[Any] = [torch.default_generator, random, np.random]
     for each in *usual, *_generators(sampler):
         if isinstance(each, torch.Generator):

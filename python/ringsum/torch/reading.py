@@ -26,6 +26,7 @@ from ringsum.torch.dealing import TRIES
 from ringsum.torch.lanes import MARKS, Lanes, Layout, Task
 from ringsum.torch.passing import Passing
 from ringsum.torch.prefetch import Feed, loading_settings
+from ringsum.torch.remembering import remembered
 from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
@@ -43,6 +44,11 @@ _IN_STEP = (
     "the workers' samplers split the data anew in each pass, by a count or a generator that a "
     "restart would put out of step, so that their shares would overlap from then on. Have the "
     "order depend on set_epoch() alone, and keep that number as `epoch`"
+)
+_KEEPS = (
+    "the workers split one random order, and the sampler keeps {} from one pass to the next, which "
+    "a restart would put out of step. Have its __iter__ keep nothing, and go by a number that "
+    "set_epoch() is given and keeps as `epoch`"
 )
 _END = object()
 _NOT_SEEN = {"first": 0, "again": 1, "other": 2, "remembers": False, "counts": 0, "sketches": []}
@@ -141,6 +147,8 @@ class Reader:
             theirs, workers = compare(
                 collectives, ours | self._try_seeds(has_looked, ours["counts"])
             )
+            if kept := next((each["keeps"] for each in theirs.values() if "keeps" in each), None):
+                raise Unsupported(_KEEPS.format(kept))
             if not all(each["follows_seed"] for each in theirs.values()):
                 raise Unsupported(_IN_STEP)
             seed = next(iter(theirs.values()))["seed"]
@@ -157,8 +165,10 @@ class Reader:
         """A restart would put the workers' generators out of step, so each pass gets a seed.
         Digests are all by seed 0."""
         self._seed = 0
-        if not looks or self.length is None or counts or drawing.counts_passes(self.sampler):
+        if not looks or self.length is None or counts:
             return {"follows_seed": False}
+        if kept := shards.in_a_child(partial(remembered, self.sampler, digest_of)):
+            return {"follows_seed": False, "keeps": kept}
         seen = shards.in_a_child(self._try_out) | {"seed": drawing.seed_of(self.sampler)}
         del seen["indices"]
         other = self._digest_in_a_child(1, {}, None)

@@ -39,6 +39,21 @@ def test_a_small_step_that_loses_a_reader_still_has_an_eighth_of_a_full_one(job,
     assert sizes[1:] == [9]
 
 
+@pytest.mark.parametrize("gone_at", [0, 3])
+def test_a_full_step_is_still_one_of_all_the_workers_while_some_are_gone(gone_at):
+    for samples in range(300, 400):
+        dealer, sizes = Dealer(Rules(samples, 5, 3), names(5)), []
+        dealer.last_epoch = 2
+        while dealer.epoch < 2:
+            members = names(5 if dealer.steps < gone_at else 3)
+            size = sum(len(dealer.share_of(name, dealer.position)) for name in members)
+            sizes += [] if (is_void := size < dealer.least) else [size]
+            dealer.advance(members, (), is_void)
+            (resized := Dealer(dealer.rules, names(2))).load_state_dict(dealer.state_dict())
+            assert [*map(len, resized.plan.rows)] == [*map(len, dealer.plan.rows)]
+        assert min(sizes) >= 75 / 8 and sum(sizes) + len(dealer.postponed) == 2 * samples
+
+
 class Counting(Marks):
     def __init__(self):
         super().__init__()

@@ -93,12 +93,13 @@ class Rules:
         checksum = None if self.lengths is None else zlib.crc32(self.lengths.tobytes())
         return values | {"lengths": checksum}
 
-    def are_too_few(self, count: int, workers: int) -> bool:
-        """For a step of their own."""
-        return count < self.fewest(workers)
+    def fewest(self, workers: int, founders: int) -> int:
+        """Samples for a step of their own. A full step is one of all the job's workers.
 
-    def fewest(self, workers: int) -> int:
-        return math.ceil(SMALLEST_STEP * min(workers * self.share, self.samples))
+        Under a quarter of those need only half of what they can take, or none could ever be late.
+        """
+        full = min(max(workers, founders) * self.share, self.samples)
+        return math.ceil(min(SMALLEST_STEP * full, workers * self.share / 2))
 
 
 class Pass:
@@ -110,6 +111,7 @@ class Pass:
         """`place` is that of its first step, in the framework's epoch."""
         workers = len(deal.workers)
         self._rules, self._workers, self._deal = rules, workers, deal
+        self.fewest = rules.fewest(workers, deal.founders)
         self._is_usual = workers == rules.workers and deal == _Deal(0, deal.workers)
         is_dealt_again = bool(deal.number or rules.sharding) and not self._is_usual
         ends_short = rules.accumulation > 1 and not (
@@ -126,14 +128,16 @@ class Pass:
         if self._is_usual and rules.sharding == "batches":
             samples = samples.reshape(-1, workers, rules.batch_size).swapaxes(1, 2).ravel()
         if rules.lengths is not None:
-            self.rows = _rows_of_like_length(rules, rules.lengths, samples, workers, seed)
+            self.rows = _rows_of_like_length(
+                rules, rules.lengths, samples, workers, seed, self.fewest
+            )
         elif self._is_usual or self._counts[: len(ends) + 1][-2:].min() < rules.accumulation:
             self.rows = np.split(samples, ends)
         else:
             # A fault must not make the batch of one that the script was spared without it.
             least = 2 * rules.accumulation if deal.number and rules.batch_size > 2 else 0
             unit = rules.share if self._is_full else 1
-            self.rows = _cut(rules, samples, ends, workers, unit, least)
+            self.rows = _cut(samples, ends, max(least, self.fewest), unit)
 
     def batch_count(self, step: int) -> int:
         """The same on every worker."""
@@ -198,6 +202,8 @@ class _Deal:
     """How many of those, from the first, are near to being dropped."""
     may_be_alone: bool = False
     """Pairs have not told them apart, so a share may have only one."""
+    founders: int = dataclasses.field(default=0, compare=False)
+    """How many the job began with, if `workers` may be fewer. A checkpoint's job had its own."""
 
 
 class Dealer:
@@ -268,7 +274,7 @@ class Dealer:
         """
         if self.rules.sharding or self._deal.on_trial or self._voids > ABSENT_STEPS:
             return 0
-        return min(self.rules.fewest(len(self.workers)), len(self.plan.rows[self.position]))
+        return min(self.plan.fewest, len(self.plan.rows[self.position]))
 
     @property
     def batches_per_epoch(self) -> int:
@@ -324,7 +330,8 @@ class Dealer:
 
     def cut_epoch_short(self) -> None:
         self.epoch, self.postponed = self.epoch + 1, []
-        self._start_pass(_Deal(0, self._next_workers(), dropped=self.dropped))
+        deal = _Deal(0, self._next_workers(), dropped=self.dropped, founders=len(self._founders))
+        self._start_pass(deal)
 
     def skip(self, steps: int) -> None:
         """As if that many steps had gone by without a fault."""
@@ -502,7 +509,8 @@ class Dealer:
             # At random, since machines are drained and fail in the order of their ranks.
             shuffled = np.random.default_rng(self.steps).permutation(len(workers))
             workers = sorted((workers[at] for at in shuffled), key=self._doubt)
-        if not len(left) or (may_wait and self.rules.are_too_few(len(left), len(workers))):
+        founders = len(self._founders)
+        if not len(left) or (may_wait and len(left) < self.rules.fewest(len(workers), founders)):
             self.epoch, self.postponed = self.epoch + 1, left.tolist()
             if self.postponed:
                 logger.warning(
@@ -510,13 +518,14 @@ class Dealer:
                     "open the next epoch, and if there is none they are not trained on",
                     *(self.epoch - 1, len(left)),
                 )
-            self._start_pass(_Deal(0, list(workers), None, self.postponed, dropped, *order))
+            deal = _Deal(0, list(workers), None, self.postponed, dropped, *order, founders)
         else:
             counts = np.bincount(left, minlength=self.rules.samples)
             bits = base64.b64encode(zlib.compress(np.packbits(counts > 0).tobytes())).decode()
             twice = np.flatnonzero(counts > 1)
             extra = np.repeat(twice, counts[twice] - 1).tolist()
-            self._start_pass(_Deal(self._deal.number + 1, list(workers), bits, extra, [], *order))
+            deal = _Deal(self._deal.number + 1, list(workers), bits, extra, [], *order, founders)
+        self._start_pass(deal)
 
     def _start_pass(self, deal: _Deal, position: int = 0) -> None:
         rules, workers = self.rules, len(deal.workers)
@@ -563,18 +572,21 @@ def _count(counts: dict[int, int], samples: Sequence[int], limit: int) -> list[i
     return sorted({sample for sample in samples if counts[sample] == limit})
 
 
-def _cut(
-    rules: Rules, samples: Indices, ends: Sequence[int], workers: int, unit: int = 1, least: int = 0
-) -> list[Indices]:
+def _cut(samples: Indices, ends: Sequence[int], least: int, unit: int = 1) -> list[Indices]:
     """Into steps. If the last would be tiny, the last two share alike, in whole units."""
-    if ends and ((last := len(samples) - ends[-1]) < least or rules.are_too_few(last, workers)):
+    if ends and len(samples) - ends[-1] < least:
         start = ends[-2] if len(ends) > 1 else 0
         ends = [*ends[:-1], start + -(-(len(samples) - start) // (2 * unit)) * unit]
     return np.split(samples, ends)
 
 
 def _rows_of_like_length(
-    rules: Rules, lengths: NDArray[np.float64], samples: Indices, workers: int, seed: Sequence[int]
+    rules: Rules,
+    lengths: NDArray[np.float64],
+    samples: Indices,
+    workers: int,
+    seed: Sequence[int],
+    fewest: int,
 ) -> list[Indices]:
     """A step's samples are of like length, so that batches are even once padded too."""
     descending = np.sort(lengths[samples])[::-1]
@@ -595,7 +607,7 @@ def _rows_of_like_length(
         ends.pop()
     rng = np.random.default_rng(seed)
     keys = lengths[samples] * (1 + noise * rng.random(len(samples)) * rules.shuffle)
-    rows = _cut(rules, samples[np.argsort(-keys, kind="stable")], ends, workers)
+    rows = _cut(samples[np.argsort(-keys, kind="stable")], ends, fewest)
     return [rows[index] for index in rng.permutation(len(rows))] if rules.shuffle else rows
 
 

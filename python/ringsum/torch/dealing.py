@@ -212,7 +212,9 @@ class Dealer:
         self._founders = sorted(workers, key=by_number)
         self.steps = 0
         """Since training began."""
-        self.epoch = 0
+        self.epoch = self._epoch_began = 0
+        self.lost = 0
+        """Batches that were owed when the script ended an epoch at its usual length."""
         self.postponed: list[int] = []
         """What the last epoch left to this one."""
         self.readable: list[int] = []
@@ -285,6 +287,10 @@ class Dealer:
     def progress(self) -> float:
         return self.epoch + 1 - min(1, self.samples_left / self.rules.samples)
 
+    @property
+    def steps_in_epoch(self) -> int:
+        return self.steps - self._epoch_began
+
     def has_steps_left(self, steps: int) -> bool:
         """Just so many in this epoch, if nothing more is lost."""
         return self.position == len(self.plan.rows) - steps and not self._lost
@@ -328,8 +334,13 @@ class Dealer:
             is_last = self.is_open_ended or self.epoch == self.last_epoch
             self._deal_the_rest(self._next_workers(), may_wait=not is_last)
 
+    def let_the_rest_go(self, why: str) -> None:
+        """Before `cut_epoch_short`."""
+        self.lost += (batches := -(-self.samples_left // self.rules.batch_size))
+        logger.warning("%d batches are let go, %d so far: %s", batches, self.lost, why)
+
     def cut_epoch_short(self) -> None:
-        self.epoch, self.postponed = self.epoch + 1, []
+        self.epoch, self.postponed, self._epoch_began = self.epoch + 1, [], self.steps
         deal = _Deal(0, self._next_workers(), dropped=self.dropped, founders=len(self._founders))
         self._start_pass(deal)
 
@@ -337,12 +348,14 @@ class Dealer:
         """As if that many steps had gone by without a fault."""
         self.steps, (self.epoch, position) = steps, divmod(steps, self.steps_per_epoch)
         self._last_seen, self.surplus = dict.fromkeys(self._founders, steps), 0
+        self._epoch_began = steps - position
         self.postponed, self._first_miss, self._tries, self._misses = [], {}, {}, {}
         self._start_pass(_Deal(0, self._founders), position)
         self._is_order_open = True
 
     def recount(self, steps: int) -> None:
         """After `resume`, if a framework counts otherwise. The place in the data stays."""
+        self._epoch_began += steps - self.steps
         self.steps, self._last_seen = steps, dict.fromkeys(self._founders, steps)
         # The framework's short step has moved.
         if self.position:
@@ -397,6 +410,8 @@ class Dealer:
             "tries": [list(each) for each in self._tries.items()],
             "misses": [list(each) for each in self._misses.items()],
             "voids": self._voids,
+            "epoch_began": self._epoch_began,
+            "let_go": self.lost,
         }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
@@ -422,7 +437,8 @@ class Dealer:
         self._misses, self.surplus = dict(state["misses"]), state["surplus"]
         self._unproven, self._voids = set(state.get("unproven", ())), state.get("voids", 0)
         self.repeated_calls = list(state.get("repeated_calls", ()))
-        self.counts_apart = state.get("counts_apart", False)
+        self.counts_apart, self.lost = state.get("counts_apart", False), state.get("let_go", 0)
+        self._epoch_began = state.get("epoch_began", self.steps - self.position)
 
     def _next_workers(self) -> list[str]:
         latest = max(self._last_seen.values())
@@ -511,7 +527,11 @@ class Dealer:
             workers = sorted((workers[at] for at in shuffled), key=self._doubt)
         founders = len(self._founders)
         if not len(left) or (may_wait and len(left) < self.rules.fewest(len(workers), founders)):
-            self.epoch, self.postponed = self.epoch + 1, left.tolist()
+            self.epoch, self.postponed, self._epoch_began = (
+                self.epoch + 1,
+                left.tolist(),
+                self.steps,
+            )
             if self.postponed:
                 logger.warning(
                     "epoch %d ends without %d samples that were lost, too few for a step. They "

@@ -180,6 +180,10 @@ class Lanes:
         """The most that any worker has yet to give. A forecast, on which workers may differ."""
         return self.forecast and max(self._left(task, self.forecast) for task in self.plan)
 
+    @property
+    def steps_in_epoch(self) -> int:
+        return self.position
+
     def has_steps_left(self, steps: int) -> bool:
         return -(-(self.batches_left or 0) // self.accumulation) == steps
 
@@ -262,6 +266,12 @@ class Lanes:
             self._go_on_with_any_lane(has_grown=not before >= set(self.workers))
         else:
             self._go_on_with_own_lanes()
+
+    def let_the_rest_go(self, why: str) -> None:
+        """Before `cut_epoch_short`, which counts what `lost` already has of those that are away."""
+        length = max(self.layout.batches or self._front, self.length or 0)
+        left = sum(self._left(task, length) for task in self.plan)
+        self._let_go(max(0, left - (self.lost - self._lost)), why)
 
     def cut_epoch_short(self) -> None:
         is_cut, self._lost = self._has_waited and self.batches_per_epoch, self.lost

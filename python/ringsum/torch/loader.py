@@ -44,6 +44,10 @@ _LEFT_OPEN = (
     "unfinished, so a resume from that state would run the epoch's last lines again. Write `for "
     "batch in loader` with no break at the last batch, or close() the iterator before saving"
 )
+_STOPPED_AT_LEN = (
+    "the script left epoch {} after len(loader) batches, and faults had made it longer. Let the "
+    "loop over batches run to its end"
+)
 
 
 class _Untold(int):
@@ -188,6 +192,8 @@ class Loader:
             if self._owes_an_end:
                 self._settle_end()
             else:
+                if self.has_length and self._dealer.steps_in_epoch >= self.steps_per_epoch:
+                    self._dealer.let_the_rest_go(_STOPPED_AT_LEN.format(self._dealer.epoch))
                 self._dealer.cut_epoch_short()
                 self._count_on()
         self._first_total = self._first_total if first else total
@@ -206,8 +212,8 @@ class Loader:
 
     @property
     def lost(self) -> int:
-        """The script's own batches that have been let go, since training began."""
-        return self._dealer.lost if isinstance(self._dealer, Lanes) else 0
+        """Batches that have been let go, since training began."""
+        return self._dealer.lost
 
     @property
     def postponed(self) -> list[int]:
@@ -258,6 +264,11 @@ class Loader:
         self._epoch_has_ended, self._is_look = False, not self._model._replica.started
         self._epoch_of_step = epoch = self._dealer.epoch
         self._check_top(epoch)
+        is_again = (
+            self._has_dealt and self.has_length and self._model.collectives._set_up.epoch is None
+        )
+        if is_again and self._dealer.steps_in_epoch == self.steps_per_epoch:
+            logger.warning("%s. This loop has only the rest of it", _STOPPED_AT_LEN.format(epoch))
         if not (epoch or self._loads or self._joined_late):
             self._dealer.counts_apart = not self._is_asked
         # Zero may be a script that never calls set_epoch(), which gets a new order all the same.

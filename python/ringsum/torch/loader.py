@@ -609,7 +609,7 @@ class Loader:
         if self._tail == "fixed":
             lanes.order = lanes.epoch
             if lanes.position and self.has_length:
-                reader.keep_order(lanes.epoch, is_told=not lanes.steps % self.steps_per_epoch)
+                reader.keep_order(lanes, is_told=not lanes.steps % self.steps_per_epoch)
         elif not lanes.position or lanes.order is None:
             lanes.order = reader.order if lanes.layout.is_named or reader.counts else None
         task = lanes.task_of(self._name)

@@ -89,6 +89,8 @@ class Reader:
         """Its `order` when this pass was last read, if it has been."""
         self._seed: int | None = None
         """By which the sampler's passes are drawn, if not by its generators as they are."""
+        self._first_mark = 0
+        """Of the first batch of a stream's pass."""
         self._spare: list[Any] = []
         self._place: tuple[int, str, int] | None = None
         self._sought: tuple[tuple[int, str], int, Iterator[Any]] | None = None
@@ -185,13 +187,23 @@ class Reader:
                 "its share would overlap the others'. Seed it alike in every process"
             )
 
-    def keep_order(self, epoch: int, *, is_told: bool) -> None:
+    def keep_order(self, lanes: Lanes, *, is_told: bool) -> None:
         """A framework sets the next epoch at its own epoch's start, which a fault puts in our pass.
 
         It `is_told` then, though it may not show that. A worker that takes a copy is told later.
+        That may have rewound the pass, as by refilling a queue, so a sampler's is opened again. A
+        stream's would have to be read again, and so is only if it gives its first batch next.
         """
-        if self._order is not _END and (is_told or self.order != self._order):
-            self.set_epoch(epoch if self._order is None else self._order)
+        if self._order is _END or not (is_told or self.order != self._order):
+            return
+        self.set_epoch(lanes.epoch if self._order is None else self._order)
+        if lanes.layout.is_repeatable:
+            if self._place is not None and not self.is_anew and self._seed is None:
+                self.close()
+        elif self.sampler is None and (held := len(self._batches)) and self._first_mark:
+            self._fill(held + self._unit, 0)
+            if self._first_mark in map(_mark, self._batches[held:]):
+                self.close()
 
     def can_name(self, layout: Layout) -> bool:
         """Whether the sampler gives the batches that it gave to a checkpoint's workers."""
@@ -395,7 +407,8 @@ class Reader:
         # Some count an epoch only at its end, which a worker that lags may never reach.
         self._counted_to = None if self._counters and not lanes._limit else epoch + 1
         rest = self._again(epoch) if task.next and is_unsure else chain(self._loader)
-        marked, mark = task.marked, task.mark
+        marked, mark, first = task.marked, task.mark, [*islice(rest, 1)]
+        self._first_mark, rest = _mark(first[0]) if first else 0, chain(first, rest)
         for at, batch in enumerate(islice(rest, task.next)):
             if mark and at == marked and _mark(batch) != mark:
                 self.is_anew = True

@@ -68,6 +68,10 @@ class Layout:
         are_alike = -len(other.ranks) < ours - theirs < len(self.ranks)
         return count * theirs // ours if ours and theirs and not are_alike else count
 
+    def can_compare(self, other: "Layout") -> bool:
+        """Whether `in_batches_of` has anything to go by."""
+        return bool((self.batch_size and other.batch_size) or (self.batches and other.batches))
+
     @property
     def is_named(self) -> bool:
         return self.kind in ("whole", "ranked")
@@ -304,18 +308,24 @@ class Lanes:
         ours, founders = self._ours, sorted(self._ours.ranks, key=by_number)
         self.load_state_dict(state)
         theirs, position, self.workers = self.layout, self.position, founders
-        self._longest = self._longest if theirs == ours else {}
+        is_same = theirs == ours and (
+            ours.kind != "stream" or theirs.batch_size in (0, ours.batch_size)
+        )
+        self._longest = self._longest if is_same else {}
         if not position:
             self.length = self.length if theirs.ranks == ours.ranks else ours.batches
             self._start_epoch()
-        elif theirs != ours and can_name(theirs):
+        elif not is_same and can_name(theirs):
             self._share()
-        elif theirs != ours:
+        elif not is_same:
             logger.warning(
                 "the checkpoint's epoch had other workers or batches, which cannot be named again. "
                 "It goes on at the same share, and may repeat some samples and miss others"
             )
             self._lost += sum(map(self._lag, self.plan))
+            if not theirs.can_compare(ours):
+                why = "they are passed over, and may hold more than the checkpoint's workers had"
+                self._let_go(self._front * len(theirs.ranks), why)
             whole = theirs.in_batches_of(ours, (self.length or 0) * len(theirs.ranks))
             self.length = ours.batches or whole // len(ours.ranks) or None
             self._start_epoch(theirs.in_batches_of(ours, self._front * len(theirs.ranks)))

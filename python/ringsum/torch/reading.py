@@ -4,6 +4,7 @@ import copy
 import heapq
 import json
 import logging
+import math
 import pickle
 import random
 import time
@@ -33,6 +34,7 @@ logger = logging.getLogger("ringsum")
 
 _RANKS = ("rank", "process_index")
 _SIZES = ("num_replicas", "world_size", "num_processes", "num_samples", "total_size")
+_BATCH_SIZES = ("batch_size", "max_duration")
 _MOST_PASSED = 16
 """Steps whose batches are read and dropped, if those steps were refused while we were away."""
 _COMPARED, _COMPARED_IF_LAZY = 100_000, 4
@@ -129,7 +131,7 @@ class Reader:
         """A restart is given the first workers' answers, and looks only at its own order."""
         ours: dict[str, Any] = {"accumulation": accumulation, "batches": self.length}
         size = getattr(self._loader, "batch_size", None)
-        ours["batch_size"] = size if type(size) is int else 0
+        ours["batch_size"] = size if type(size) is int else self._stated_size()
         ours |= {"own": self._own, "rows": 0, "ignores": None, **_NOT_SEEN}
         if self.sampler is None:
             cut = [getattr(self._loader, name, None) for name in ("batch_size", "num_workers")]
@@ -162,6 +164,12 @@ class Reader:
             self._check_order(layout, collectives.name, theirs[collectives.name]["first"])
         size = max(each["batch_size"] for each in theirs.values())
         return replace(layout, batch_size=size, seed=seed)
+
+    def _stated_size(self) -> int:
+        """Of its batches, if no `len()` tells. Only its ratio to a checkpoint's is used."""
+        layers = self._layers if self.length is None else []
+        sizes = (getattr(layer, name, None) for layer in layers for name in _BATCH_SIZES)
+        return next((int(x) for x in sizes if isinstance(x, int | float) and 1 <= x < math.inf), 0)
 
     def _try_seeds(self, looks: bool, counts: int) -> dict[str, Any]:
         """A restart would put the workers' generators out of step, so each pass gets a seed.

@@ -95,7 +95,24 @@ def test_a_frameworks_set_epoch_does_not_rewind_an_epoch_that_a_fault_has_made_l
     assert [sorted(counted[at : at + 12]) for at in (0, 12, 24)] == [[*range(12)]] * 3
 
 
+def test_a_pass_that_was_not_rewound_keeps_its_order_whatever_the_script_changes(start):
+    order, counted = [*range(12)], []
+
+    class Copying(Queue):
+        def __iter__(self):
+            return iter([*order])
+
+    with start(1) as (model,):
+        loader = endless(model, DataLoader(range(12), sampler=Copying()))
+        for _ in range(2):
+            order.reverse()
+            counted += counted_in(islice(loader, 12), model, loader, (2, 4, 6))
+    assert sorted(counted[:12]) == [*range(12)]
+
+
 class Batches(IterableDataset):
+    max_cuts = None
+
     def __init__(self, samples, size, name):
         self.batches = torch.tensor(samples).split(size)
         vars(self)[name] = size
@@ -114,7 +131,7 @@ def test_a_resize_of_a_stream_that_cuts_its_own_batches_hides_no_loss(job, start
             loader, seen = Loader(models[rank], DataLoader(stream, None)), []
             if state:
                 loader.load_state_dict(state)
-            for batch in islice(loader, None if state else 5):
+            for batch in islice(loader, None if state else 6):
                 train(models[rank], batch)
                 seen += batch.tolist() * bool(loader.counted)
             return seen, loader.state_dict(), loader.lost

@@ -9,7 +9,7 @@ import pickle
 import random
 import time
 import zlib
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -34,7 +34,6 @@ logger = logging.getLogger("ringsum")
 
 _RANKS = ("rank", "process_index")
 _SIZES = ("num_replicas", "world_size", "num_processes", "num_samples", "total_size")
-_BATCH_SIZES = ("batch_size", "max_duration")
 _MOST_PASSED = 16
 """Steps whose batches are read and dropped, if those steps were refused while we were away."""
 _COMPARED, _COMPARED_IF_LAZY = 100_000, 4
@@ -91,8 +90,6 @@ class Reader:
         """Its `order` when this pass was last read, if it has been."""
         self._seed: int | None = None
         """By which the sampler's passes are drawn, if not by its generators as they are."""
-        self._first_mark = 0
-        """Of the first batch of a stream's pass."""
         self._spare: list[Any] = []
         self._place: tuple[int, str, int] | None = None
         self._sought: tuple[tuple[int, str], int, Iterator[Any]] | None = None
@@ -168,7 +165,9 @@ class Reader:
     def _stated_size(self) -> int:
         """Of its batches, if no `len()` tells. Only its ratio to a checkpoint's is used."""
         layers = self._layers if self.length is None else []
-        sizes = (getattr(layer, name, None) for layer in layers for name in _BATCH_SIZES)
+        sizes = [getattr(each, "batch_size", None) for each in layers]
+        # As in lhotse's samplers. Elsewhere that may be a single sample's.
+        sizes += (getattr(x, "max_duration", None) for x in layers if hasattr(x, "max_cuts"))
         return next((int(x) for x in sizes if isinstance(x, int | float) and 1 <= x < math.inf), 0)
 
     def _try_seeds(self, looks: bool, counts: int) -> dict[str, Any]:
@@ -199,19 +198,18 @@ class Reader:
         """A framework sets the next epoch at its own epoch's start, which a fault puts in our pass.
 
         It `is_told` then, though it may not show that. A worker that takes a copy is told later.
-        That may have rewound the pass, as by refilling a queue, so a sampler's is opened again. A
-        stream's would have to be read again, and so is only if it gives its first batch next.
+        If that has rewound the pass, as by refilling a queue, it is opened again at its place.
         """
         if self._order is _END or not (is_told or self.order != self._order):
             return
         self.set_epoch(lanes.epoch if self._order is None else self._order)
-        if lanes.layout.is_repeatable:
-            if self._place is not None and not self.is_anew and self._seed is None:
+        is_in_a_thread = self.sampler is None and not self._batches
+        if lanes.layout.kind != "random" and not is_in_a_thread:
+            place, self._place = self._place, None  # After an exception, it starts again.
+            if self._watched.is_rewound():
                 self.close()
-        elif self.sampler is None and (held := len(self._batches)) and self._first_mark:
-            self._fill(held + self._unit, 0)
-            if self._first_mark in map(_mark, self._batches[held:]):
-                self.close()
+            else:
+                self._place = place
 
     def can_name(self, layout: Layout) -> bool:
         """Whether the sampler gives the batches that it gave to a checkpoint's workers."""
@@ -230,8 +228,7 @@ class Reader:
         lane, sought, self._sought = (lanes.epoch, task.lane), self._sought, None
         if sought is None or sought[0] != lane or sought[1] > task.next:
             self._prepare(lanes, task)
-            # A sampler may be its own iterator, as lhotse's are, and begin again at each `iter()`.
-            sought = lane, 0, (name for name in self._source())
+            sought = lane, 0, self._watch()
         (_, at, names), deadline = sought, time.monotonic() + seconds
         while at < task.next:
             at = task.next if next(names, _END) is _END else at + 1
@@ -299,6 +296,7 @@ class Reader:
         self._sought = None
         self._passing.stop()
         self._passing = Passing(())
+        self._watched = _Watched((), _mark)
         self._unnamed: Iterator[Any] = iter(())
         self._unloaded: Iterator[Any] = iter(())
         self._names: list[Any] = []
@@ -337,13 +335,17 @@ class Reader:
     def _source(self) -> Any:
         return self.sampler if self._seed is None else drawing.drawn(self.sampler, self._seed)
 
+    def _watch(self) -> Iterator[Any]:
+        self._watched = _Watched(() if self.sampler is None else self._source(), _spelled)
+        return self._watched
+
     def _open(self, lanes: Lanes, task: Task) -> None:
         sought, self._sought, at = self._sought, None, 0
         if sought is not None and sought[:2] == ((lanes.epoch, task.lane), task.next):
             _, at, source = sought
         else:
             self._prepare(lanes, task)
-            source = self._source()
+            source = self._watch()
         if self.sampler is None:
             way = partial(self._way, lanes, copy.copy(task), self.reads_through)
             self._passing, self.reads_through = Passing(way(), again=way), None
@@ -414,9 +416,9 @@ class Reader:
             self._set_counters(epoch)
         # Some count an epoch only at its end, which a worker that lags may never reach.
         self._counted_to = None if self._counters and not lanes._limit else epoch + 1
-        rest = self._again(epoch) if task.next and is_unsure else chain(self._loader)
-        marked, mark, first = task.marked, task.mark, [*islice(rest, 1)]
-        self._first_mark, rest = _mark(first[0]) if first else 0, chain(first, rest)
+        rest = self._again(lanes) if task.next and is_unsure else chain(self._loader)
+        rest = self._watched = _Watched(rest, _mark)
+        marked, mark = task.marked, task.mark
         for at, batch in enumerate(islice(rest, task.next)):
             if mark and at == marked and _mark(batch) != mark:
                 self.is_anew = True
@@ -426,10 +428,12 @@ class Reader:
         yield from rest
         self._counted_to = epoch + 1
 
-    def _again(self, epoch: int) -> Iterator[Any]:
+    def _again(self, lanes: Lanes) -> Iterator[Any]:
         """One that begins otherwise each time may not have the order that it had."""
         first = _mark([*islice(self._loader, 1)], 8)
-        self._set_counters(epoch)
+        if lanes.order is not None:
+            self.set_epoch(lanes.order)  # It may begin again only then.
+        self._set_counters(lanes.epoch)
         second = [*islice(rest := iter(self._loader), 1)]
         self.is_anew = first != _mark(second, 8)
         return chain(second, rest)
@@ -522,6 +526,32 @@ class Reader:
             "sketches": [] if first == again else [*map(_sketch, passes)],
             "indices": batch if is_indices else [],
         }
+
+
+class _Watched:
+    """One pass over something, which shows whether that has gone back to its beginning."""
+
+    def __init__(self, source: Iterable[Any], mark: Callable[[Any], object]) -> None:
+        # A sampler may be its own iterator, as lhotse's are, and begin again at each `iter()`.
+        self._rest, self._mark = chain(source), mark
+        self._ahead: deque[Any] = deque()
+        self._marks: list[object] = []
+        """Of the first two. If those are alike, marks do not tell its batches apart."""
+
+    def __iter__(self) -> Iterator[Any]:
+        return self
+
+    def __next__(self) -> Any:
+        batch = self._ahead.popleft() if self._ahead else next(self._rest)
+        if len(self._marks) < 2:
+            self._marks.append(self._mark(batch))
+        return batch
+
+    def is_rewound(self) -> bool:
+        if not self._marks or self._marks[0] in self._marks[1:]:
+            return False
+        self._ahead += (ahead := [*islice(self._rest, 1)])
+        return self._marks[0] in map(self._mark, ahead)
 
 
 def compare(collectives: Collectives, ours: Mapping[str, Any]) -> tuple[dict[str, Any], list[str]]:

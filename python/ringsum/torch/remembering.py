@@ -7,6 +7,7 @@ It must also leave the same values behind, since a count may tell only after man
 """
 
 import copy
+import inspect
 import logging
 import time
 import zlib
@@ -108,7 +109,9 @@ def _places(sampler: Any) -> Iterator[Place]:
     holders, seen, turns = deque([sampler]), {id(sampler)}, count()
     while holders and next(turns) < _MOST_HOLDERS:
         holder = holders.popleft()
-        found = [] if isinstance(holder, FunctionType | type) else [*type(holder).__mro__]
+        found: list[Any] = (
+            [] if isinstance(holder, FunctionType | type) else [*type(holder).__mro__]
+        )
         for place in _variables(holder):
             value = _get(place)
             value = value.__func__ if isinstance(value, staticmethod | classmethod) else value
@@ -158,10 +161,10 @@ def _get(place: Place) -> Any:
 
 def _set(place: Place, value: Any) -> None:
     holder, name = place
-    if isinstance(holder, type) or name == _CELL:
+    if inspect.isclass(holder) or name == _CELL:
         setattr(holder, name, value)
     else:
-        (holder if isinstance(holder, dict) else vars(holder))[name] = value
+        (holder if isinstance(holder, dict) else holder.__dict__)[name] = value
 
 
 def _digest(place: Place) -> int:

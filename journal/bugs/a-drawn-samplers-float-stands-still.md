@@ -1,15 +1,25 @@
-# A random sampler's cursor stands still unless it is a plain integer
+# A random sampler's cursor stood still unless it was a plain integer
 
-**Open.** Found by a tester of [the fix for a sampler's count](a-drawn-samplers-count-stands-still.md).
+**Fixed**, by a refusal. Found by a tester of [the fix for a sampler's count](a-drawn-samplers-count-stands-still.md).
 
 **How it shows.** With no fault, under Accelerate on two workers. A sampler shuffles a fixed quarter of the data with the next third of the rest. Its cursor is an attribute:
 a float, as a curriculum's share would be, a tensor, an `itertools.cycle`, or an integer in a `SimpleNamespace`. In three epochs the job trains on 48 samples of 96,
 and exits 0. By `set_epoch()` it has all 96, and with a plain integer it is refused.
 
-**Cause.** Each pass is drawn in a child. `counts_passes` in `torch/drawing.py` compares only integers and `itertools.count`, and `_held` enters only iterables and datasets.
+**Cause.** [Each pass is drawn in a child](random-samplers-overlapped-under-frameworks.md), and the check for state compared only some integers.
 
-**Left to try.** Compare floats, and tensors of one element, and enter plain objects. That would not see an iterator.
+**Fix.** `torch/remembering.py` replaces that check, and asks what the sampler does. In a child it makes the same pass by the same seed up to 64 times. All must give the same
+batches, wherever the state is kept. They must also leave the same values in its attributes, helpers, classes, closures and globals, since a count may tell only much later.
+Only a shuffle in place may be forgotten: what holds the same values after a pass, in an order that depends on the seed, is put back between the passes. A rotation is no such thing, and a shuffle
+that only the next pass would read is refused too.
 
-**Is the fix worse than the old bug?** No. It only refuses more, and these samplers stood still before it too. They have done so since [passes are drawn in a child](random-samplers-overlapped-under-frameworks.md).
+**Not chosen.** To make all earlier passes again in the child costs more with each epoch, and is wrong if the script resets the sampler. To make them in the worker
+puts a restart out of step if the script changes the sampler between epochs.
 
-**Test.** `test_a_sampler_with_a_cursor_that_is_no_plain_integer_is_refused` is expected to fail.
+**Test.** `tests/pytorch/test_remembering.py`, with twelve samplers that must be refused and eleven that must not, and the two former expected failures in `test_own_loaders.py`.
+Under Accelerate on two processes, a cycle and a helper's float were refused at `prepare`, and a list that is shuffled in place had no repeat through a restart.
+
+**Cost.** A history that is kept only for a log is refused, as is a list that the first pass both makes and shuffles in place. For a million samples the check took 5 s on a busy machine, and 14 to 19 s with a shuffle in place.
+
+**What it cannot see**, by reading. State that changes no batch within those passes and that cannot be read either, as in a file, an iterator or a generator's frame. A list that one pass both rotates and shuffles in part.
+A sampler whose passes share few samples is [not seen to be in step](sampler-counts-its-own-epochs.md), and so is neither checked nor drawn in a child.

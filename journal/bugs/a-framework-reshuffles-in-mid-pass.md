@@ -10,7 +10,6 @@
 
 **Test.** `test_a_framework_does_not_reshuffle_an_epoch_that_a_fault_has_made_late` in `tests/pytorch/test_place_in_the_data.py`.
 
-**Cost.** One more `set_epoch` in each such epoch. To open the pass again would cost a whole seek in each, so that is not done. By reading, a sampler whose `set_epoch` rewinds a pass that is
-under way, as by refilling a queue, therefore still repeats, and so may a stream that is just then being read up to its place.
+**Cost.** One more `set_epoch` in each such epoch. To open the pass again would cost a whole seek in each, so that is not done. [One that `set_epoch` has rewound](set-epoch-rewinds-an-open-pass.md) now is.
 
 **Checked** by another, who read the last fix and ran its test on a busy machine, but tried no new script. That found nothing.

@@ -25,7 +25,7 @@ def counted_in(batches, model, loader, late):
     for batch in batches:
         model._is_idle |= model.step in late
         train(model, batch)
-        counted += loader.counted
+        counted += batch.tolist() * bool(loader.counted)
     return counted
 
 
@@ -93,6 +93,19 @@ def test_a_frameworks_set_epoch_does_not_rewind_an_epoch_that_a_fault_has_made_l
                 train(model, batch)
                 counted += batch.tolist() * len(loader.counted)
     assert [sorted(counted[at : at + 12]) for at in (0, 12, 24)] == [[*range(12)]] * 3
+
+
+@pytest.mark.parametrize("kind", [Queue, QueueStream])
+def test_a_loop_that_goes_on_with_an_epoch_may_set_that_epoch_again(start, kind):
+    """As Accelerate does at the top of each loop."""
+    source, counted = kind(), []
+    plain = DataLoader(range(12), sampler=source) if kind is Queue else DataLoader(source)
+    with start(1) as (model,):
+        loader = Loader(model, plain)
+        for _ in range(3):
+            source.set_epoch(0)
+            counted += counted_in(islice(loader, 4), model, loader, ())
+    assert sorted(counted) == [*range(12)]
 
 
 def test_a_pass_that_was_not_rewound_keeps_its_order_whatever_the_script_changes(start):

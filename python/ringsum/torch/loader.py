@@ -274,6 +274,8 @@ class Loader:
         # Zero may be a script that never calls set_epoch(), which gets a new order all the same.
         if isinstance(self._dealer, Dealer) and (told := getattr(self._distributed, "epoch", 0)):
             self._dealer.set_epoch(told)
+        if self._reader is not None and isinstance(self._dealer, Lanes):
+            self._reader.keep_place(self._dealer)
         self._is_iterating = True
         try:
             while not self._epoch_has_ended:

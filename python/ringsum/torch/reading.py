@@ -198,13 +198,16 @@ class Reader:
         """A framework sets the next epoch at its own epoch's start, which a fault puts in our pass.
 
         It `is_told` then, though it may not show that. A worker that takes a copy is told later.
-        If that has rewound the pass, as by refilling a queue, it is opened again at its place.
         """
         if self._order is _END or not (is_told or self.order != self._order):
             return
         self.set_epoch(lanes.epoch if self._order is None else self._order)
+        self.keep_place(lanes)
+
+    def keep_place(self, lanes: Lanes) -> None:
+        """A pass that `set_epoch` has rewound, as by refilling a queue, is opened again."""
         is_in_a_thread = self.sampler is None and not self._batches
-        if lanes.layout.kind != "random" and not is_in_a_thread:
+        if lanes.position and lanes.layout.kind != "random" and not is_in_a_thread:
             place, self._place = self._place, None  # After an exception, it starts again.
             if self._watched.is_rewound():
                 self.close()
@@ -431,8 +434,8 @@ class Reader:
     def _again(self, lanes: Lanes) -> Iterator[Any]:
         """One that begins otherwise each time may not have the order that it had."""
         first = _mark([*islice(self._loader, 1)], 8)
-        if lanes.order is not None:
-            self.set_epoch(lanes.order)  # It may begin again only then.
+        if (order := self.order if lanes.order is None else lanes.order) is not None:
+            self.set_epoch(order)  # It may begin again only then.
         self._set_counters(lanes.epoch)
         second = [*islice(rest := iter(self._loader), 1)]
         self.is_anew = first != _mark(second, 8)

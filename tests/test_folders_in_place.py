@@ -3,6 +3,7 @@
 import errno
 import itertools
 import os
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -115,6 +116,20 @@ def test_a_save_that_never_took_effect_does_not_bar_one_of_the_old_names(tmp_pat
     assert (path / "more" / "f").is_symlink() and as_a_script_reads(path) == read(OLD)
     save(path, OLD, False)
     assert as_it_lies(path) == OLD
+
+
+@pytest.mark.parametrize("merge", [True, False])
+def test_a_copy_that_followed_a_switchs_links_can_be_saved_over(tmp_path, merge):
+    for renames in itertools.count():
+        fill(path := tmp_path / str(renames) / "last", OLD)
+        if not is_killed(prepared(path, NEW, merge)[0], renames):
+            break
+        # It complains of the dead links, and copies the rest.
+        subprocess.run(["cp", "-rL", path, copy := path.with_name("copy")], capture_output=True)
+        drafts.delete(copy.glob("*.draft"))
+        save(copy, NEXT, merge)
+        assert as_a_script_reads(copy) == read(NEXT) and not any(copy.glob("*.switch"))
+    assert renames > 10
 
 
 def test_a_merge_leaves_an_open_log_in_use(tmp_path):

@@ -3,6 +3,7 @@
 import errno
 import itertools
 import os
+import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -336,10 +337,75 @@ def test_a_save_replaces_no_device_or_pipe_that_a_link_leads_to(job, out, tmp_pa
     assert pipe.is_fifo() and contents(out) == {"last": "1"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a link to a volume")
 def test_a_save_spares_a_checkpoint_in_another_folder_that_its_name_leads_to(job, out, tmp_path):
     _, (group,) = start(job, 1)
     group.save(file_of("9"), earlier := tmp_path / "steps" / "9")
     (out / "best").symlink_to(earlier)
     group.save(file_of("20"), out / "best")
     assert earlier.read_text() == "9"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a link to a volume")
+def test_a_save_spares_a_file_of_the_scripts_own_that_its_name_leads_to(job, out, tmp_path):
+    _, (group,) = start(job, 1)
+    (earlier := tmp_path / "9").write_text("9")
+    (out / "best").symlink_to(earlier)
+    group.save(file_of("20"), out / "best")
+    assert earlier.read_text() == "9"
+
+
+@pytest.fixture(params=["attributes", "times"])
+def marks(request, monkeypatch):
+    def refuse(*_):
+        raise OSError(errno.ENOTSUP, "no extended attributes")
+
+    if request.param == "times":
+        monkeypatch.setattr(os, "setxattr", refuse)
+
+
+@pytest.mark.parametrize("is_folder", [False, True])
+def test_a_link_is_followed_only_to_what_was_saved_through_it(job, out, tmp_path, marks, is_folder):
+    _, (group,) = start(job, 1)
+    (volume := tmp_path / "volume").mkdir()
+    (out / "own").symlink_to(volume / "own")
+    (out / "last").symlink_to(volume / "last")
+    for path, text in (volume / "last", "1"), *itertools.product([out / "own", out / "last"], "23"):
+        group.save(folder_of(model=text) if is_folder else file_of(text), path)
+    one, three = ({"model": text} if is_folder else text for text in "13")
+    assert contents(volume) == {"last": one, "own": three} and contents(out)["last"] == three
+
+
+def test_a_save_raises_at_a_link_to_a_checkpoint_on_another_file_system(job, out, marks):
+    """To replace the link might leave the result on a disk that goes with its container."""
+    _, (group,) = start(job, 1)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as volume:
+        if os.stat(volume).st_dev == out.stat().st_dev:
+            pytest.skip("it needs two file systems")
+        group.save(file_of("9"), earlier := Path(volume, "9"))
+        (out / "best").symlink_to(earlier)
+        with pytest.raises(ringsum.SaveFailed, match=r"Remove the link.*whole draft is kept"):
+            group.save(file_of("20"), out / "best")
+        assert earlier.read_text() == "9" and (out / "best").is_symlink()
+
+
+def test_a_merge_through_a_link_replaces_no_save_of_another_name(job, out, marks):
+    _, (group,) = start(job, 1)
+    group.save(folder_of(model="9"), out / "9")
+    (out / "last").symlink_to("9")
+    for text in "12":
+        group.save(folder_of(notes=text), out / "last", merge=True)
+    with pytest.raises(ringsum.SaveFailed, match="Remove the link"):
+        group.save(folder_of(model="20"), out / "last", merge=True)
+    assert visible(out / "9") == {"model": "9", "notes": "2"}
+
+
+@pytest.mark.parametrize("merge", [False, True])
+def test_a_save_follows_a_link_to_where_it_has_been_moved(job, out, tmp_path, merge):
+    _, (group,) = start(job, 1)
+    group.save(folder_of(model="1"), out / "last", merge=merge)
+    (out / "last").symlink_to(moved := (out / "last").rename(tmp_path / "moved"))
+    if not os.listxattr(moved / "model"):
+        pytest.skip("only an attribute has room for the name")
+    for text in "23":
+        group.save(folder_of(model=text), out / "last", merge=merge)
+        assert contents(moved) == {"model": text}

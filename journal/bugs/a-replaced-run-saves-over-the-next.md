@@ -24,7 +24,7 @@ With no store, the old run may still remove or replace its own saves, from which
 Only the store tells such a run from one in an outage, which must go on saving. Both were tried with a wait for the store. Each rotation in a plain outage then stalled for half of the timeout and removed nothing,
 and a successor lost its first save over each file of its predecessor's. A run that has only read a checkpoint leaves nothing on the disk to go by.
 
-`save_model()`, `save_pretrained` and `accelerator.save()` take no other run's draft away, so a writer that freezes between the store's answer and its rename is not stopped.
+A forked child cannot ask the store, so only a draft that it has when the next run saves is taken from it.
 
 ## Test
 
@@ -44,8 +44,8 @@ another's. A writer's last report now tells all what it has left (`test_with_no_
 What a worker has heard is now kept apart from what it has left, and can only end a doubt (`test_with_no_store_word_of_an_older_save_holds_up_no_writer`).
 
 A tester of the fix found that `accelerator.save()` in a forked child raised, since it could not ask the store, so that a healthy job ended well without the file. A child no longer asks, and so has no such guard
-(`test_accelerate_saves_in_a_forked_process`). A thread does. The freeze before a rename has `test_a_lone_save_that_freezes_before_its_rename_spoils_no_file_of_the_next_run`, which is expected to fail.
+(`test_accelerate_saves_in_a_forked_process`). A thread does. The freeze before a lone save's rename has [a file of its own](a-lone-save-freezes-before-its-rename.md).
 By reading, a first leader also waits in an outage at a checkpoint that its own script has copied there.
 
-In a forked child `accelerator.save()` and `save_pretrained` held, but [`save_model()` raises](save-model-raises-in-a-forked-child.md).
+In a forked child `accelerator.save()` and `save_pretrained` held, but [`save_model()` raised](save-model-raises-in-a-forked-child.md).
 Keeping what was heard apart was attacked with a pause, a kill and an outage, and the save went through. By reading only, a leader's own rename waits in an outage if it once saved that name, and another has since.

@@ -29,7 +29,7 @@ cannot restart inside a later epoch if any worker's part in it has changed. The 
 epoch's answer, and ended with other weights and exit 0. It now listens there too. And a call whose answer never changes, such as the longest shard's length, had begun to refuse every restart inside an epoch.
 Under PyTorch too, a restart at an epoch's end whose loop ran through the past epochs took the first one's save for the job's latest, and raised at the second. At `min_workers` every restart did, so the job stood still.
 A save or a barrier that is found now holds for that call alone.
-Not shown: should such a restart take that save over, the script's own variables in it are the earlier turn's. And the notes come from one member, which may lag behind the first change of an answer. Four tries all raised.
+Should such a restart take that save over, [the script's own variables in it were the earlier turn's](a-restart-takes-a-save-over-in-an-earlier-turn.md). Not shown: the notes come from one member, which may lag behind the first change of an answer. Four tries all raised.
 
 **Second attack.** Real NumPy loops with no mark, and with barriers, saves or a leader's broadcast before the step, had every answer right through 24 kills. PyTorch restarts inside an epoch, and at its end with saves and barriers, finished with the job's weights.
 One that comes to a mean at an epoch's end, in a loop with no mark, raises `CallMismatch`, as it does without these fixes.

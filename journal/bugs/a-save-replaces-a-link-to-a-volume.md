@@ -15,7 +15,6 @@
 **Cost.** What such a link leads to is now overwritten, as by `torch.save`. If that is a mount, the save needs `merge=True`.
 
 **Attacked.** A tester of this fix found that a link to a device, such as `/dev/null`, had the device replaced. Such a link is no longer followed (`test_a_save_replaces_no_device_or_pipe_that_a_link_leads_to`).
-**Open,** from the same tester: a save to `out/best.pt -> ../steps/9.pt` overwrites step 9, as `torch.save` would, where it used to replace the link. The mark of a save cannot tell that from a file that was moved to a volume and linked.
-The fix stays, since a result that is left on a container's disk is lost without a sign (`test_a_save_spares_a_checkpoint_in_another_folder_that_its_name_leads_to`).
+The same tester found that the fix [overwrote an earlier checkpoint](a-save-overwrites-the-checkpoint-that-a-link-leads-to.md).
 
 **Attacked again**, by reading the rule for devices and by its tests. Nothing was found.

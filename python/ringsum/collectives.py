@@ -175,6 +175,8 @@ class Collectives:
         """As in `ending.Word`."""
         self._saved_in: int | None = None
         """The round of its last call of `save`."""
+        self._save_turns: dict[int, int] = {}
+        """By call site, how many there have been."""
         self._has_advised = False
         self._has_always_led = True
         self._first_asked: int | None = None
@@ -429,8 +431,10 @@ class Collectives:
                 self._has_result, self._has_lost_result = bool(saved.writer), False
 
         self._set_up.note_saves([] if merge else [os.fspath(path)])
+        site = _call_site()
+        turn = self._save_turns[site] = self._save_turns.get(site, 0) + 1
         with self._may_be_an_earlier_turns():
-            saved = saving.save(self, write, path, remove, merge, is_doubtful, on_saved)
+            saved = saving.save(self, write, path, remove, merge, is_doubtful, turn, on_saved)
         self._set_up.note_removal(saved.removed)
         return saved
 

@@ -26,7 +26,8 @@ T = TypeVar("T")
 
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 _SAVED = "user.ringsum.saved"
-_SAVED_NS, _MILLISECOND_NS = 7, 1_000_000
+"""Holds the save's path or, if that was a link which it followed, only the link's name."""
+_SAVED_NS, _LINKED_NS, _MILLISECOND_NS = 7, 8, 1_000_000
 """With no extended attributes, as on NFS 3, a save's time ends in these nanoseconds."""
 
 
@@ -49,6 +50,9 @@ class Draft:
         self.new, self.whole = (self.folder / stage / self._name for stage in ("new", "whole"))
         """Where it is written, and where it lies once it is complete and synced."""
 
+    def folder_of(self, token: str) -> Path:
+        return self._parent / _hidden(self._name, token, "draft")
+
     def open(self) -> list[str]:
         """Returns the tokens of the other attempts at this name that the disk shows."""
         for missing in reversed([each for each in self.path.parents if not each.exists()]):
@@ -63,7 +67,8 @@ class Draft:
         found = (_token_in(entry, self._name, "draft") for entry in entries)
         return [token for token in found if token and token != self._token]
 
-    def sync(self) -> None:
+    def sync(self, mark: str | None = None) -> None:
+        """`mark` is needed if the script has given another name than `path`."""
         if not os.path.lexists(self.new) or (is_folder(self.new) and not os.listdir(self.new)):
             raise FileNotFoundError(
                 f"nothing was written at {self.new}. The function must write at exactly the path "
@@ -80,7 +85,7 @@ class Draft:
         for folder, _, files in os.walk(self.new.parent, onerror=_raise):
             for each in (*(Path(folder, name) for name in files), Path(folder)):
                 if not each.is_symlink():
-                    _mark(each)
+                    _mark(each, os.path.abspath(self.path) if mark is None else mark)
                     _sync(each)
 
     def seal(self) -> None:
@@ -89,6 +94,7 @@ class Draft:
 
     def check_nothing_is_lost(self) -> None:
         """A folder may hold more than an earlier save, such as all the run's checkpoints."""
+        self._check_link()
         for source, target in self._moves():
             is_swap = is_folder(source) and target.is_dir()
             lost = {*dict(switches.entries(target))} - {*os.listdir(source)} if is_swap else set()
@@ -97,6 +103,19 @@ class Draft:
                     f"{target} holds {', '.join(more[:3])}, which the new folder lacks. Save "
                     "under another name, or give merge=True to keep what else is there"
                 )
+
+    def _check_link(self) -> None:
+        """A merge writes through it. Another save replaces it, and so stays on this disk."""
+        if not _is_scripts_link(self.path):
+            return
+        real = Path(os.path.realpath(self.path))
+        place = real if real.is_dir() else real.parent  # In an overlay a file has another device.
+        is_far = place.exists() and place.stat().st_dev != self.path.parent.stat().st_dev
+        if (self._merge or is_far) and any(_is_anothers(to, self.path) for to in self.targets()):
+            raise FileExistsError(
+                f"{self.path} is a link to {real}, which holds a save of another "
+                "name. Remove the link to keep that, or save under that path to replace it"
+            )
 
     def fence(self, tokens: Iterable[str]) -> list[Path]:
         """Takes those attempts' folders away from their writers, and returns where they are now."""
@@ -191,7 +210,7 @@ class FileDraft(Draft):
         self.whole.parent.mkdir()
 
     def has_sealed(self, token: str) -> bool:
-        return (self._parent / _hidden(self._name, token, "draft") / "whole").exists()
+        return (self.folder_of(token) / "whole").exists()
 
     def put_in_place(self) -> None:
         try:
@@ -201,12 +220,34 @@ class FileDraft(Draft):
 
 
 def led_to(path: str) -> str:
-    """A link out of its folder, or into a mount, says where to save. `last -> step-9` does not."""
+    """A link out of its folder, or into a mount, says where to save. `last -> step-9` does not,
+    nor does any link to what was saved under another name."""
     real, folder = (Path(os.path.realpath(each)) for each in (path, Path(path).parent))
     way = (each for each in (real, *real.parents) if not folder.is_relative_to(each))
     is_elsewhere = not real.is_relative_to(folder) or any(map(os.path.ismount, way))
     is_device = os.path.exists(real) and not (real.is_file() or real.is_dir())
-    return str(real) if is_elsewhere and os.path.islink(path) and not is_device else path
+    is_followed = is_elsewhere and os.path.islink(path) and not is_device
+    return str(real) if is_followed and not _is_anothers(real, Path(path)) else path
+
+
+def mark_for(name: str) -> str:
+    """Of a save that follows `name`, should that be a link."""
+    return Path(name).name if _is_scripts_link(Path(name)) else os.path.abspath(name)
+
+
+def _is_scripts_link(path: Path) -> bool:
+    return path.is_symlink() and _kept_for(path) is None
+
+
+def _is_anothers(path: Path, link: Path) -> bool:
+    """Whether it holds a save that was not made under the name `link`, which leads to it."""
+    inside = (Path(folder, name) for folder, _, files in os.walk(path) for name in files)
+    for file in (path, *inside):
+        name = _saved_as(file)
+        is_ours = not name or name == link.name or Path(name).is_relative_to(os.path.abspath(link))
+        if not is_ours:
+            return True
+    return False
 
 
 def is_plain_file(name: str) -> bool:
@@ -222,9 +263,7 @@ def is_plain_file(name: str) -> bool:
     return is_alone and is_ours and found.st_size > 0  # An empty one may be `mkstemp`'s.
 
 
-def save_alone(
-    write: Callable[[str], T], path: str, on_whole: Callable[[Path], object] = lambda _: None
-) -> T:
+def save_alone(write: Callable[[str], T], path: str) -> T:
     """With nobody to agree with. `path` is then whole or untouched, but nobody takes over."""
     draft = Draft(path, new_token())
     try:
@@ -235,7 +274,6 @@ def save_alone(
     except BaseException:
         delete([draft.folder])
         raise
-    on_whole(draft.whole)
     draft.publish()
     delete([draft.folder])
     return value
@@ -243,22 +281,28 @@ def save_alone(
 
 def is_marked(path: Path) -> bool:
     """Whether a save wrote this file, where the file system can keep a mark."""
+    return _saved_as(path) is not None
+
+
+def _saved_as(path: Path) -> str | None:
+    """As in `_SAVED`. A time tells only which it was: "/" stands for a path, and "" for a link."""
     with suppress(OSError):
-        if path.stat().st_mtime_ns % _MILLISECOND_NS == _SAVED_NS:
-            return path.is_file()
-        return _SAVED in os.listxattr(path)
-    return False
-
-
-def _mark(path: Path) -> None:
+        return os.fsdecode(os.getxattr(path, _SAVED))
     with suppress(OSError):
         if path.is_file():
-            os.setxattr(path, _SAVED, b"1")
+            return {_SAVED_NS: "/", _LINKED_NS: ""}.get(path.stat().st_mtime_ns % _MILLISECOND_NS)
+    return None
+
+
+def _mark(path: Path, name: str) -> None:
+    if not path.is_file():
+        return
     with suppress(OSError):
-        if path.is_file() and not is_marked(path):
-            found = path.stat()
-            time = found.st_mtime_ns + (_SAVED_NS - found.st_mtime_ns) % _MILLISECOND_NS
-            os.utime(path, ns=(found.st_atime_ns, time))
+        return os.setxattr(path, _SAVED, os.fsencode(name))
+    with suppress(OSError):
+        found, end = path.stat(), _SAVED_NS if os.path.isabs(name) else _LINKED_NS
+        time = found.st_mtime_ns + (end - found.st_mtime_ns) % _MILLISECOND_NS
+        os.utime(path, ns=(found.st_atime_ns, time))
 
 
 def delete(folders: Iterable[Path]) -> None:

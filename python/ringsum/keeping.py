@@ -11,8 +11,10 @@ import logging
 import os
 import re
 import sys
+import threading
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import asdict, dataclass, field
 from enum import Enum
 from pathlib import Path
@@ -211,6 +213,8 @@ class _Keeper:
         """That name, until the store has heard of its start."""
         self._awaited: str | None = None
         """A worker of the job's last run that has not started again."""
+        self._savers: set[int] = set()
+        """The threads that are in a save."""
 
     def start(self) -> None:
         """At a worker's import."""
@@ -247,6 +251,15 @@ class _Keeper:
         """Of a script that marks no top of its loop."""
         if self._pid is not None:
             self.stop(is_training=True)
+
+    @contextmanager
+    def excusing_a_save(self) -> Iterator[None]:
+        """A restart that the job makes its writer must fence drafts and replace saves."""
+        self._savers.add(thread := threading.get_ident())
+        try:
+            yield
+        finally:
+            self._savers.discard(thread)
 
     def before_writing(self, path: Any) -> None:
         if self._pid == os.getpid():
@@ -302,6 +315,8 @@ class _Keeper:
         is_entry = os.path.isdir(path) or (os.path.islink(path) and not os.path.exists(path))
         is_there = os.path.isfile(path) or (verb != "overwrite" and is_entry)
         if not is_there or "__pycache__" in path or self._pid is None:
+            return
+        if threading.get_ident() in self._savers:
             return
         entry = Path(os.path.realpath(path)) if verb == "overwrite" else _entry(path)
         if not self._is_kept(verb, entry):

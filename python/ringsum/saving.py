@@ -23,7 +23,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from ringsum import drafts, replaced
 from ringsum.drafts import Draft
 from ringsum.errors import CollectiveTimeout, Error, SaveFailed
-from ringsum.keeping import is_checkpoint
+from ringsum.keeping import is_checkpoint, keeper
 
 if TYPE_CHECKING:
     from ringsum.collectives import Collectives
@@ -38,6 +38,11 @@ _INTERRUPTED = "every worker that could have written it was interrupted"
 _UNFIT = (
     "only restarted workers are left to write it, whose set-up may have changed the job's state. "
     "Loop over model.steps(), or call model.collectives.begin_step() at the top of the loop"
+)
+_OUT_OF_TURN = (
+    "only restarted workers are left to write it, which cannot tell which turn of their loop the "
+    "job is in. Resume from the last checkpoint. To survive this, begin the loop over epochs at "
+    "the job's, as loader.epochs() does, or call collectives.begin_step() at the top of a step"
 )
 
 
@@ -64,6 +69,10 @@ class _Offer(NamedTuple):
     host: str
     timeout: float
     remove: tuple[str, ...]
+    turn: int
+    """How many saves this process has called from the same lines."""
+    may_lag: bool
+    """It has restarted, and may be running through the ends of past epochs."""
 
 
 class _Report(NamedTuple):
@@ -91,6 +100,8 @@ class _Change:
         """The script has given it up. This worker only sees it through for any that have not."""
         self.is_unfit = False
         """This worker has restarted, and its set-up may have changed what it would write."""
+        self.turn, self.may_lag = 0, False
+        """As in `_Offer`."""
 
     def prepare(self, token: str, remove: Sequence[str]) -> Any:
         raise NotImplementedError
@@ -185,18 +196,25 @@ def _value_of(outcomes: Sequence[tuple[str | None, Any]]) -> Any:
 
 class _Write(_Change):
     def __init__(
-        self, calls: "Collectives", write: Callable[[str], object], path: str, merge: bool
+        self,
+        calls: "Collectives",
+        write: Callable[[str], object],
+        path: str,
+        merge: bool,
+        turn: int,
     ) -> None:
         super().__init__(calls, f"save of {path}")
         self._write, self._path, self._merge = write, path, merge
         self.is_unfit = calls._is_unfit_to_save()
+        self.turn, self.may_lag = turn, calls._is_recalling()
 
     def prepare(self, token: str, remove: Sequence[str]) -> Any:
         inside = self._merge and self.on_first(Path(self._path).is_dir)
         path = self._path if self._merge else self.on_first(lambda: drafts.led_to(self._path))
         self.open(draft := Draft(path, token, merge=self._merge, inside=inside))
         value = self.on_each(lambda: self._fill(draft))
-        self.on_each(draft.sync)
+        follows = self._merge or path != self._path
+        self.on_each(lambda: draft.sync(drafts.mark_for(self._path) if follows else None))
         self.on_first(draft.seal)
         self.kept = str(draft.whole)
         if self._merge:
@@ -269,15 +287,19 @@ def save(
     remove: Iterable[PathLike],
     merge: bool,
     is_doubtful: bool,
+    turn: int,
     on_saved: Callable[[Saved], None],
 ) -> Saved:
     """`on_saved` is called once the save is confirmed, and before anything is removed."""
     path, names, ring = str(Path(path)), _names(remove), calls._set_up.ring
-    with calls._may_be_interrupted(path, lambda: withdraw(calls, path, names)):
+    with (
+        keeper.excusing_a_save(),
+        calls._may_be_interrupted(path, lambda: withdraw(calls, path, names)),
+    ):
         if ring is not None:
             ring._begin_draft()
         try:
-            saved = _agree(_Write(calls, write, path, merge), path, names, is_doubtful)
+            saved = _agree(_Write(calls, write, path, merge, turn), path, names, is_doubtful)
         finally:
             if ring is not None:
                 ring._end_draft(is_whole=False)
@@ -316,13 +338,14 @@ def _names(paths: Iterable[PathLike]) -> tuple[str, ...]:
 
 
 def _agree(change: _Change, path: str, remove: tuple[str, ...], is_doubtful: bool) -> Saved:
-    calls, earlier = change.calls, list[str]()
+    calls, earlier, turn = change.calls, list[str](), 0
     while True:
         ours = calls._on_first(drafts.new_token)
         is_new = calls._set_up.ring is not None and calls._set_up.ring.joined_late
         follows = calls._leader() != calls._worker
         rank = change.is_withdrawn, change.is_unfit, is_doubtful, is_new, follows
-        offer = _Offer(ours, rank, socket.gethostname(), calls.timeout, remove)
+        host = socket.gethostname()
+        offer = _Offer(ours, rank, host, calls.timeout, remove, change.turn, change.may_lag)
         was_recalling = calls._is_recalling()
         parts = calls._begin_change(pickle.dumps(tuple(offer)), change.what)
         if parts is None:
@@ -330,11 +353,14 @@ def _agree(change: _Change, path: str, remove: tuple[str, ...], is_doubtful: boo
         if was_recalling and path:  # It may have found that this save is the job's latest.
             change.is_unfit = calls._is_unfit_to_save()
         offers = {name: _Offer(*pickle.loads(part)) for name, part in parts.items()}
-        writer = min(offers, key=lambda name: offers[name].rank)
-        if any(offers[writer].rank[:2]):
+        turn = max(turn, *(each.turn for each in offers.values()))
+        lags = {name: each.may_lag and each.turn < turn for name, each in offers.items()}
+        writer = min(offers, key=lambda name: (lags[name], offers[name].rank))
+        if lags[writer] or any(offers[writer].rank[:2]):
             why = _INTERRUPTED if offers[writer].rank[0] else _UNFIT
+            why = _OUT_OF_TURN if lags[writer] else why
             raise SaveFailed(f"{calls.name}: the {change.what} failed: {why}", (writer,), None)
-        votes = Counter(name for each in offers.values() for name in each.remove)
+        votes = Counter(name for each in offers if not lags[each] for name in offers[each].remove)
         remove = tuple(sorted(name for name in votes if 2 * votes[name] > len(offers)))
         attempt = _Attempt(change, writer, offers[writer], offers[writer].token == ours)
         if (report := attempt.run(remove, earlier)) is not None:

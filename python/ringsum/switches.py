@@ -93,7 +93,10 @@ class Switch:
         self._sync(side)
 
     def _settle(self, switch: Path) -> None:
-        plan, side = json.loads((switch / "plan").read_text()), os.readlink(switch / "current")
+        plan, current = json.loads((switch / "plan").read_text()), switch / "current"
+        # In a copy that has followed the links, as `cp -L` does, it is a folder.
+        side = os.readlink(current) if current.is_symlink() else current.name
+        spare = plan.get(side, [])
         self._settle_inside({str(up) for name in plan["files"] for up in Path(name).parents[:-1]})
         for number, name in enumerate(plan["files"]):
             path, file = self._folder / name, switch / side / f"{number}.as-it-is"
@@ -103,10 +106,10 @@ class Switch:
                     scratch.replace(path)
                 else:
                     path.rename(self._scratch())
-        for path in (self._folder / name for name in reversed(plan[side])):
+        for path in (self._folder / name for name in reversed(spare)):
             if is_folder(path) and not os.listdir(path):
                 path.rename(self._scratch())
-        parents = {(self._folder / name).parent for name in (*plan["files"], *plan[side])}
+        parents = {(self._folder / name).parent for name in (*plan["files"], *spare)}
         self._sync_all(filter(Path.is_dir, parents))
         switch.rename(self._scratch())
 

@@ -12,7 +12,8 @@ import shutil
 import signal
 import sys
 import time
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext, suppress
 from itertools import islice
 from pathlib import Path
 
@@ -614,6 +615,118 @@ def a_lone_save_freezes_after_the_stores_answer():
 
     run(work, 1)
     Path("steps").write_text(str(steps_in("out")))
+
+
+def two_runs_save_and_one_freezes(saver, frozen):
+    """Just before its rename. The other saves meanwhile, and the old run cannot reach the store."""
+
+    def life(name, count):
+        def replace(source, target, usual=Path.replace):
+            if name == frozen and Path(target).absolute() == Path(file).absolute():
+                Path("frozen").touch()
+                wait_for("other has ended")
+            return usual(source, target)
+
+        def work():
+            accelerator, model, steps = accelerated()
+            assert [*islice(steps, count)]
+            Path(f"{name} has trained").touch()
+            wait_for("new has trained" if name == frozen else "frozen")
+            if name == "old":
+                model.collectives.timeout, ringsum.replaced._ask = 1.0, lambda _: None
+            Path.replace = replace
+            with pytest.raises(ringsum.Error, match=" run ") if name == "old" else nullcontext():
+                {
+                    "save": lambda: accelerator.save(model.module.state_dict(), file, True),
+                    "save_model": lambda: accelerator.save_model(model, "out"),
+                    "save_pretrained": lambda: model.module.save_pretrained("out"),
+                }[saver]()
+
+        run.jobs = count
+        try:
+            run(work, 1)
+        finally:
+            Path("other has ended").touch()
+
+    Path(file := "out/model.safetensors").parent.mkdir()
+    fork = multiprocessing.get_context("fork")
+    old, new = (fork.Process(None, life, args=each) for each in (("old", 1), ("new", 3)))
+    old.start()
+    wait_for("old has trained")
+    new.start()
+    old.join(), new.join()
+    assert (steps_in("out"), old.exitcode, new.exitcode) == (3, 0, 0)
+    assert not any(Path("out").glob("*.draft"))
+
+
+def accelerate_saves_in_three_ways_through_a_link():
+    def work():
+        accelerator, model, steps = accelerated()
+        for step in islice(steps, 2):
+            accelerator.save(step, "out/final/extra")
+            accelerator.save_model(model, "out/final")
+            accelerator.save_state("out/final")
+
+    Path("out").mkdir(), Path("volume").mkdir()
+    Path("out/final").symlink_to("../volume")
+    run(work, 1)
+    assert_is_whole("volume", 2)
+    assert torch.load("volume/extra") == 2
+
+
+def accelerate_saves_one_name_in_two_threads():
+    class Slow:
+        def __reduce__(self):
+            Path("writing").touch()
+            wait_for("one")
+            return int, (2,)
+
+    def work():
+        accelerator, _, steps = accelerated()
+        next(steps)
+        with ThreadPoolExecutor() as pool:
+            slow = pool.submit(accelerator.save, Slow(), "one")
+            wait_for("writing")
+            accelerator.save(1, "one")
+            slow.result()
+
+    run(work, 1)
+
+
+def children_save_models_out_of_order(framework):
+    """Every worker forks a child in steps 3 and 4, and the first is slow. Rank 0 dies in step 1."""
+    children = []
+
+    def after_step(step, save):
+        def late():
+            Model.on_state_dict = lambda _: wait_for("out/model.safetensors")
+            save()
+
+        if not RANK:
+            fail_once("step")
+        if step > 2:
+            fork = multiprocessing.get_context("fork")
+            children.append(fork.Process(None, late if step == 3 else save))
+            children[-1].start()
+
+    class Saving(TrainerCallback):
+        def on_step_end(self, args, state, control, **_):
+            after_step(state.global_step, lambda: self.trainer.save_model("out"))
+
+    def work():
+        if framework == "trainer":
+            Saving.trainer = trainer_with(Saving(), max_steps=4, save_strategy="no")
+            Saving.trainer.train()
+            Saving.trainer.save_model("final")
+        else:
+            accelerator, model, steps = accelerated()
+            for step in islice(steps, 4):
+                after_step(step, lambda: accelerator.save_model(model, "out"))
+            accelerator.save_model(model, "final")
+        assert [child.join() or child.exitcode for child in children] == [0, 0]
+
+    run(work, 3)
+    assert steps_in("out") == 4
 
 
 def accelerate_saves_in_a_run_that_may_be_replaced(saver):

@@ -1,5 +1,7 @@
 """A restarted worker that holds only a copy is left alone, and so makes the job's calls itself."""
 
+import os
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import forked_jobs
@@ -64,6 +66,49 @@ def save_before_the_first_backward_pass(loop, tries_the_model=False, saves_first
 
     assert forked_jobs.run(life, 2, restarts=True, min_workers=1) == [0, 0]
     assert Path("state.pt").exists()
+
+
+def take_over_at_an_epochs_end(name):
+    """w1 restarts after the last step, and runs through the epochs' ends. w0 dies in its save."""
+
+    def work(rank):
+        module = torch.nn.Linear(4, 4)
+        optimizer = torch.optim.SGD(module.parameters(), 0.1)
+        model = ringsum.torch.DataParallel(module, optimizer)
+        if model.ring.joined_late:
+            assert not [*model.ring.catch_up()]
+            note("admitted")
+
+        def write(draft):
+            if (rank, epoch) == (0, 2):
+                die()
+            torch.save([epoch, model.step], draft)
+
+        for epoch in range(3):
+            for step in model.steps(2 * epoch + 2):
+                if (rank, step) == (1, 5):
+                    die()
+                model(torch.ones(4)).sum().backward()
+                optimizer.step()
+            while (rank, epoch) == (0, 2) and not notes("admitted"):
+                assert not [*model.ring.catch_up()]
+            try:
+                model.save(write, name.format(epoch=epoch, step=model.step))
+            except ringsum.SaveFailed as error:
+                note("errors", str(error))
+                os._exit(70)
+        model.collectives.declare_result()
+
+    def life(rank):
+        if rank == 1 or once("w0"):  # A call is known by its stack, which a thread begins anew.
+            ThreadPoolExecutor().submit(work, rank).result()
+
+    code = forked_jobs.run(life, 2, restarts=True, min_workers=1)[1]
+    saved = max((torch.load(each) for each in Path().glob("*.pt")), key=lambda each: each[1])
+    if "{epoch}" in name:
+        assert (code, saved) == (0, [2, 6]), (code, saved)
+    else:
+        assert (code, saved) == (70, [1, 4]) and "which turn" in notes("errors")[0], (code, saved)
 
 
 if __name__ == "__main__":

@@ -115,11 +115,24 @@ def test_a_replaced_run_of_accelerate_spoils_no_file_of_the_next(run, saver):
 UNFENCED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has no fence")
 
 
-@UNFENCED
 def test_a_lone_save_that_freezes_before_its_rename_spoils_no_file_of_the_next_run(run, tmp_path):
     run("a_lone_save_freezes_after_the_stores_answer")
     if (tmp_path / "steps").read_text() != "100":
         pytest.fail("the old run has replaced the next one's model")
+
+
+@pytest.mark.parametrize("saver", ["save", "save_model", "save_pretrained"])
+@pytest.mark.parametrize("frozen", ["old", "new"])
+def test_of_two_runs_the_new_ones_lone_save_stays_whichever_freezes(run, saver, frozen):
+    run("two_runs_save_and_one_freezes", saver, frozen)
+
+
+def test_a_link_is_followed_to_what_any_call_has_saved_through_it(run):
+    run("accelerate_saves_in_three_ways_through_a_link")
+
+
+def test_a_run_takes_no_draft_from_a_thread_of_its_own(run):
+    run("accelerate_saves_one_name_in_two_threads")
 
 
 @UNFENCED
@@ -139,11 +152,15 @@ def test_save_model_writes_where_a_model_that_was_saved_twice_was_moved(run, tmp
         pytest.fail("the job succeeded, and the folder holds the earlier model")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a child has no ring")
 def test_accelerate_saves_a_model_in_a_forked_process(run, tmp_path):
     run("accelerate_saves_a_model_in_a_child")
     if not any(tmp_path.glob("final/*.safetensors")):
         pytest.fail("the job succeeded, and the model is missing")
+
+
+@pytest.mark.parametrize("framework", ["accelerate", "trainer"])
+def test_a_slow_childs_model_replaces_no_later_one_though_rank_0_is_lost(run, framework):
+    run("children_save_models_out_of_order", framework)
 
 
 def test_accelerate_saves_in_a_forked_process(run):

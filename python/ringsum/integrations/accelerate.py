@@ -26,12 +26,10 @@ from accelerate.utils import DistributedType, concatenate, recursively_apply, se
 from torch.optim import Optimizer
 from torch.utils.data import BatchSampler, DataLoader, RandomSampler, SequentialSampler
 
-from ringsum import drafts, replaced
-from ringsum.errors import Error
 from ringsum.integrations import folders
 from ringsum.integrations.job import Job, Registered, overriding, portable
 from ringsum.integrations.left_to_rank_0 import watch, watched
-from ringsum.integrations.lone_saves import LoneSaves
+from ringsum.integrations.lone_saves import LoneSaves, save_file
 from ringsum.integrations.mending import Mending
 from ringsum.integrations.shares import recut_in_each_pass, rows_of
 from ringsum.torch import DataParallel, Loader, Unsupported
@@ -316,15 +314,7 @@ class Accelerator(Gathering):
         if not (is_main and is_path):
             write(f, *args, **kwargs)
         elif not self._job.skips_an_old_save(f):
-            calls, path = self._job.collectives, Path(os.path.realpath(f))
-
-            def fill(draft: str) -> None:
-                write(draft, *args, **kwargs)
-                is_in_doubt = partial(replaced.may_be_anothers, path)
-                if why := self._job.is_open and replaced.objection(calls, is_in_doubt):
-                    raise Error(f"{calls.name} may not save {f}: {why}")
-
-            drafts.save_alone(fill, str(path), partial(replaced.note_left, path))
+            save_file(self._job, lambda draft: write(draft, *args, **kwargs), os.fspath(f))
 
     @watch.excusing()
     def load_state(self, *args: Any, **kwargs: Any) -> None:

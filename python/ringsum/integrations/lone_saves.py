@@ -27,10 +27,10 @@ import torch
 from torch.optim import Optimizer
 
 from ringsum import own_saves, replaced
-from ringsum.drafts import _sync, save_alone
+from ringsum.drafts import Draft, _sync, delete, mark_for, new_token, save_alone
 from ringsum.errors import CallMismatch, CollectiveTimeout, Error, SaveFailed, Unfinished
 from ringsum.integrations.folders import alone, link_or_copy
-from ringsum.integrations.job import Job
+from ringsum.integrations.job import Job, overriding
 from ringsum.torch.checkpoint import digest
 
 logger = logging.getLogger("ringsum")
@@ -41,9 +41,15 @@ _LOST = (
     "the worker that was to save the model in {} has gone, and the weights have changed since. "
     "That folder may hold an earlier model, or none"
 )
+_TAKEN = "the draft of {} has gone. If another run saves there in this one's place, end this one"
+_DRAFT = re.compile(r"\.ringsum-(\w+)-\d+-\d+-\w+\.draft")
 _SHARD = re.compile(r"-\d{5}-of-\d{5}(?=\.(safetensors|bin)$)")
 _own_runs: set[str] = set()
 """A process may have one Trainer after another."""
+
+
+class _DraftTaken(Error):
+    pass
 
 
 class Turn(NamedTuple):
@@ -93,6 +99,8 @@ class LoneSaves:
         job, key = self._job, os.path.abspath(folder)
         if job.skips_an_old_save(folder):
             return False
+        if os.getpid() != job.collectives._pid:
+            return self._save_in_a_child(write, key)
         write = partial(self._write_unless_replaced, write, Path(key))
         last = self._last_turn(key)
         turn = self._turns[key] = last._replace(call=last.call + 2)
@@ -108,17 +116,33 @@ class LoneSaves:
         if job.writes_unasked():
             with alone():
                 ours = max([turn, *_done_here(Path(folder), self._run)])  # As in `export`.
-                request.is_written = write_into(Path(folder), ours, write)
+                try:
+                    request.is_written = self._write_into(key, ours, write)
+                except _DraftTaken:
+                    self._requests.pop(key, None)  # Or the job's end would write it after all.
+                    raise
         return request.is_written
 
-    def export(self, write: Callable[[str], object], folder: str) -> None:
+    def _save_in_a_child(self, write: Callable[[str], object], folder: str) -> bool:
+        """It has no ring, so it goes by where the job was at the fork, and nobody takes over."""
+        calls = self._job.collectives
+        with overriding(calls, _locate=lambda: calls._place), alone():
+            return self._job.writes_unasked() and self.export(write, folder)
+
+    def export(self, write: Callable[[str], object], folder: str) -> bool:
         """By this worker alone. It takes no new turn, since the others could not count that."""
         write = partial(self._write_unless_replaced, write, Path(folder))
         # What this process saved under another name may have been moved, copied or linked here.
         turn = max([self._last_turn(folder), *_done_here(Path(folder), self._run)])
-        if not write_into(Path(folder), turn, write):
+        if not (is_written := self._write_into(folder, turn, write)):
             why = "%s: it leaves %s as it is, since a later model has been saved there"
             logger.warning(why, self._job.collectives.name, folder)
+        return is_written
+
+    def _write_into(self, folder: str, turn: Turn, write: Callable[[str], object]) -> bool:
+        """Before `begin` each worker has a run of its own, and a child cannot ask the store."""
+        may_fence = self._run in _own_runs and os.getpid() == self._job.collectives._pid
+        return write_into(Path(folder), turn, write, fences_other_runs=may_fence)
 
     def _last_turn(self, folder: str) -> Turn:
         first = Turn(self._run, self._job.round, 0)
@@ -135,7 +159,8 @@ class LoneSaves:
             return any(map(replaced.may_be_anothers, foreign))
 
         write(draft)
-        if why := replaced.objection(self._job.collectives, is_in_doubt):
+        is_child = os.getpid() != self._job.collectives._pid
+        if why := not is_child and replaced.objection(self._job.collectives, is_in_doubt):
             raise Error(f"{self._job.collectives.name} may not save the model: {why}")
 
     def _before_update(self) -> None:
@@ -163,7 +188,7 @@ class LoneSaves:
                 request.writer = next((each for each in there if each in able), calls.name)
                 if request.writer == calls.name:
                     write = partial(self._write_as_it_was, request)
-                    request.is_written = write_into(Path(folder), request.successors_turn, write)
+                    request.is_written = self._write_into(folder, request.successors_turn, write)
 
     def _settle(self) -> None:
         """At the end. Those that did not save are not in its calls, and finish or soon will."""
@@ -208,7 +233,7 @@ class LoneSaves:
                 if request.weights != self._weights():
                     raise Error(_LOST.format(folder))
                 again = partial(self._write_as_it_was, request)
-                if not write_into(Path(folder), request.successors_turn, again):
+                if not self._write_into(folder, request.successors_turn, again):
                     raise Error("another worker has begun to write it")
             Path(draft, _mark(request.successors_turn)).write_text(_DONE)  # All confirm only this.
 
@@ -265,25 +290,37 @@ def _fence_save_pretrained(saves: LoneSaves) -> None:
         job, is_main = saves._job, args[0] if args else kwargs.get("is_main_process", True)
         ask = getattr(model, "should_save_on_this_rank", lambda _: is_main and job.writes_unasked())
         has_turn = job.is_open and not job.awaits_copy
-        return saves.export(write, folder) if has_turn and ask(is_main) else write(save_directory)
+        if not (has_turn and ask(is_main)):
+            return write(save_directory)
+        saves.export(write, folder)
+        return None
 
     vars(save_pretrained)["_unfenced"] = usual
     kind.save_pretrained = save_pretrained
 
 
-def write_into(folder: Path, turn: Turn, write: Callable[[str], object]) -> bool:
+def write_into(
+    folder: Path, turn: Turn, write: Callable[[str], object], *, fences_other_runs: bool = True
+) -> bool:
     """Each file is replaced whole, and never by that of an earlier turn, which is told False.
 
     A writer makes its draft and then looks for a later mark. A later one leaves its mark and then
     takes away earlier drafts. So one of the two sees the other, however they are paused.
+
+    Two runs have no order, so `write` must raise if this one has been replaced. If it does not,
+    the other runs' drafts that were there before it are stale, and are taken away.
     """
     attempt = folder / f"{_mark(turn)}-{secrets.token_hex(4)}.draft"
     draft = attempt / (folder.resolve().name or "model")
     _fence(folder, turn)
+    has_begun = False
     try:
         draft.mkdir(parents=True)
+        has_begun = True
         if _is_overtaken(folder, turn):
             return False
+        listed = map(_DRAFT.fullmatch, os.listdir(folder) if fences_other_runs else ())
+        stale = [folder / match.string for match in listed if match and match[1] != turn.run]
         write(str(draft))
         # `write` may have made the folder again, after a later writer took it away.
         if _is_overtaken(folder, turn):
@@ -293,6 +330,9 @@ def write_into(folder: Path, turn: Turn, write: Callable[[str], object]) -> bool
         for each in draft.rglob("*"):
             if not each.is_symlink():
                 _sync(each)
+        for each in stale:
+            with suppress(FileNotFoundError):
+                each.rename(attempt / f".{each.name}")
         indexes = [each for each in entries if each.name.endswith(".index.json")]
         for index in indexes:
             _switch_shards(index, folder, attempt.stem)
@@ -314,12 +354,42 @@ def write_into(folder: Path, turn: Turn, write: Callable[[str], object]) -> bool
                     (folder / name).rename(draft / name)
         (folder / _mark(turn)).write_text(_signed())
         return True
-    except Exception:
+    except Exception as error:
         if _is_overtaken(folder, turn):
             return False
+        if has_begun and not attempt.exists():
+            raise _DraftTaken(_TAKEN.format(folder)) from error
         raise
     finally:
         shutil.rmtree(attempt, ignore_errors=True)
+
+
+def save_file(job: Job, write: Callable[[str], object], name: str) -> None:
+    """By one worker, with other runs fenced as in `write_into`. A draft's name tells its run."""
+    calls, path = job.collectives, Path(os.path.realpath(name))
+    run = f"lone{own_saves._run_of(calls)}x"
+    draft = Draft(str(path), run + new_token())
+    try:
+        stale = [each for each in draft.open() if each.startswith("lone") and run not in each]
+
+        def is_in_doubt() -> bool:
+            return any(map(replaced.may_be_anothers, [path, *map(draft.folder_of, stale)]))
+
+        write(str(draft.new))
+        if why := job.is_open and replaced.objection(calls, is_in_doubt):
+            raise Error(f"{calls.name} may not save {name}: {why}")
+        draft.sync("" if own_saves._is_hidden(name) else mark_for(name))  # As in `save_model()`.
+        draft.seal()
+    except BaseException:
+        delete([draft.folder])
+        raise
+    fenced = draft.fence(stale if job.is_open else ())
+    replaced.note_left(path, draft.whole)
+    try:
+        draft.publish()
+    except FileNotFoundError as error:
+        raise _DraftTaken(_TAKEN.format(name)) from error
+    delete([*fenced, draft.folder])
 
 
 def replace_files(folder: str, write: Callable[[str], object]) -> None:

@@ -1,0 +1,19 @@
+# A save overwrote the checkpoint that its name led to
+
+**Fixed** for what `save` has written. **Open** for a file with no mark. Found by a tester of [the fix that caused it](a-save-replaces-a-link-to-a-volume.md).
+
+**How it showed.** A save to `out/best.pt -> ../steps/9.pt` overwrote step 9, which had been confirmed. A merge did so through any link.
+
+**Cause.** Every link out of its folder was taken to say where to save. A save's mark did not say under which name it had been made.
+
+**Fix.** The mark now holds the save's path or, if it followed a link, that link's name. A link is not followed to a save of another name. It is replaced, like `last -> step-9`.
+If it leads to another file system, that might leave the result on a container's disk, so the save raises and keeps its draft. So does a merge that would replace such a file.
+A save that was moved to a volume, and linked from its old path, is still followed.
+
+**Test.** `test_a_save_spares_a_checkpoint_in_another_folder_that_its_name_leads_to` and those after it, and `test_a_link_is_followed_to_what_any_call_has_saved_through_it`.
+
+**Cost.** A job that is given a link to a volume raises at its first save if an earlier job saved there by the volume's own path, or an earlier build did. With no extended attributes the mark
+says only whether a link was followed. There it also raises if the save was moved and linked, or if the linked folder holds a file that was saved by itself.
+
+**Open.** A file with no mark is overwritten, as by `torch.save`. It looks just like the old model on a volume, which the user wants replaced
+(`test_a_save_spares_a_file_of_the_scripts_own_that_its_name_leads_to`). `accelerator.save()`, `save_model()` and `save_pretrained` follow every link, as they do under DDP.

@@ -298,7 +298,9 @@ def _mark(path: Path, name: str) -> None:
     if not path.is_file():
         return
     with suppress(OSError):
-        return os.setxattr(path, _SAVED, os.fsencode(name))
+        os.setxattr(path, _SAVED, os.fsencode(name))
+    if _saved_as(path) == name:  # Some file systems accept an attribute, and drop it.
+        return
     with suppress(OSError):
         found, end = path.stat(), _SAVED_NS if os.path.isabs(name) else _LINKED_NS
         time = found.st_mtime_ns + (end - found.st_mtime_ns) % _MILLISECOND_NS

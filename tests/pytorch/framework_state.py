@@ -306,5 +306,138 @@ def pause_lightning(kind):
     assert codes == [0, 0, 0] or (kind == "better" and notes("mismatch"))
 
 
+def restart_lightning_that_is_to_stop():
+    """Early stopping has asked for an end, which `min_epochs` puts off."""
+    from lightning.pytorch.callbacks import EarlyStopping
+    from lightning_faults import Module, rows, trainer_of
+
+    class Scoring(Module):
+        def on_train_batch_start(self, *_):
+            if (self.global_rank, self.global_step) == (1, 7) and once("killed"):
+                die()
+
+        def validation_step(self, _):
+            self.log("error", 1.0 if self.current_epoch < 2 else -self.current_epoch)
+
+    def work(_):
+        trainer = trainer_of(EarlyStopping("error", patience=1), min_epochs=4, max_epochs=6)
+        trainer.fit(Scoring(), rows(6), rows(2))
+        note("steps", trainer.global_step)
+
+    assert forked_jobs.run(work, 2, restarts=True, min_workers=2) == [0, 0]
+    assert notes("steps") == [12, 12]
+
+
+def _recipe_of(kind, **modules):
+    options = {"noprogressbar": True, "device": "cpu"}
+    modules["layer"] = torch.nn.Linear(1, 1)
+    return kind(modules, torch.optim.SGD, {"sorting": "none"}, options)
+
+
+def speechbrains_mean_loss():
+    """A batch's loss is its sample. What rank 2 leaves is too little to keep both others busy."""
+    from ringsum.integrations.speechbrain import Brain
+    from speechbrain.utils.epoch_loop import EpochCounter
+
+    def work(rank):
+        class Recipe(Brain):
+            def compute_forward(self, batch, stage):
+                if (rank, self.optimizer_step) == (2, 1):
+                    die()
+                (real if self._loader.samples else spare).append(batch.item())
+                return self.modules.layer(batch)
+
+            def compute_objectives(self, outputs, batch, stage):
+                return 0 * outputs.sum() + batch.sum()
+
+            def on_stage_end(self, stage, loss, epoch):
+                note("spare", len(spare))
+                assert abs(loss - sum(real) / len(real)) < 1e-6, (loss, real, spare)
+
+        real, spare, samples = [], [], torch.arange(12.0)[:, None] ** 2
+        _recipe_of(Recipe).fit(EpochCounter(1), samples, train_loader_kwargs={"batch_size": 1})
+
+    assert forked_jobs.run(work, 3, min_workers=2) == [0, 0, -9]
+    assert any(notes("spare"))
+
+
+def speechbrains_statistics():
+    """Every batch has the same mean and variance, and rank 2 dies after a step's first sum."""
+    from ringsum.integrations.speechbrain import Brain
+    from speechbrain.processing import features
+    from speechbrain.utils.epoch_loop import EpochCounter
+
+    def work(rank):
+        class Recipe(Brain):
+            def compute_forward(self, batch, stage):
+                return self.modules.layer(self.modules.normalize(batch))
+
+            def compute_objectives(self, outputs, batch, stage):
+                return outputs.square().mean()
+
+        def reduce_and_die(*args, usual=features.ddp_all_reduce):
+            result = usual(*args)
+            return die() if (rank, recipe.optimizer_step) == (2, 1) else result
+
+        features.ddp_all_reduce, normalize = reduce_and_die, features.InputNormalization()
+        recipe = _recipe_of(Recipe, normalize=normalize)
+        samples = torch.tensor([[-1002.0], [-998.0]]).repeat(12, 1, 1)
+        recipe.fit(EpochCounter(1), samples, train_loader_kwargs={"batch_size": 1})
+        found = torch.cat([normalize.glob_mean, normalize.glob_std])
+        assert torch.allclose(found, torch.tensor([-1000.0, 2.0])), found
+
+    assert forked_jobs.run(work, 3, min_workers=2) == [0, 0, -9]
+
+
+def accumulate_without_no_sync(kind):
+    """An update follows every second step, and the first of those loses rank 0's samples."""
+    from ringsum.torch import DataParallel, Loader
+    from test_right_data import Marks
+
+    samples, workers = (57, 6) if "void" in kind else (28, 3)
+
+    def work(rank):
+        model = DataParallel(marks := Marks(), optimizer := torch.optim.SGD(marks.parameters(), 1))
+        loader = Loader(model, torch.utils.data.DataLoader(range(samples), 8))
+        for _ in loader.epochs(1):
+            for batch in loader:
+                if (rank, model.step) == (0, 1) and once("killed"):
+                    die()
+                if not ("replay" in kind and model.replay()):
+                    model(batch).backward()
+                note("members", len(model.last_step.members))
+                if model.step % 2 == 0:
+                    optimizer.step()
+                    optimizer.zero_grad()
+            optimizer.step()
+        note("weights", marks.weight[:samples].tolist())
+        model.collectives.declare_result()
+
+    restarts = "restart" in kind
+    fewest, codes = workers - (not restarts), [0 if restarts else -9] + [0] * (workers - 1)
+    settings = {"min_workers": fewest, "bits": 32, "straggler_wait": "inf"}
+    assert forked_jobs.run(work, workers, restarts=restarts, **settings) == codes
+    assert 0 in notes("members")
+    assert notes("weights") == notes("weights")[:1] * fewest
+    assert max(notes("weights")[0]) < 0, notes("weights")[0]
+
+
+def accumulate_into_a_short_step():
+    """With no fault. In the second step one worker has a single batch, and so repeats it."""
+    from ringsum.torch import DataParallel, Loader
+    from test_right_data import Marks
+
+    def work(_):
+        model = DataParallel(marks := Marks(), torch.optim.SGD(marks.parameters(), 1))
+        batches = torch.utils.data.DataLoader(range(18), 2, drop_last=True)
+        for at, batch in enumerate(Loader(model, batches, accumulation=2)):
+            model.require_backward_grad_sync = at % 2 == 1
+            model(batch).backward()
+        assert model.step == 2
+        assert torch.allclose(marks.weight.grad[:12], torch.tensor(1 / 3)), marks.weight.grad[:12]
+
+    assert forked_jobs.run(work, 3, bits=32) == [0, 0, 0]
+
+
 if __name__ == "__main__":
     forked_jobs.main(globals())

@@ -45,6 +45,27 @@ def test_a_restart_does_not_count_a_recomputed_forward_pass_twice(tmp_path):
     check("framework_state.py", tmp_path, "restart_with_recomputed_activations")
 
 
+def test_a_restart_knows_of_a_stop_that_lightnings_min_epochs_has_put_off(tmp_path):
+    check("framework_state.py", tmp_path, "restart_lightning_that_is_to_stop")
+
+
+def test_speechbrains_mean_loss_leaves_spare_batches_out(tmp_path):
+    check("framework_state.py", tmp_path, "speechbrains_mean_loss")
+
+
+def test_a_death_does_not_skew_speechbrains_statistics_of_features(tmp_path):
+    check("framework_state.py", tmp_path, "speechbrains_statistics")
+
+
+@pytest.mark.parametrize("kind", ["void", "empty", "void, restart", "empty, restart, replay"])
+def test_a_step_with_no_gradient_keeps_what_was_accumulated_without_no_sync(tmp_path, kind):
+    check("framework_state.py", tmp_path, "accumulate_without_no_sync", kind)
+
+
+def test_a_short_step_keeps_what_was_accumulated_without_no_sync(tmp_path):
+    check("framework_state.py", tmp_path, "accumulate_into_a_short_step")
+
+
 class Mismatch(Exception):
     pass
 

@@ -509,6 +509,7 @@ class _Callbacks:
         scores = self._trainer._logger_connector._callback_metrics
         return {
             "extra batches": self.extra_batches,
+            "should stop": bool(self._trainer.should_stop),
             "scores": sendable({key: scores[key] for key in self._monitored() if key in scores}),
             "partial scores": sorted(self._trainer.strategy._job.partial_scores),
             "states": sendable(states),
@@ -529,6 +530,12 @@ class _Callbacks:
 
     def load_state_dict(self, saved: Mapping[str, Any]) -> None:
         self.extra_batches = saved["extra batches"]
+        # `min_epochs` may have put a stop off. It must not end the loop before the copy's step.
+        loop = self._trainer.fit_loop.epoch_loop
+        batches = loop.batch_progress.current
+        is_stepping = batches.ready > batches.completed and not loop._should_accumulate()
+        if saved["should stop"] and is_stepping:
+            self._trainer.should_stop = True
         self._trainer.strategy._job.partial_scores = {*saved["partial scores"]}
         # Its own are of validations that the job has since repeated.
         device = self._trainer.strategy.root_device

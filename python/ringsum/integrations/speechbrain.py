@@ -25,6 +25,7 @@ import speechbrain as sb
 import torch
 from speechbrain.dataio.dataloader import LoopedLoader, SaveableDataLoader
 from speechbrain.nnet.schedulers import NoamScheduler
+from speechbrain.processing import features
 from speechbrain.processing.features import InputNormalization
 from speechbrain.utils import checkpoints, distributed
 from speechbrain.utils.epoch_loop import EpochCounter
@@ -64,6 +65,7 @@ class Brain(sb.Brain):
         self._job = Job(ringsum)
         super().__init__(*args, **kwargs)
         self._lengths = lengths
+        features.combine_gaussian_statistics_distributed = _combine_statistics
         hparams = vars(self.hparams).values() if getattr(self, "hparams", None) else ()
         methods = [
             (each, "log_stats", self._log) for each in hparams if isinstance(each, TrainLogger)
@@ -195,10 +197,22 @@ class Brain(sb.Brain):
         while True:
             self.step = 0  # The loader goes on from a step's first batch, and not a checkpoint's.
             try:
-                return super()._fit_train(batches, self._epochs.current, enable)  # type: ignore[no-any-return]
+                mean = functools.partial(self._mean_of_real_batches, self.update_average, set())
+                with overriding(self, update_average=mean):
+                    return super()._fit_train(batches, self._epochs.current, enable)  # type: ignore[no-any-return]
             except _InLaterEpoch:
                 self._epochs.current = self._loader._epoch_of_step + 1
                 batches = self._rest_of_epoch(copy.deepcopy(self._saved.state_dict()))
+
+    def _mean_of_real_batches(self, usual: Any, spares: set[int], loss: Any, avg_loss: Any) -> Any:
+        """`spares` are the spare batches' numbers. Their mean stands in until a real one comes."""
+        if not torch.is_grad_enabled():  # A recipe may evaluate inside an epoch.
+            return usual(loss, avg_loss)
+        if not self._loader.samples:
+            spares.add(self.step)
+            return avg_loss if len(spares) < self.step else usual(loss, avg_loss)
+        with overriding(self, step=max(1, self.step - len(spares))):
+            return usual(loss, avg_loss)
 
     def _rest_of_epoch(self, saved: Mapping[str, Any]) -> Iterator[Any]:
         """As after a restart, `on_stage_start` has run, and recoverables are the job's again."""
@@ -453,6 +467,16 @@ class _Recipe:
         for each, (count, *moments) in zip(self._normalizers, state["statistics"], strict=True):
             each.count = count.item()
             each.glob_mean, each.glob_std = (moment.to(brain.device) for moment in moments)
+
+
+def _combine_statistics(own: tuple[int, torch.Tensor, torch.Tensor]) -> tuple[Any, ...]:
+    """In one sum. SpeechBrain's three need not be over the same workers."""
+    count, (mean, variance) = own[0], (each.detach().cpu().double() for each in own[1:])
+    sums = count * torch.stack([torch.ones_like(mean), mean, variance + mean.square()])
+    counts, first, second = features.ddp_all_reduce(sums, torch.distributed.ReduceOp.SUM)
+    mean = first / counts
+    variance = (second / counts - mean.square()).clamp(min=0)
+    return int(counts.max()), mean.to(own[1]), variance.to(own[2])
 
 
 def _plain(loader: Any) -> Any:

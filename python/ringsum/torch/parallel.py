@@ -31,6 +31,7 @@ from ringsum.settings import rank_in
 from ringsum.step import Array, Step
 from ringsum.torch import backend, fingerprint, private
 from ringsum.torch.buffers import Buffers
+from ringsum.torch.carrying import Carrying
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.copies import Copies, check_no_teacher
 from ringsum.torch.discovery import unwrap
@@ -156,6 +157,7 @@ class DataParallel(nn.Module):
         self._on_refusal: Callable[[BadInput], None] | None = None
         """It is told of a refusal here instead, where it may make a collective."""
         self._repeats = Repeats(self._summed)
+        self._carrying = Carrying(self._summed, self._progress)
         self._refusal: str | None = None
         """Why a Loader's batch may be looked at, and not trained on."""
         self._is_idle = False
@@ -195,6 +197,7 @@ class DataParallel(nn.Module):
                 self._uses.watch(part)
             self._hooks = [
                 self._uses,
+                self._carrying,
                 *self.ringsum_state.hooks,
                 *self._replica.hooks,
                 *self._progress.attach(),
@@ -358,6 +361,7 @@ class DataParallel(nn.Module):
         self._signals.release()
         if self._replica.is_dry_run:
             return False
+        self._carrying.keep()
         self._before_pass()
         if self._missed is None:
             self._exchange.next_missed()
@@ -403,6 +407,7 @@ class DataParallel(nn.Module):
             self.ringsum_state.check_step()
             self._copies.note_loop(self._replica._others, self._replica.may_equal_weights())
             self._replica.enter_loop(self.ring._reload)
+        self._carrying.watch()
 
     def _check_empty_loop(self, stop: int) -> None:
         why = (
@@ -480,10 +485,13 @@ class DataParallel(nn.Module):
             for parameter in self._summed:
                 if parameter.grad is not None:
                     parameter.grad.zero_()
+        for parameter, gradient in self._carrying.gradients().items():
+            parameter.grad = gradient
         self._weight = self._weight if self._is_weighed else 1.0
 
     def _note_top(self) -> None:
         self._progress.note_top()
+        self._carrying.watch()
         self.collectives.begin_step()
         if self._replica.joined_late and self.step == self._progress.top:
             self.collectives.listen_back(self._progress.passes_owed, is_top=True)
@@ -587,6 +595,7 @@ class DataParallel(nn.Module):
                 self._buffer_sync.note_forward()
         if torch.is_grad_enabled() and not private.is_running():
             self._pass = None
+            self._carrying.watch()
             self._repeats.note_forward()
             self._forward_syncs, self._is_called = self.require_backward_grad_sync, True
             if not self._replica.is_dry_run:
@@ -611,6 +620,7 @@ class DataParallel(nn.Module):
     def _on_cut(self, leaf: Tensor) -> None:
         """The script may keep a graph that was cut until this worker has caught up."""
         self._is_idle = True
+        self._carrying.keep()
         self._exchange.discard()
         if not (self._forward_syncs and self.require_backward_grad_sync):
             # A script may read `.grad` between micro-batches, where DDP never leaves it None.
@@ -728,6 +738,7 @@ class DataParallel(nn.Module):
             return self._start_over("the job's model came from another backward pass of the loop")
         self._has_jumped |= self._is_stale and self._replica.started
         gradients: dict[Tensor, Tensor] = {}
+        carried: dict[Tensor, Tensor] = {}
         scaler = self._replica.scaler
         if isinstance(outcome, Step):
             try:
@@ -744,7 +755,9 @@ class DataParallel(nn.Module):
                     "a backward pass was not applied, and no loop over model.steps() or a "
                     "ringsum.torch.Loader showed it to be a dry run"
                 )
-            gradients = self._exchange.averages(outcome, self._replica.loss_scale())
+            if is_void(outcome) or not outcome.sums["(weight)"][0]:
+                carried = self._carrying.gradients()
+            gradients = self._exchange.averages(outcome, self._replica.loss_scale()) | carried
         elif scaler is not None:
             note_overflow(self.ring.name, outcome, scaler)
             # Only where an optimizer will zero it, or the next step would overflow too.
@@ -760,7 +773,9 @@ class DataParallel(nn.Module):
         if self._listener is not None and self._progress.in_loop and not is_told_later:
             self._listener(outcome)
         self.last_step = _without(outcome, self._announced) if isinstance(outcome, Step) else None
-        self._guard.note_step(self.last_step is not None and not self.last_step.members)
+        self._guard.note_step(
+            self.last_step is not None and not (self.last_step.members or carried)
+        )
         if isinstance(outcome, Step):
             self._note_own_files(outcome)
             if self.ring.name not in (*outcome.members, *outcome.skipped):

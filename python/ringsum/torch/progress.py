@@ -82,6 +82,8 @@ class Progress:
         """This worker has joined a running job, and its optimizer has yet to apply a step."""
         self.yet_to_update: set[Optimizer] = set()
         """Those that have not been called since a step filled `.grad`."""
+        self.carried: dict[int, Tensor] | None = None
+        """What `Carrying` has kept for this step, by the parameters' places."""
         self._rates = [str(getattr(each, "defaults", {}).get("lr")) for each in optimizers]
         self._optimizers, self._warnings = optimizers, set[str]()
         for optimizer in sorted(optimizers, key=lambda each: STEP_KEY in each.param_groups[0]):
@@ -154,9 +156,9 @@ class Progress:
 
     def count(self, outcome: Step | BadInput | None) -> None:
         due = set(self._optimizers if isinstance(outcome, Step) else ())
-        counts = self._counts_after_a_pass()
+        now = *self._counts_after_a_pass(), outcome, due, None
         # One assignment, which not even a second Ctrl-C can cut in two.
-        (self.step, self.passes), self.last_outcome, self.yet_to_update = counts, outcome, due
+        self.step, self.passes, self.last_outcome, self.yet_to_update, self.carried = now
 
     def count_dry_run(self) -> None:
         if self.passes is not None:
@@ -206,7 +208,7 @@ class Progress:
             self.tell(self.saved_step, "counting")
 
     def state_dict(self) -> dict[str, Any]:
-        return {name: getattr(self, name) for name in _COPIED}
+        return {name: getattr(self, name) for name in _COPIED} | {"carried": self.carried or {}}
 
     def load_state_dict(self, state: dict[str, Any], is_final: bool) -> None:
         """Until `is_final`, the script has yet to go from the job's top to the job's pass."""

@@ -7,7 +7,9 @@ import os
 import signal
 import threading
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -15,6 +17,7 @@ import pytest
 import ringsum
 import threaded_job
 from ringsum.set_up import SetUp
+from ringsum.state import Access
 from support import Interrupt, Interruption, until
 from threaded_job import Job, Tensors, gradient, norm_of
 
@@ -338,3 +341,46 @@ def test_a_gradient_does_not_count_while_an_interrupted_call_has_left_a_copy_to_
     assert isinstance(stale.exception(timeout=60), ringsum.StaleGradient)
     assert loaded == [b"model"]
     assert seen(spoilt.allreduce(filled(1))) == seen(steps[0].result()) == (1, [[3.0] * 4] * 2)
+
+
+def test_a_checkpoint_is_refused_while_an_interrupted_call_has_left_half_a_copy(
+    job: Job, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def write_once(access: Access, start: int, values: np.ndarray) -> None:
+        monkeypatch.undo()
+        access.write(start, values)
+        raise KeyboardInterrupt
+
+    def donate() -> None:
+        while not done.is_set():
+            list(donor.catch_up())
+            done.wait(0.02)
+
+    @contextmanager
+    def donating() -> Iterator[None]:
+        done.clear()
+        thread = job.start(donate)
+        try:
+            yield
+        finally:
+            done.set()
+            thread.result()
+
+    weights, done = np.zeros((2, 1 << 21), np.float32), threading.Event()
+    ring, donor = job.each(
+        range(2), lambda i: job.join(f"w{i}", SHAPES, workers=2, state=[weights[i]])
+    )
+    calls = job.each([ring, donor], ringsum.Collectives)
+    job.each([ring, donor], lambda each: each.allreduce(filled(0)))
+    weights[1] = 1
+    monkeypatch.setattr(Access, "write", write_once)
+    with donating(), pytest.raises(KeyboardInterrupt):
+        ring._reload()
+    assert 0 < weights[0].mean() < 1
+    job.each(range(2), lambda i: calls[i].save(weights[i].tofile, tmp_path / "saved"))
+    assert np.fromfile(tmp_path / "saved", np.float32).all()
+    with pytest.raises(ringsum.Error, match="half overwritten"):
+        ring.state_dict()
+    with donating():
+        list(ring.catch_up())
+    assert weights[0].all() and ring.state_dict()["step"] == 1

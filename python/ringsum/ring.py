@@ -79,6 +79,7 @@ class Ring:
         self._is_first = core.collective_place()[1] is None and not core.has_copy()
         self._state = state
         """The model, until it is known that the script's set-up has not put it out of step."""
+        self._access = state and weakref.ref(state)
         self._at_join = None if self._is_first or state is None else state.digest()
         self._has_collectives = False
         self._tensors = sorted(shapes)
@@ -254,7 +255,14 @@ class Ring:
 
         Raises:
             OutcomeUnknown: An interrupted call's step has committed. Fetch and apply it first.
+            Error: An interrupted call has left half a copy in `state`. Call `catch_up` first.
         """
+        access = self._access and self._access()
+        if access and access.is_half_written and not self._is_in_call:
+            raise Error(
+                f"{self.name} was interrupted while it loaded the job's model, so its own is half "
+                "overwritten and must not be saved; call catch_up() first, or restart it"
+            )
         self._check_nothing_unclaimed()
         codec, exact = self._core.checkpoint()
         self._note_checkpoint()

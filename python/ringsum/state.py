@@ -114,6 +114,8 @@ class Access:
         self.described: _Concatenation | None = None
         """The native side drops this when the call ends."""
         self._prepared: _Concatenation | None = None
+        self.is_half_written = False
+        """Part of another worker's state lies in the script's own buffers."""
 
     def digest(self) -> int | None:
         """Of the state as it is now. None if the script cannot give it yet."""
@@ -151,11 +153,13 @@ class Access:
 
     def write(self, start: int, values: Bytes) -> None:
         assert self._prepared is not None
+        self.is_half_written = self._is_in_place
         self._prepared.write(start, values)
 
     def finish(self) -> None:
         self._prepared = None
         self._state.loaded()
+        self.is_half_written = False
 
     @staticmethod
     def is_interrupt(error: BaseException, traceback: TracebackType | None) -> bool:

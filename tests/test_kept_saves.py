@@ -12,6 +12,7 @@ import pytest
 import ringsum
 from ringsum.switches import Switch
 from test_saving import contents, file_of, folder_of, start, visible
+from threaded_job import gradient
 
 IMPORTS = "import os, shutil, sys, tempfile, ringsum; from pathlib import Path\n"
 NO_STORE = "ringsum://127.0.0.1:1"
@@ -255,3 +256,14 @@ def test_a_restart_spares_a_checkpoint_that_has_replaced_a_file_that_it_made(job
             archive.writestr("last/data.pkl", "1")
         late.communicate("\n")
     assert (out / "new/last.pt").exists()
+
+
+def test_a_restart_deletes_no_save_that_only_some_members_have_heard_of(job, out):
+    """The others are late, and have yet to come to the save."""
+    rings, groups = start(job, 6, min_workers=1, straggler_wait=0.1)
+    for _ in range(2):
+        rings[0].allreduce(gradient(rings[0].shapes, 0))
+    assert len(rings[0].members) == 6
+    groups[0].save(file_of("1"), out / "saved")
+    for _ in range(4):
+        assert "may not delete" in errors_of(job.coordinator.url, out, "os.remove('saved')")

@@ -16,13 +16,8 @@ Seen once each, on a machine that was far overloaded:
 
 Leads of the testers, from reading. None has been run:
 
-- SpeechBrain's `avg_train_loss` includes spare batches, and `InputNormalization` may be skewed if a worker dies between its three sums.
 - A loop that stops at `len(loader)` drops the samples that were dealt again, and does not log them.
-- A void step may wipe gradients that were accumulated without `no_sync()`.
-- A restart may lack Lightning's pending `should_stop`.
 - A restart that takes a save over in an earlier epoch's turn would write that turn's variables.
-- A restart reads the set-up's notes from one member, which may lag.
 - A `set_epoch` that rewinds an open pass, and a resize of a loader with neither `batch_size` nor `len()`.
 - A folder that is copied with `cp -L` in the middle of a switch may bar later merges.
 - A lone tool in a worker's environment waits and raises at a deletion if the store has lost word of the starts.
-- `state_dict()` after an interrupted copy of a list of arrays.

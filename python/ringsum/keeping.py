@@ -83,6 +83,16 @@ class Notes:
         head, _, log = published.partition(b"\n")
         return cls(**json.loads(head)), log
 
+    def add(self, other: "Notes") -> "Notes":
+        """A member that lags, or was given a copy, knows less than the rest."""
+        self.saves = [*{*self.saves, *other.saves}]
+        self.repeated = sorted({*self.repeated, *other.repeated})
+        self.changed = sorted({*self.changed, *other.changed})
+        self.began = self.began or other.began
+        self.run = other.run if self.run is None else self.run
+        self.has_foreign_group |= other.has_foreign_group
+        return self
+
 
 class _Absence(Enum):
     """Why the job has given no notes."""
@@ -173,7 +183,7 @@ def _ask_job(is_thorough: bool) -> Notes | _Absence:
     try:
         observer = _observer()
         if found := observer.set_up_log():
-            return Notes.unpack(found[0])[0]
+            return functools.reduce(Notes.add, (Notes.unpack(each)[0] for each, _ in found))
         absence = _Absence(is_thorough and observer.may_be_running())
         if absence is _Absence.UNKNOWN and (log := observer.set_up_log_of_host()):
             return Notes.unpack(log)[0]

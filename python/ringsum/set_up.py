@@ -116,7 +116,7 @@ class SetUp:
             return
         run, deadline = self.notes.run, time.monotonic() + self._patience
         while run is None and time.monotonic() < deadline:
-            if ring._core.fetch_set_up_log() is not None:
+            if ring._core.fetch_set_up_log():
                 return
             time.sleep(_POLL_SECONDS)
         if run != ring._run:
@@ -367,23 +367,21 @@ class SetUp:
 
     def _fetch(self) -> bool:
         """Takes in what the log has gained. Returns whether there was anything new."""
-        found = self.ring._core.fetch_set_up_log() if self.ring is not None else None
+        found = self.ring._core.fetch_set_up_log() if self.ring is not None else []
         for observer in self._observers:
             try:
                 found = found or observer.set_up_log()
             except ConnectionError:
                 break
-        if found is None:
+        if not found:
             return False
-        (notes, log), is_complete = Notes.unpack(found[0]), found[1]
-        self.notes.saves = [*{*self.notes.saves, *notes.saves}]
-        self.notes.repeated = sorted({*self.notes.repeated, *notes.repeated})
-        self.notes.changed = sorted({*self.notes.changed, *notes.changed})
-        self.notes.began = self.notes.began or notes.began
-        self.notes.run = notes.run if self.notes.run is None else self.notes.run
+        log = b""
+        for published, is_complete in found:
+            notes, theirs = Notes.unpack(published)
+            self.notes.add(notes)
+            self.is_complete |= is_complete
+            log = max(log, theirs, key=len)
         self._is_borrowed |= self.ring is None
-        self.notes.has_foreign_group |= notes.has_foreign_group
-        self.is_complete |= is_complete
         self._heard_at = time.monotonic()
         if not log.startswith(self._log) or log == self._log:
             return False

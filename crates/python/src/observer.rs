@@ -37,9 +37,9 @@ impl Observer {
         Ok(ip.map_err(to_python)?.to_string())
     }
 
-    fn set_up_log(&self, py: Python<'_>) -> PyResult<Option<(Vec<u8>, bool)>> {
-        let log = py.detach(|| self.runtime.block_on(self.observer.set_up_log()));
-        Ok(log.map_err(to_python)?.map(|log| (log.bytes, log.is_complete)))
+    fn set_up_log(&self, py: Python<'_>) -> PyResult<Vec<(Vec<u8>, bool)>> {
+        let logs = py.detach(|| self.runtime.block_on(self.observer.set_up_log()));
+        Ok(logs.map_err(to_python)?.into_iter().map(|log| (log.bytes, log.is_complete)).collect())
     }
 
     fn set_up_log_of_host(&self, py: Python<'_>) -> PyResult<Option<Vec<u8>>> {

@@ -278,8 +278,9 @@ impl Ring {
         py.detach(|| self.ring.publish_set_up_log(log.into()));
     }
 
-    fn fetch_set_up_log(&self, py: Python<'_>) -> Option<(Vec<u8>, bool)> {
-        py.detach(|| self.ring.fetch_set_up_log()).map(|log| (log.bytes, log.is_complete))
+    fn fetch_set_up_log(&self, py: Python<'_>) -> Vec<(Vec<u8>, bool)> {
+        let logs = py.detach(|| self.ring.fetch_set_up_log());
+        logs.into_iter().map(|log| (log.bytes, log.is_complete)).collect()
     }
 
     fn start_timeline(&self, limit: usize) {

@@ -64,9 +64,9 @@ impl Observer {
     }
 
     /// What the members of a running job have published with [`crate::Ring::publish_set_up_log`].
-    pub async fn set_up_log(&self) -> Result<Option<SetUpLog>, StoreError> {
+    pub async fn set_up_log(&self) -> Result<Vec<SetUpLog>, StoreError> {
         let view = self.registry.peek_view().await?.filter(|view| !is_closed_for_good(view.run));
-        let Some(view) = view else { return Ok(None) };
+        let Some(view) = view else { return Ok(Vec::new()) };
         Ok(fetch_set_up_log(&self.rpc, &view, orders::launch()).await)
     }
 

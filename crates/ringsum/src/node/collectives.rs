@@ -10,9 +10,11 @@ use tokio::time::timeout;
 
 use super::{Node, State};
 use crate::net::DialError;
-use crate::rpc::{Request, Response, RpcClient, first_response, shuffled};
+use crate::rpc::{Request, Response, RpcClient, all_responses, first_response, shuffled};
 
 const MEMBERS_TRIED: usize = 8;
+/// For the other members' set-up logs, once one has come.
+const LOG_GRACE: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub enum CollectiveRequest {
@@ -94,12 +96,17 @@ impl Node {
     }
 }
 
-/// The set-up log of any member of `view` that has one.
-pub async fn fetch_set_up_log(rpc: &RpcClient, view: &View, launch: Launch) -> Option<SetUpLog> {
-    match ask_members(rpc, view, || CollectiveRequest::SetUpLog(launch)).await? {
-        Response::SetUpLog(log) => Some(log),
-        _ => None,
-    }
+/// The set-up logs of several members of `view`, since any one may lag.
+pub async fn fetch_set_up_log(rpc: &RpcClient, view: &View, launch: Launch) -> Vec<SetUpLog> {
+    let request = &Request::Collective(CollectiveRequest::SetUpLog(launch));
+    let members = shuffled(view, &rpc.identity.me).into_iter().take(MEMBERS_TRIED).collect();
+    all_responses(members, LOG_GRACE, |member| async move {
+        match rpc.call(member, request).await {
+            Ok(Response::SetUpLog(log)) => Some(log),
+            _ => None,
+        }
+    })
+    .await
 }
 
 async fn ask_members(

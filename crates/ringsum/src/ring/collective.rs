@@ -45,10 +45,11 @@ impl Ring {
         self.node.state.lock().set_up_log = Some(log);
     }
 
-    /// What some other member has published, if any answers.
-    pub fn fetch_set_up_log(&self) -> Option<SetUpLog> {
+    /// What some other members have published.
+    pub fn fetch_set_up_log(&self) -> Vec<SetUpLog> {
         let view = self.node.state.lock().worker.consensus().view().clone();
         let runtime = self.runtime.lock();
-        runtime.as_ref()?.block_on(fetch_set_up_log(&self.node.rpc, &view, crate::orders::launch()))
+        let Some(runtime) = runtime.as_ref() else { return Vec::new() };
+        runtime.block_on(fetch_set_up_log(&self.node.rpc, &view, crate::orders::launch()))
     }
 }

@@ -11,7 +11,7 @@ use ringsum_protocol::{Query, Reply, View, WireShard, rendezvous};
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{RpcClient, answer, next_request};
-pub use self::hedge::{first_response, shuffled};
+pub use self::hedge::{all_responses, first_response, shuffled};
 use crate::node::{CollectiveRequest, SetUpLog};
 use crate::status::{Metrics, RendezvousStatus, TransferStatus};
 

@@ -24,7 +24,7 @@ class Carrying:
         if self._progress.has_gradients and all(map(private.is_plain, self._summed)):
             for parameter in self._summed:
                 if parameter.requires_grad and parameter not in self._hooks:
-                    self._hooks[parameter] = parameter.register_hook(self.keep)  # type: ignore[no-untyped-call]
+                    self._hooks[parameter] = parameter.register_hook(self.keep)
 
     @torch.compiler.disable
     def keep(self, _: Tensor | None = None) -> None:

@@ -267,3 +267,18 @@ def test_a_restart_deletes_no_save_that_only_some_members_have_heard_of(job, out
     groups[0].save(file_of("1"), out / "saved")
     for _ in range(4):
         assert "may not delete" in errors_of(job.coordinator.url, out, "os.remove('saved')")
+
+
+def test_a_restart_may_clear_a_checkpoint_deep_in_its_temporary_folder(job, out):
+    rings, (group,) = start(job, 1)
+    job.step(rings)
+    group.barrier()
+    lines = """
+import tempfile, zipfile
+with tempfile.TemporaryDirectory() as scratch:
+    os.mkdir(f"{scratch}/unpacked")
+    with zipfile.ZipFile(f"{scratch}/unpacked/last.pt", "w") as archive:
+        archive.writestr("last/data.pkl", "1")
+assert not os.path.exists(scratch)
+"""
+    assert "Traceback" not in errors_of(job.coordinator.url, out, lines)

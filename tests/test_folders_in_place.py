@@ -12,11 +12,19 @@ from ringsum.drafts import Draft
 
 OLD = {"a": "1", "b": "1", "alias": Path("a"), "sub/c": "1", "sub/in/old/d": "1"}
 NEW = {"a": "2", "b": "2", "alias": Path("b"), "sub/c": "2", "sub/in/new/e": "2", "more/f": "2"}
+DEEP_FILES = {"in/old", "sub/in/old"}
 NEXT = {name: "3" if isinstance(text, str) else text for name, text in NEW.items()}
 
 
 class Killed(BaseException):
     pass
+
+
+@pytest.fixture(autouse=True)
+def _deep_files_may_go(monkeypatch):
+    """A save would be refused for dropping `sub/in/old`, which shows here what a switch leaves."""
+    usual = drafts._lacking
+    monkeypatch.setattr(drafts, "_lacking", lambda *both: {*usual(*both)} - DEEP_FILES)
 
 
 def fill(folder, files):

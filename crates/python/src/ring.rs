@@ -125,6 +125,10 @@ impl Ring {
         py.detach(|| self.ring.request_flush(step));
     }
 
+    fn note_unwanted(&self, py: Python<'_>, step: u64) {
+        py.detach(|| self.ring.note_unwanted(step));
+    }
+
     fn refuse(&self, py: Python<'_>, tensor: String, reason: String) {
         py.detach(|| self.ring.refuse(tensor, reason));
     }
@@ -278,8 +282,9 @@ impl Ring {
         py.detach(|| self.ring.publish_set_up_log(log.into()));
     }
 
-    fn fetch_set_up_log(&self, py: Python<'_>) -> Option<(Vec<u8>, bool)> {
-        py.detach(|| self.ring.fetch_set_up_log()).map(|log| (log.bytes, log.is_complete))
+    fn fetch_set_up_log(&self, py: Python<'_>) -> Vec<(Vec<u8>, bool)> {
+        let logs = py.detach(|| self.ring.fetch_set_up_log());
+        logs.into_iter().map(|log| (log.bytes, log.is_complete)).collect()
     }
 
     fn start_timeline(&self, limit: usize) {

@@ -190,3 +190,26 @@ def test_nor_is_one_that_catches_its_exception_and_exits_with_an_error(tmp_path,
     with launch(tmp_path, f"exec '{sys.executable}' train.py '{when}'", "-n3") as launcher:
         assert launcher.wait(120) == (0 if when == "in training" else 1)
     assert (tmp_path / "final").exists()
+
+
+SAVES_ON_A_SIGNAL = """
+import pathlib, signal, time, torch
+heard = []
+signal.signal(signal.SIGTERM, lambda *_: heard.append(True))
+batches = iter(torch.utils.data.DataLoader(range(100), num_workers=1))
+next(batches)
+pathlib.Path("ready").touch()
+while not heard:
+    time.sleep(0.01)
+assert len([*batches]) == 99
+pathlib.Path("saved").touch()
+"""
+
+
+def test_a_preemption_spares_a_data_loaders_processes_while_their_script_saves(tmp_path):
+    (tmp_path / "train.py").write_text(SAVES_ON_A_SIGNAL)
+    with launch(tmp_path, f"{sys.executable} train.py; echo done", "-n1") as launcher:
+        wait_for(tmp_path / "ready", launcher)
+        launcher.terminate()
+        assert launcher.wait(120) == 128 + signal.SIGTERM
+    assert (tmp_path / "saved").exists()

@@ -70,7 +70,7 @@ class Process:
         """Sends SIGTERM. From now on it runs for as long as any of its children does."""
         if self._child:
             self._child.may_linger = True
-        self.signal(signal.SIGTERM)
+            self._child.ask_to_stop()
         self.resume()
 
     def pause(self) -> None:

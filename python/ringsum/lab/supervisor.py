@@ -24,6 +24,8 @@ OnLine = Callable[[str, bool], None]
 """Takes a line without its ending, and whether it came from standard error."""
 
 _GRACE_SECONDS = 3.0
+_LOADER = "pt_data_worker"
+"""What PyTorch names a DataLoader's process."""
 _LONGEST_LINE_BYTES = 1 << 20
 _SHARED_MEMORY = Path("/dev/shm")
 _LEAST_SHARED_BYTES = 1 << 30
@@ -43,6 +45,24 @@ class Child:
         if self.popen.returncode is None:
             with suppress(ProcessLookupError):
                 os.killpg(self.popen.pid, number)
+
+    def ask_to_stop(self) -> None:
+        """A DataLoader raises if its processes die, so they are left to end with their script."""
+        names = _names_in_group(self.popen.pid) if self.popen.returncode is None else {}
+        if _LOADER not in names.values():
+            return self.signal(signal.SIGTERM)
+        for pid in (pid for pid, name in names.items() if name != _LOADER):
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGTERM)
+
+
+def _names_in_group(group: int) -> dict[int, str]:
+    names = {}
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with suppress(OSError):
+            if os.getpgid(pid) == group:
+                names[pid] = Path(f"/proc/{pid}/comm").read_text(errors="replace").strip()
+    return names
 
 
 class Supervisor:

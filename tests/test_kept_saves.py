@@ -282,3 +282,42 @@ with tempfile.TemporaryDirectory() as scratch:
 assert not os.path.exists(scratch)
 """
     assert "Traceback" not in errors_of(job.coordinator.url, out, lines)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_restart_removes_a_checkpoint_that_it_renamed_only_while_that_is_its_own(
+    job, out, is_replaced
+):
+    rings, (group,) = start(job, 1)
+    job.step(rings)
+    group.barrier()
+    lines = """
+import zipfile
+os.mkdir("new")
+with zipfile.ZipFile("new/part", "w") as archive:
+    archive.writestr("last/data.pkl", "0")
+os.replace("new/part", "new/last.pt"); print(); input(); shutil.rmtree("new", True)
+"""
+    with restart(job.coordinator.url, out, lines) as late:
+        late.stdout.readline()
+        if is_replaced:
+            with zipfile.ZipFile(out / "draft", "w") as archive:
+                archive.writestr("last/data.pkl", "1")
+            job.start((out / "draft").replace, out / "new/last.pt").result()
+        late.communicate("\n")
+    assert (out / "new/last.pt").exists() == is_replaced
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job may have written there")
+def test_a_restart_may_clear_a_checkpoint_that_it_has_unpacked_under_a_fixed_name(job, out):
+    rings, (group,) = start(job, 1)
+    job.step(rings)
+    group.barrier()
+    lines = """
+import zipfile
+os.mkdir("unpacked")
+with zipfile.ZipFile("unpacked/last.pt", "w") as archive:
+    archive.writestr("last/data.pkl", "1")
+shutil.rmtree("unpacked")
+"""
+    assert "Traceback" not in errors_of(job.coordinator.url, out, lines)

@@ -7,6 +7,11 @@ The job exited 0 with the earlier model there, in each of the three ways. After 
 
 **Cause.** `LoneSaves.save` counts turns by the folder's name, so the mark that came along passes for a later save's, and `_is_done` accepts it.
 
-**Fix.** A writer takes no mark of its own process for a later save's, as in `export`. A successor of a writer that dies just there still would. Nobody has attacked this yet.
+**Fix.** A mark carries a checksum of the folder's path, and within one round only marks of the same path have an order.
 
-**Test.** `test_save_model_writes_where_a_model_that_was_saved_twice_was_moved`.
+The first fix had a writer pass over its own process's marks. **Its tester found** two ways round that, each with the earlier model at exit 0: the writer is killed and its successor accepts the mark, or
+a paused rank 0 and the leader both write, so that the mark is the leader's. That mechanism is gone, here and for `save_pretrained`.
+
+**Cost.** The mark's name has changed. Within one round, a stalled writer is not fenced by a save under another name that leads to the same folder.
+
+**Test.** `test_save_model_writes_where_a_model_that_was_saved_twice_was_moved` and `test_a_successor_takes_no_mark_that_came_with_a_copied_folder_for_its_writers`. The tester's two scripts are OK.

@@ -1,6 +1,6 @@
 # The simulator's checker counted on a member that had missed a tie's retry
 
-**Fixed**, in the checker. The sweep of fresh schedules found it, at seed 5601001244.
+**Fixed**, in the checker. The sweep of fresh schedules found it, at seeds 5601001244 and 5601088205.
 
 **How it showed.** Two members tied. One was then evicted, and a restart took its place in the retry. That died once the other was ready, and the view that ended the ring admitted the evicted member again. All ended, and the checker called that needless.
 

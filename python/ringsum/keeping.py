@@ -22,6 +22,7 @@ from typing import Any
 
 from ringsum import _core, commands, drafts
 from ringsum.errors import Error, JoinError
+from ringsum.replaced import _identity
 from ringsum.settings import launcher_job, launcher_rank, rank_in
 
 logger = logging.getLogger("ringsum")
@@ -208,8 +209,8 @@ class _Keeper:
         self._names: set[str] = set()
         self._saves: set[Path] = set()
         self._began: float | None = None
-        self._written: set[Path] = set()
-        """By this process, with `torch.save` or a rename."""
+        self._written: set[tuple[int, int] | None] = set()
+        """The files, and not the names, that this process has made by `torch.save` or a rename."""
         self._scratch: set[Path] = set()
         """Folders whose names no other process knows."""
         self._made: set[Path] = set()
@@ -274,12 +275,11 @@ class _Keeper:
     def before_writing(self, path: Any) -> None:
         if self._pid == os.getpid():
             self._check("overwrite", path)
-            self._note_written(path)
             self._note_made(path)
 
-    def _note_written(self, name: Any) -> None:
-        if isinstance(name, str | bytes | os.PathLike):
-            self._written.add(_entry(os.fsdecode(name)))
+    def after_writing(self, name: Any) -> None:
+        if self._pid == os.getpid() and isinstance(name, str | bytes | os.PathLike):
+            self._written.add(_identity(os.fsdecode(name)))
 
     def _audit(self, event: str, given: tuple[Any, ...]) -> None:
         if self._pid is None or event not in _EVENTS or self._pid != os.getpid():
@@ -297,7 +297,7 @@ class _Keeper:
         elif event == "os.rename":
             self._check("move", given[0], given[2])
             self._check("replace", given[1], given[3])
-            self._note_written(given[1])
+            self.after_writing(path_given(given[0], given[2]))
             self._note_made(given[1], given[3])
         elif event == "os.truncate" or given[2] & os.O_TRUNC:
             self._check("overwrite", given[0])
@@ -425,7 +425,7 @@ class _Keeper:
 
     def _is_scripts_checkpoint(self, path: Path) -> bool:
         """One that it wrote itself, once the job was training. Only its writer knew its name."""
-        if self._began is None or path in self._written or path.is_symlink():
+        if self._began is None or _identity(path) in self._written or path.is_symlink():
             return False
         if path in self._made and not self._scratch.isdisjoint(path.parents):
             return False

@@ -569,6 +569,24 @@ def save_model_follows_two_under_another_name():
     Path("steps").write_text(str(steps_in("final")))
 
 
+def a_writer_dies_in_a_folder_that_was_copied():
+    def work():
+        trainer = trainer_with(max_steps=2, save_strategy="no")
+        trainer.train()
+        trainer.save_model("first")
+        if is_writer := RANK == 0:
+            shutil.copytree("first", "final")
+        trainer.accelerator.wait_for_everyone()
+        trainer.accelerator.unwrap_model(trainer.model).weight.data.fill_(7)
+        if is_writer:
+            Path(f"down-{os.getpid()}").touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+        trainer.save_model("final")
+
+    run(work, 3)
+    Path("steps").write_text(str(steps_in("final")))
+
+
 def accelerate_saves_in_a_child():
     def work():
         accelerator, _, steps = accelerated()

@@ -152,6 +152,11 @@ def test_save_model_writes_where_a_model_that_was_saved_twice_was_moved(run, tmp
         pytest.fail("the job succeeded, and the folder holds the earlier model")
 
 
+def test_a_successor_takes_no_mark_that_came_with_a_copied_folder_for_its_writers(run, tmp_path):
+    run("a_writer_dies_in_a_folder_that_was_copied")
+    assert (tmp_path / "steps").read_text() == "7"
+
+
 def test_accelerate_saves_a_model_in_a_forked_process(run, tmp_path):
     run("accelerate_saves_a_model_in_a_child")
     if not any(tmp_path.glob("final/*.safetensors")):

@@ -16,6 +16,7 @@ import sys
 import tempfile
 import threading
 import weakref
+import zlib
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -42,7 +43,7 @@ _LOST = (
     "That folder may hold an earlier model, or none"
 )
 _TAKEN = "the draft of {} has gone. If another run saves there in this one's place, end this one"
-_DRAFT = re.compile(r"\.ringsum-(\w+)-\d+-\d+-\w+\.draft")
+_DRAFT = re.compile(r"\.ringsum-(\w+)-\d+-[\d_]+-\w+\.draft")
 _SHARD = re.compile(r"-\d{5}-of-\d{5}(?=\.(safetensors|bin)$)")
 _own_runs: set[str] = set()
 """A process may have one Trainer after another."""
@@ -58,6 +59,9 @@ class Turn(NamedTuple):
     run: str
     round: int
     call: int
+    name: int = 0
+    """A checksum of the folder's path, by which calls are counted. A script may move, copy or
+    link a folder, and its marks come along."""
 
 
 @dataclass
@@ -115,9 +119,8 @@ class LoneSaves:
         job.withdraw_result()
         if job.writes_unasked():
             with alone():
-                ours = max([turn, *_done_here(Path(folder), self._run)])  # As in `export`.
                 try:
-                    request.is_written = self._write_into(key, ours, write)
+                    request.is_written = self._write_into(key, turn, write)
                 except _DraftTaken:
                     self._requests.pop(key, None)  # Or the job's end would write it after all.
                     raise
@@ -132,9 +135,7 @@ class LoneSaves:
     def export(self, write: Callable[[str], object], folder: str) -> bool:
         """By this worker alone. It takes no new turn, since the others could not count that."""
         write = partial(self._write_unless_replaced, write, Path(folder))
-        # What this process saved under another name may have been moved, copied or linked here.
-        turn = max([self._last_turn(folder), *_done_here(Path(folder), self._run)])
-        if not (is_written := self._write_into(folder, turn, write)):
+        if not (is_written := self._write_into(folder, self._last_turn(folder), write)):
             why = "%s: it leaves %s as it is, since a later model has been saved there"
             logger.warning(why, self._job.collectives.name, folder)
         return is_written
@@ -145,7 +146,7 @@ class LoneSaves:
         return write_into(Path(folder), turn, write, fences_other_runs=may_fence)
 
     def _last_turn(self, folder: str) -> Turn:
-        first = Turn(self._run, self._job.round, 0)
+        first = Turn(self._run, self._job.round, 0, zlib.crc32(os.fsencode(folder)))
         return max(first, self._turns.get(folder, first), key=lambda turn: turn[1:])
 
     def _write_unless_replaced(
@@ -352,7 +353,7 @@ def write_into(
             if _SHARD.sub("", name) in wholes:
                 with suppress(FileNotFoundError):
                     (folder / name).rename(draft / name)
-        (folder / _mark(turn)).write_text(_signed())
+        (folder / _mark(turn)).write_text(_DONE)
         return True
     except Exception as error:
         if _is_overtaken(folder, turn):
@@ -426,7 +427,7 @@ def _fence(folder: Path, turn: Turn) -> None:
     """Once this has returned, the writer of an earlier turn can change nothing in `folder`."""
     folder.mkdir(parents=True, exist_ok=True)
     (folder / _mark(turn)).touch()
-    for earlier, entry in _marks_and_drafts(folder, turn.run):
+    for earlier, entry in _marks_and_drafts(folder, turn):
         if earlier < turn:
             with suppress(FileNotFoundError):
                 if entry.is_dir():
@@ -439,21 +440,9 @@ def _fence(folder: Path, turn: Turn) -> None:
 def _is_done(folder: Path, turn: Turn) -> bool:
     """Its writer may have gone only afterwards."""
     with suppress(FileNotFoundError):
-        marks = [path for other, path in _marks_and_drafts(folder, turn.run) if other >= turn]
+        marks = [path for other, path in _marks_and_drafts(folder, turn) if other >= turn]
         return any(path.is_file() and path.read_text().startswith(_DONE) for path in marks)
     return False
-
-
-def _done_here(folder: Path, run: str) -> list[Turn]:
-    """The turns that this process has made, which cannot be later than its next."""
-    with suppress(FileNotFoundError):
-        marks = _marks_and_drafts(folder, run)
-        return [turn for turn, path in marks if path.is_file() and path.read_text() == _signed()]
-    return []
-
-
-def _signed() -> str:
-    return f"{_DONE} by {own_saves._PROCESS}-{os.getpid()}"
 
 
 def _has_marks(folder: Path) -> bool:
@@ -462,16 +451,19 @@ def _has_marks(folder: Path) -> bool:
 
 
 def _is_overtaken(folder: Path, turn: Turn) -> bool:
-    return any(other > turn for other, _ in _marks_and_drafts(folder, turn.run))
+    return any(other > turn for other, _ in _marks_and_drafts(folder, turn))
 
 
 def _mark(turn: Turn) -> str:
-    return ".ringsum-{}-{}-{}".format(*turn)
+    return ".ringsum-{}-{}-{}_{}".format(*turn)
 
 
-def _marks_and_drafts(folder: Path, run: str) -> list[tuple[Turn, Path]]:
-    matches = (re.match(rf"\.ringsum-{run}-(\d+)-(\d+)", name) for name in os.listdir(folder))
-    return [(Turn(run, int(m[1]), int(m[2])), folder / m.string) for m in matches if m]
+def _marks_and_drafts(folder: Path, turn: Turn) -> list[tuple[Turn, Path]]:
+    """Those that have an order with `turn`. Within a round, calls under two names have none."""
+    pattern = re.compile(rf"\.ringsum-{turn.run}-(\d+)-(\d+)_(\d+)")
+    matches = filter(None, map(pattern.match, os.listdir(folder)))
+    found = ((Turn(turn.run, *map(int, m.groups())), folder / m.string) for m in matches)
+    return [(it, path) for it, path in found if it.round != turn.round or it.name == turn.name]
 
 
 def _move(source: Path, target: Path) -> None:

@@ -311,6 +311,6 @@ def _unpack(data: bytes) -> list[bytes]:
 dist.Backend.register_backend(NAME, _create, devices=["cpu", "cuda"])
 private.skip_rendezvous_for(NAME)
 private.around_torch_save(own_saves.open_archive)
-private.before_torch_save(keeping.keeper.before_writing)
+private.watch_torch_save(keeping.keeper.before_writing, keeping.keeper.after_writing)
 if keeping.is_worker() and "RINGSUM_REPLICA" not in os.environ:
     foreign.install(NAME)

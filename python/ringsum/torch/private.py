@@ -690,13 +690,16 @@ def enclosing_object_broadcast() -> ObjectBroadcast | None:
     return ObjectBroadcast(frame.f_locals["object_list"], frame.f_locals.get("weights_only", False))
 
 
-def before_torch_save(hook: Callable[[Any], None]) -> None:
+def watch_torch_save(before: Callable[[Any], None], after: Callable[[Any], None]) -> None:
     """It opens its file natively, which no audit hook hears of."""
     usual = torch.serialization._open_zipfile_writer
 
-    def open_writer(file: Any) -> Any:
-        hook(file)
-        return usual(file)
+    @contextmanager
+    def open_writer(file: Any) -> Iterator[Any]:
+        before(file)
+        with usual(file) as writer:
+            yield writer
+        after(file)
 
     torch.serialization._open_zipfile_writer = open_writer  # type: ignore[assignment]
 

@@ -46,5 +46,9 @@ PLANTS += [
         ("forked_child", 0, "P73"),
         ("drill", 1, "P97"),
         ("forged_record", 0, "P97"),
+        ("parity", 1, "P82"),
+        ("refusal", 2, "P88"),
+        ("falling_rate", 0, "P80"),
+        ("pickles", 0, "P103"),
     ]
 ]

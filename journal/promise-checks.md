@@ -427,3 +427,88 @@ All nine findings have a fix whose tests pass. Finding 4 is still open for a res
 | P78 | the last check's step of 9 samples. It did not come again in 12 runs, but I found no fix, test or known issue for it. |
 
 The plants were not run, and no rule of a checker changed for these runs. What the last check did not cover, this one did not either.
+
+## 2027-01-06, at 027e0ad
+
+222 runs, 4,432 faults and 39,993 steps in 40 minutes, with six jobs on four cores. Seeds were drawn from 675507031 on, before the four new scenes were added, which changes what a seed of `scenes` draws.
+
+| kind | runs | faults | also |
+|---|--:|--:|---|
+| `sum` | 25 | 594 | |
+| `talk` | 26 | 594 | 58,552 answers, of which 469 were large; 1,014 saves |
+| `training` | 49 | 893 | |
+| `saves` | 74 | 1,971 | 1,670 just before a call on the disk, with 110 deaths of all and 48 requeues; 5,894 checkpoints read |
+| `scenes` | 48 | 380 | |
+
+Beside those:
+
+- 15 runs of `sum` on 12 to 20 workers in up to five racks (seeds 880100 to 880114, 321 faults) passed, as did one run each of the three scenes that were not drawn.
+- The new scenes passed: `parity` 22 times, on all five frameworks (P82), `refusal` 17 times (P88), `falling_rate` 8 times (P80), and `pickles` twice (P103). Each catches its plant.
+  A first form of `refusal` also expected Trainer's `fsdp=` to be refused. On a CPU that job trained, apparently unsharded, so the form was left out, and the refusal of sharding is unchecked.
+- Seven jobs without faults, of odd shapes and widths, held every value to P23, and resumed from an exact checkpoint with the same bits.
+- The 61 Python tests that are expected to fail, which have the requests and faults behind the known issues, all still fail. The Rust ones were not run.
+- Of the ring's 32 reproducers, 28 say OK. `restart_as_the_job_ends` and `stale_gradient_has_counted` say BAD as written, as before. `heal_floods_etcd` says BAD with its 256 workers on three busy cores, where it asks for
+  six, and was not run again. `overflow_wedges_for_good` failed in its own control beside it, and said OK alone.
+
+No record had a wrong sum, gradient or answer, or a lost save. **Four runs failed**, all aloud:
+
+| run | what happened | what it is |
+|---|---|---|
+| `training` 675507102 | An epoch's last step had 1 sample, where a full one has 30. That sample's readers were skipped six times in a row, so it was on trial, and was not postponed. Every sample counted once. | P78, as worded. The data guide admits such steps. Four more runs of the seed did not meet it. |
+| `talk` 675507175 | A save went on in a view of one, without a worker that was cut off. That one member was killed, and the job never went on. | P4, P37. The known issue of answers that die with a short view, at the default `min_workers`. |
+| `talk` 675507159 | A firewall had one worker evicted at step 100. The other two were killed after step 105, and the job never went on. | P37, by X5. `talk` has no rule that files it so. |
+| `saves` 675507127 | The disk was full for one process of a replica, and the replica exited. The others went on. | As the guide says. The checker knows the first process's words, and not the second's. |
+
+Three more jobs ended aloud, as X5 and X6 allow. The known issues that showed were those of the last check: workers that come back too late, own files, streams, and the last epoch of Lightning and Trainer.
+
+### New findings
+
+All came from reading the code. Each was shown at least three times with workers and store as separate processes, and passes without its trigger. No known issue lists any. The campaign's scripts have none of these habits, so it is blind to them.
+
+| | what happens | promises |
+|--:|---|---|
+| 1 | A NumPy restart that calls `catch_up()` before it loads its checkpoint keeps the checkpoint's old weights. Its gradients count, and it saves the result. Silent, or else it dies of "other bits". | P6, P7, P8, P34, P46 |
+| 2 | After an interrupt in a copy of a list of arrays, `state_dict()` calls the half-loaded model an exact checkpoint. Silent. | P8, P31, P48 |
+| 3 | After a gather that is refused as too large, every collective raises until the next step, the final save too. It takes no fault. | P53, P56 |
+| 4 | A NumPy loop that changes its state above `allreduce`, and goes on after `StaleGradient`, makes that change twice after a restart. Silent. | P6, P46 |
+| 5 | A restart's collective from lines that the set-up's log lacks is given the next answer of the same kind: step 0's, or another branch's. Silent, under PyTorch too. | P6, P52, P56 |
+| 6 | A restart that is refused for a wrong width deletes the residual, which is then written off aloud. | P25, P94 |
+| 7 | A skipped worker that is far behind, and saves on a signal or by its clock, replaces a later save, if the others have closed or are no more than the late. Silent. | P8, P56 |
+| 8 | A NumPy worker that replays a rollback to the best weights reads what has been saved there since, and replays on top of it, unless the ring's state comes from the same file. Silent. | P6, P8, P34 |
+
+### Verdicts
+
+They rest on these runs and findings, and on the known issues at 027e0ad. A promise that has no check of its own is judged by the checks that imply it.
+
+**Kept (31):** P2, P3, P9 to P12, P14 to P18, P20 to P24, P26, P27, P29, P30, P39, P42, P44, P47, P49, P50, P54, P55, P68, P81, P95.
+
+**Kept in the part that was exercised (27):** P19 (by P11 and P23), P32 (as many workers), P33 (loads in NumPy), P43 (`join`, and lost quorums), P58 (calls from the same lines), P61 to P63 (small models under `DataParallel`), P64 (one stray replica),
+P67 and P69 (a few errors), P70 (resumes at the saved step), P72 (Ctrl-C in `backward()`), P73 (sockets and files), P75 (epochs' ends and restarts), P80 (four schedules), P82 (one small model, with accumulation, clipping and a scheduler),
+P88 (options, callbacks and releases), P90 (kills and freezes), P93 (restarts and verdicts), P96 (`status`), P97 (forged records and drills), P99 to P102 (as before), P103 (strangers' pickles, and a copy under `DataParallel`).
+
+Other testers' reports of the same day name P61 to P64, P69, P75, P82 and P93, in uses that these runs lack. Those were not repeated here, and count against these verdicts.
+
+| broken (42) | by | seen here |
+|---|---|---|
+| P6, P7, P46, P52 | findings 1, 4, 5 and 8; untracked variables, and sums divided by `world_size` | yes |
+| P8 | findings 1, 2, 7 and 8; a restart that deletes saves; a script's own files | yes |
+| P31, P48 | finding 2 | yes |
+| P34 | findings 1 and 8 | yes |
+| P53, P56 | findings 3, 5 and 7; a call that is taken for the repeat of an interrupted one | yes |
+| P25, P94 | finding 6 | yes |
+| P59, P60, P87, P91 | a script's own files and exports; a replaced run that cannot reach the store | exits with 70; the rest by their tests |
+| P1, P13, P41 | two runs at once after the store forgets | by their test |
+| P4, P35, P37 | jobs that end after the store forgets, or with the last holder of a step or an answer | yes |
+| P36, P65, P66, P83, P85 | workers that come back at the end, or with a later epoch's copy; clones; exports that are left to rank 0 | the first; the rest by their tests |
+| P38 | a member that cannot be heard may evict healthy ones | no |
+| P40, P57 | as worded, and on purpose: the lease, and an idle rank 0 that leads | no |
+| P71 | an epoch counter of the script's own, a save after a `break`, a warm start | by their tests |
+| P74, P76, P77, P79 | streams and samplers of a script's own | yes |
+| P78 | the step of one sample, above | yes |
+| P84, P86 | the last epoch under Lightning and Trainer; a validation under Accelerate and Fabric | the first; the second by its tests |
+| P89, P92 | what a replica's script reads from `RANK` | by their tests |
+| P5, P98 | the recognizer's loss, which the documents admit | not run |
+
+**Not exercised (3):** P28, P45, P51.
+
+Nothing here tested a power cut, a real NFS, cuts under PyTorch, `ddp_hook`, a GPU, or random faults in a ring of over 20. The older plants were not run again. No rule of the earlier checkers changed.

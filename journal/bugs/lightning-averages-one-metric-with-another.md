@@ -11,5 +11,6 @@ that is in this epoch's order, and each call bears its name. Sorting, or one gat
 
 **Cost.** One small gather for each epoch and evaluation loader that has values to reduce. Hooks that log different names on different workers raise. As before, so does a restart that has missed every batch that logs such a value.
 
-**The other frameworks.** By reading, Trainer and SpeechBrain reduce fixed values in a fixed order. **Fabric's is open:** `all_reduce` of a dict pairs by position, and a restart's dict can have another order. That was
-reproduced (`test_fabric_reduces_a_restarts_dict_by_its_keys`, expected to fail). The strategy is given one tensor at a time, so a fix must wrap `Fabric.all_reduce` and `all_gather`. None has been tried. By reading, Accelerate's `reduce` of a dict is the same.
+**The other frameworks.** By reading, Trainer and SpeechBrain reduce fixed values in a fixed order. Fabric's `all_reduce` of a dict paired by position, and its developer reproduced the bug there. `keyed.py` now sorts the keys for that, for Fabric's `all_gather` and for Accelerate's `reduce`, and
+a worker with another number of keys raises (`test_fabric_reduces_a_restarts_dict_by_its_keys`). **Given up:** a script's own loop over such a dict makes calls of one kind from one line, and no key ever reaches ringsum
+(`test_a_scripts_own_loop_over_a_restarts_dict_pairs_its_values`).

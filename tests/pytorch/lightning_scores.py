@@ -263,7 +263,7 @@ def early_stopping_by_shares(fault):
     assert notes("epochs") == [9] * (3 - is_lost)
 
 
-def fabrics_dict_in_another_order():
+def fabrics_dict_in_another_order(in_a_loop=False):
     from ringsum.integrations.fabric import RingsumStrategy
 
     def work(rank):
@@ -277,7 +277,9 @@ def fabrics_dict_in_another_order():
             optimizer.step()
             scores |= {"late": 30.0} if step else {}
             scores["always"] = 2.0
-            note("always", fabric.all_reduce(scores)["always"].item())
+            if in_a_loop:
+                means = {key: fabric.all_reduce(each) for key, each in scores.items()}
+            note("always", (means if in_a_loop else fabric.all_reduce(scores))["always"].item())
 
     assert run(work, 3, restarts=True, min_workers=3) == [0, 0, 0]
 

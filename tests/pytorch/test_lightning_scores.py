@@ -55,8 +55,14 @@ class Mixed(Exception):
     pass
 
 
-@pytest.mark.xfail(raises=Mixed, strict=True, reason="the strategy is not told the keys")
 def test_fabric_reduces_a_restarts_dict_by_its_keys(tmp_path):
     job(tmp_path, "fabrics_dict_in_another_order")
+    if {*(tmp_path / "always.notes").read_text().split()} != {"2.0"}:
+        raise Mixed
+
+
+@pytest.mark.xfail(raises=Mixed, strict=True, reason="the calls do not name the keys")
+def test_a_scripts_own_loop_over_a_restarts_dict_pairs_its_values(tmp_path):
+    job(tmp_path, "fabrics_dict_in_another_order", "in a loop")
     if {*(tmp_path / "always.notes").read_text().split()} != {"2.0"}:
         raise Mixed

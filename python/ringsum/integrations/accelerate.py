@@ -28,6 +28,7 @@ from torch.utils.data import BatchSampler, DataLoader, RandomSampler, Sequential
 
 from ringsum.integrations import folders
 from ringsum.integrations.job import Job, Registered, overriding, portable
+from ringsum.integrations.keyed import by_key
 from ringsum.integrations.left_to_rank_0 import watch, watched
 from ringsum.integrations.lone_saves import LoneSaves, save_file
 from ringsum.integrations.mending import Mending
@@ -249,6 +250,10 @@ class Accelerator(Gathering):
 
     def reduce(self, tensor: Any, reduction: str = "sum", scale: float = 1.0) -> Any:
         """A mean is over the workers that are there, and not over `num_processes`."""
+        combine = partial(self._reduce, reduction=reduction, scale=scale)
+        return by_key(self._job.collectives, combine, tensor)
+
+    def _reduce(self, tensor: Any, reduction: str, scale: float) -> Any:
         if reduction != "mean":
             return super().reduce(tensor, reduction, scale)
 

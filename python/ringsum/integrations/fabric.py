@@ -6,7 +6,7 @@ import tempfile
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor
 from contextlib import AbstractContextManager, nullcontext, suppress
-from functools import cached_property, partial
+from functools import cached_property, partial, wraps
 from itertools import islice
 from pathlib import Path
 from typing import Any
@@ -19,6 +19,7 @@ from torch.utils.data import BatchSampler, DistributedSampler
 
 from ringsum.collectives import Collectives
 from ringsum.integrations.job import OPERATIONS, Job, overriding
+from ringsum.integrations.keyed import by_key
 from ringsum.integrations.lightning_names import fabric
 from ringsum.integrations.shares import Recut, recut_in_each_pass
 from ringsum.saving import Saved
@@ -271,6 +272,22 @@ def _set_on_our_wrapper(usual: Callable[[Any, str, Any], None]) -> Callable[[Any
     return assign
 
 
+def _pair_by_key(usual: Callable[..., Any]) -> Callable[..., Any]:
+    """A strategy is given one tensor at a time."""
+
+    @wraps(usual)
+    def combine(launcher: Any, data: Any, *args: Any, **kwargs: Any) -> Any:
+        if not isinstance(launcher.strategy, RingsumStrategy):
+            return usual(launcher, data, *args, **kwargs)
+        launcher._validate_launched()
+        calls = launcher.strategy._job.collectives
+        return by_key(calls, lambda values: usual(launcher, values, *args, **kwargs), data)
+
+    return combine
+
+
+_Fabric: Any = fabric.Fabric
+_Fabric.all_reduce, _Fabric.all_gather = map(_pair_by_key, (_Fabric.all_reduce, _Fabric.all_gather))
 _Wrapper: Any = fabric.wrappers._FabricModule
 _Wrapper.__getattr__ = _reach_our_wrapper(_Wrapper.__getattr__)
 _Wrapper.__setattr__ = _set_on_our_wrapper(_Wrapper.__setattr__)

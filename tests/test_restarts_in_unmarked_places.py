@@ -1,6 +1,7 @@
 """A restart's first calls may be the job's current ones, though no top of a loop came before."""
 
 import contextlib
+from collections.abc import Callable
 from concurrent.futures import Future, wait
 from pathlib import Path
 from typing import NamedTuple
@@ -184,3 +185,61 @@ def test_a_restart_at_an_epochs_end_runs_through_the_ends_of_earlier_epochs(
     first = job.start(work, "w0", False)
     job.start(work, "w1", True).result()
     assert job.start(work, "w1", False).result() == first.result() == [6] * 4
+
+
+def restart_before_step_2(job: Job, script: Callable[[str, bool], object]) -> Future[object]:
+    """`script` is told whether it is the restart."""
+    job.start(script, "w0", False)
+    job.start(script, "w1", False).result()
+    return job.start(script, "w1", True)
+
+
+def train(worker: Worker, is_restart: bool, before: Callable[[], object] = tuple) -> None:
+    while worker.ring.next_step < 2:
+        before()
+        worker.step()
+    if worker.ring.name == "w1" and not is_restart:
+        crash(worker.ring)
+    else:
+        worker.step()
+
+
+def test_a_call_after_a_loop_that_a_restart_skips_is_not_given_that_loops_answer(job: Job) -> None:
+    def script(name: str, is_restart: bool) -> object:
+        worker = join(job, name, 2)
+        if is_restart:
+            return worker.calls.max(1.0)
+        return train(worker, is_restart, lambda: worker.calls.max(500.0))
+
+    with pytest.raises(ringsum.CallMismatch, match="no answer is kept"):
+        restart_before_step_2(job, script).result()
+
+
+def test_a_call_in_another_branch_is_not_given_the_first_ones_answer(job: Job) -> None:
+    def share(worker: Worker, value: int) -> int:
+        return worker.calls.broadcast_object(value)
+
+    def script(name: str, is_restart: bool) -> object:
+        worker = join(job, name, 2)
+        if is_restart:
+            return share(worker, 1)
+        share(worker, 12345)
+        return train(worker, is_restart)
+
+    with pytest.raises(ringsum.CallMismatch, match=r"unmarked_places\.py:\d+, by lines"):
+        restart_before_step_2(job, script).result()
+
+
+def test_a_restart_may_come_to_its_training_function_by_another_branch(job: Job) -> None:
+    def run(name: str, is_restart: bool) -> int:
+        worker = join(job, name, 2)
+        seed = worker.calls.broadcast_object(7 + is_restart)
+        train(worker, is_restart)
+        return seed
+
+    def script(name: str, is_restart: bool) -> object:
+        if is_restart:
+            return run(name, True)
+        return run(name, False)
+
+    assert restart_before_step_2(job, script).result() == 7

@@ -83,3 +83,93 @@ def test_a_ring_refuses_a_second_collectives(job):
     assert ringsum.Collectives(ring).sum(60) == 60
     with pytest.raises(ringsum.Error, match="has a Collectives already"):
         ringsum.Collectives(ring)
+
+
+def start_donor(job, train=train_until_counted, **settings):
+    """Returns a checkpoint of its ring, and the weights that it has once w1 has counted."""
+    weights = np.full(4, 7.0)
+    donor = join(job, "w0", weights, workers=1, **settings)
+    donor.allreduce(ONES)
+    return donor.state_dict(), job.start(train, donor, weights, "w1")
+
+
+@pytest.mark.parametrize("order", ["weights first", "weights last"])
+def test_a_restart_that_resumes_after_catch_up_is_given_the_jobs_state(job, order):
+    saved, training = start_donor(job)
+    ring = join(job, "w1", weights := np.zeros(4), workers=1)
+    for step in ring.catch_up():
+        weights += step.sums["w"]
+    if order == "weights first":
+        weights[...] = -1
+    ring.load_state_dict(saved)
+    if order == "weights last":
+        weights[...] = -1
+    assert train_until_counted(ring, weights, "w1") == training.result()
+
+
+def train_with_a_decay(ring, weights, name, call="allreduce"):
+    """As `train_until_counted`, with a change at the top of the loop."""
+    while True:
+        if call == "catch_up":
+            for step in ring.catch_up():
+                weights += step.sums["w"] - 0.25
+        weights -= 0.25
+        try:
+            if call == "finish":
+                (pending := ring.begin()).add("w", ONES["w"])
+            step = pending.finish() if call == "finish" else ring.allreduce(ONES)
+        except ringsum.StaleGradient:
+            continue
+        weights += step.sums["w"]
+        if name in step.members:
+            return weights.tolist()
+
+
+@pytest.mark.parametrize("call", ["allreduce", "finish"])
+def test_a_restart_does_not_repeat_a_change_at_the_top_of_the_loop(job, call):
+    _, training = start_donor(job, train_with_a_decay)
+    ring = join(job, "w1", weights := np.zeros(4), workers=1)
+    assert train_with_a_decay(ring, weights, "w1", call) == training.result()
+
+
+def test_with_catch_up_such_a_restart_is_refused_before_it_counts(job):
+    start_donor(job, train_with_a_decay)
+    ring = join(job, "w1", weights := np.zeros(4), workers=1)
+    with pytest.raises(ringsum.Error, match="Move that change"):
+        train_with_a_decay(ring, weights, "w1", "catch_up")
+    assert ring.joined_late
+
+
+def test_a_half_loaded_model_gives_no_checkpoint_until_its_copy_is_whole(job):
+    class State:
+        weights, is_interrupted = np.zeros(4), False
+
+        def describe(self):
+            return b"", [self.weights]
+
+        def prepare(self, header):
+            return [self.weights]
+
+        def loaded(self):
+            if self.is_interrupted:
+                raise KeyboardInterrupt
+
+    def train():
+        while "w1" not in donor.allreduce(ONES).members:
+            pass
+
+    theirs, ours = State(), State()
+    theirs.weights = np.ones(4)
+    donor = job.join("w0", SHAPES, workers=1, state=theirs)
+    donor.allreduce(ONES)
+    job.start(train)
+    ring = job.join("w1", SHAPES, workers=1, state=ours)
+    ours.weights[...], ours.is_interrupted = -1, True
+    with pytest.raises(KeyboardInterrupt):
+        list(ring.catch_up())
+    with pytest.raises(ringsum.OutcomeUnknown, match="half overwritten"):
+        ring.state_dict()
+    ours.is_interrupted = False
+    list(ring.catch_up())
+    assert ring.state_dict()["step"] == ring.next_step
+    assert ours.weights.tolist() == [1] * 4

@@ -25,4 +25,3 @@ Leads of the testers, from reading. None has been run:
 - A `set_epoch` that rewinds an open pass, and a resize of a loader with neither `batch_size` nor `len()`.
 - A folder that is copied with `cp -L` in the middle of a switch may bar later merges.
 - A lone tool in a worker's environment waits and raises at a deletion if the store has lost word of the starts.
-- `state_dict()` after an interrupted copy of a list of arrays.

@@ -11,8 +11,6 @@ import logging
 import os
 import pickle
 import time
-import traceback
-import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
@@ -22,7 +20,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from ringsum import ending, exchanges, own_saves, saving
+from ringsum import ending, exchanges, own_saves, saving, sites
 from ringsum.errors import (
     CallMismatch,
     CollectiveTimeout,
@@ -581,11 +579,12 @@ class Collectives:
     ) -> Answer:
         if self._astray is not None:
             raise CallMismatch(f"{self._astray}, so its {kind} is none of the others'. Restart it")
-        site = _call_site() + (self._set_up.epoch or 0)
+        frames = sites.stack()
+        site = sites.site(sites.lines(frames)) + (self._set_up.epoch or 0)
         if (ring := self._set_up.ring) is not None and self._is_recalling():
             self._look_for(ring, kind, site)
         if ring is None or self._is_recalling():
-            return self._set_up.recall(kind, site, timeout)
+            return self._set_up.recall(kind, site, frames, timeout)
         wait = Wait(for_behind, timeout, self.quorum_timeout, give_up_after)
         since_top = self._place.since_top
         answer = self._ask(ring, kind, site, data, wait)
@@ -597,7 +596,8 @@ class Collectives:
         if self._set_up.has_top or (self._set_up.has_ended and not self._is_pinned):
             self._set_up.note_call(kind, site, answer)
         if self._place.round == 0 or self._is_pinned:
-            self._set_up.record(replace(answer, is_in_loop=self._place.since_top is not None))
+            is_in_loop = self._place.since_top is not None
+            self._set_up.record(replace(answer, is_in_loop=is_in_loop), frames)
         return answer
 
     def _look_for(self, ring: Ring, kind: str, site: int) -> None:
@@ -897,11 +897,6 @@ def _is_premature(answer: Answer) -> bool:
 
 def _add(parts: list[NDArray[Any]], dtype: DTypeLike) -> NDArray[Any]:
     return np.asarray(functools.reduce(np.add, (part.astype(dtype) for part in parts)))
-
-
-def _call_site() -> int:
-    lines = [(frame.f_code.co_name, line) for frame, line in traceback.walk_stack(None)]
-    return zlib.crc32(str(lines).encode())
 
 
 def _encode(values: ArrayLike) -> bytes:

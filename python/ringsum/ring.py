@@ -34,6 +34,11 @@ logger = logging.getLogger("ringsum")
 _WASTED_BEFORE_WARNING = 10
 _ARRAYS = (np.ndarray, np.generic)
 _DTYPES = {np.dtype(np.float32), np.dtype(np.float16), BFLOAT16}
+_CHANGES_ABOVE = (
+    "has been given a copy of the job's state, and its script both changes that above allreduce() "
+    "or begin() and calls catch_up(), so the copy may or may not have this step's change. Move "
+    "that change to where a step is applied"
+)
 
 
 class WriteOff(NamedTuple):
@@ -80,6 +85,17 @@ class Ring:
         self._state = state
         """The model, until it is known that the script's set-up has not put it out of step."""
         self._at_join = None if self._is_first or state is None else state.digest()
+        self._model = state
+        self._is_starting = state is not None and not self._is_first
+        """It has been given a copy, and has since begun no gradient that may count."""
+        self._copied_at = core.collective_place()[1]
+        self._at_rest: int | None = None
+        """Meanwhile, the state's digest at the end of `catch_up`, or of a second copy."""
+        self._may_be_resuming = True
+        """The script has neither loaded a checkpoint nor begun a step."""
+        self._has_caught_up = self._has_said_stale = False
+        self._is_withheld = self._has_withheld = False
+        """The gradient for its next step is of a state that a copy has replaced; or one was."""
         self._has_collectives = False
         self._tensors = sorted(shapes)
         self._index = {name: index for index, name in enumerate(self._tensors)}
@@ -119,10 +135,14 @@ class Ring:
         with self._call():
             if self._core.unclaimed is None:
                 self._check_start()
-                self._sums.begin()
-                self._core.allreduce(arrays)
+                if self._is_withheld:
+                    self._sit_out()
+                else:
+                    self._sums.begin()
+                    self._core.allreduce(arrays)
             if self._takes_a_copy():
                 self._sit_out()
+            self._note_stale()
         return self._hand_over(self._answer(began))
 
     def begin(self) -> "Pending":
@@ -175,6 +195,9 @@ class Ring:
         members, and then this may be called again; with `refusals`, it is yielded instead.
         After a skip, it also waits for the step under way, so as to start the next with the others.
         """
+        if self._has_withheld and self.joined_late:
+            raise Error(f"{self.name} {_CHANGES_ABOVE}")
+        self._has_caught_up, self._at_rest = True, None
         while True:
             began = time.perf_counter()
             with self._call():
@@ -186,6 +209,11 @@ class Ring:
                     self._core.next_missed()
                 if self._takes_a_copy():
                     continue
+                if self._core.unclaimed is None:
+                    copied_at = self._core.collective_place()[1]
+                    self._is_starting |= copied_at != self._copied_at
+                    self._copied_at = copied_at
+                    self._note_rest()
             if self._core.unclaimed is None:
                 return
             try:
@@ -254,7 +282,13 @@ class Ring:
 
         Raises:
             OutcomeUnknown: An interrupted call's step has committed. Fetch and apply it first.
+                Or a copy of the job's model was interrupted, and `catch_up` must finish that.
         """
+        if self._is_half_loaded:
+            raise OutcomeUnknown(
+                f"{self.name} was interrupted while it loaded the job's model, so its own is half "
+                "overwritten. Do not save it: exit, or apply the steps of catch_up() first"
+            )
         self._check_nothing_unclaimed()
         codec, exact = self._core.checkpoint()
         self._note_checkpoint()
@@ -267,11 +301,16 @@ class Ring:
         one write-off if they were not, or if `state` is not exact. A worker that has `joined_late`
         loads nothing until it has been given a step, since that is a restarted script's set-up,
         and is given the job's `state` again in place of any weights that the script has loaded.
+        With a `state`, so it is for its first load between a `catch_up` and its first gradient.
         """
         if not isinstance(state, Mapping) or not {"codec", "exact"} <= state.keys():
             raise ValueError("load_state_dict() takes what state_dict() returned on any one worker")
-        if self.joined_late and self.last_outcome is None:
+        is_first_load = self._at_rest is not None and self._may_be_resuming
+        if self.joined_late and (self.last_outcome is None or is_first_load):
             logger.warning("%s: the job is running, so it overrides the checkpoint", self.name)
+            if self._state is None:
+                self._state, self._at_join = self._model, self._at_rest
+            self._may_be_resuming, self._at_rest = False, None
             if self._state and self._may_have_changed(self._state):
                 self._reload()
                 self._at_join = self._state.digest()
@@ -281,6 +320,8 @@ class Ring:
             self._core.restore(state["codec"], bool(state["exact"]))
         self._note_checkpoint(is_loaded=True)
         self._state = None  # The load says which step its weights are of.
+        self._is_starting = self._may_be_resuming = self._has_said_stale = False
+        self._at_rest = None
 
     def leave(self, timeout: float = 60.0) -> bool:
         """Goes while the job goes on: a flush, and then `close`. Nobody waits for this worker.
@@ -317,6 +358,10 @@ class Ring:
     @property
     def _is_in_call(self) -> bool:
         return self._calling.locked()
+
+    @property
+    def _is_half_loaded(self) -> bool:
+        return self._model is not None and self._model.is_half_loaded
 
     def _detach(self) -> None:
         """Ends this worker as a kill would, and so keeps its residual."""
@@ -358,12 +403,46 @@ class Ring:
                 "first step (under PyTorch, model.step must then be its step). To start afresh, "
                 "launch it anew with RINGSUM_START_OVER=1, or give the job another name"
             )
-        if self._end_set_up():
+        self._may_be_resuming = False
+        if self._end_set_up() or self._undo_change():
+            self._has_said_stale = True
+            self._note_rest()
             raise StaleGradient(
                 f"{self.name} has joined a running job, and its script has since changed the "
                 "state. It has the job's again, so compute the gradient afresh. Load weights "
                 "before join() or before load_state_dict(), or call catch_up() after them"
             )
+        self._is_starting = self._has_said_stale = self._is_withheld
+        self._note_rest()
+
+    def _note_stale(self) -> None:
+        """A call that has loaded a copy and has no step sends the script back to its loop's top."""
+        raw = self._core.unclaimed
+        if isinstance(raw, _core.RawError) and raw.culprit is None:
+            self._is_starting, self._has_said_stale, self._is_withheld = True, True, False
+            self._note_rest()
+
+    def _note_rest(self) -> None:
+        self._at_rest = self._model.digest() if self._model and self._is_starting else None
+
+    def _undo_change(self) -> bool:
+        """Fetches the job's model if the script has changed it again. True if it must be told.
+
+        A change that comes back after `StaleGradient` is made in every turn of the loop. Donors
+        have made it before they copy, unless they copy in `catch_up`. So the call goes on, with no
+        gradient, and the script resumes where the copy was taken.
+        """
+        if self._model is None or self._at_rest is None:
+            return False
+        digest = self._model.digest()
+        if digest == self._at_rest or digest != self._model.digest():
+            return False  # Nothing can be said of a state that gives other bytes each time.
+        if self._has_said_stale and self._has_caught_up:
+            raise Error(f"{self.name} {_CHANGES_ABOVE}")
+        self._is_withheld = self._has_withheld = self._has_said_stale
+        logger.warning("%s: the job is running, so it overrides the script's state", self.name)
+        self._core.reload()
+        return not self._is_withheld
 
     def _end_set_up(self) -> bool:
         """Fetches the job's model again if the script has written over it, and says if it has."""
@@ -399,9 +478,9 @@ class Ring:
         return is_spoilt
 
     def _holds_set_up(self) -> bool:
-        """Whether the script has written over its copy of the job's model."""
+        """Whether the script has written over its copy of the job's model, or it has half one."""
         state = None if self._is_first else self._state
-        return state is not None and self._may_have_changed(state)
+        return self._is_half_loaded or (state is not None and self._may_have_changed(state))
 
     def _may_have_changed(self, state: Access) -> bool:
         return self._at_join is None or self._at_join != state.digest()
@@ -445,6 +524,9 @@ class Ring:
 
     def _hand_over(self, outcome: Step | Error) -> Step:
         """Between claiming the outcome and the caller's own code, nothing may make a call."""
+        if self._is_withheld:
+            self._is_withheld = self._is_starting = self._has_said_stale = False
+            self._at_rest = None
         if isinstance(outcome, Step):
             self._core.unclaimed, self._pending, self.last_outcome = None, None, outcome
             return outcome
@@ -543,7 +625,8 @@ class Pending:
             self.refuse(str(name), reason)
         else:
             readable = ring._readable(gradient)
-            ring._core.add(ring._index[name], readable, factor)
+            if not ring._is_withheld:
+                ring._core.add(ring._index[name], readable, factor)
             self._added[name] = readable, factor
 
     def abstain(self) -> None:
@@ -581,6 +664,7 @@ class Pending:
             if ring._takes_a_copy(has_abstained=not self._added):
                 self._added = {}
                 ring._sit_out()
+            ring._note_stale()
         self._added = {}
         return ring._hand_over(ring._outcome(began) if self._abstains else ring._answer(began))
 
@@ -589,7 +673,8 @@ class Pending:
         if self._refusal:
             ring._core.refuse(*self._refusal)
         for name, (gradient, factor) in self._added.items():
-            ring._core.add(ring._index[name], gradient, factor)
+            if not ring._is_withheld:
+                ring._core.add(ring._index[name], gradient, factor)
 
     def _open(self) -> Ring:
         if self._ring._pending is not self._token:

@@ -37,7 +37,8 @@ _POLL_SECONDS = 10.0
 _INTERRUPTED = "every worker that could have written it was interrupted"
 _UNFIT = (
     "only restarted workers are left to write it, whose set-up may have changed the job's state. "
-    "Loop over model.steps(), or call model.collectives.begin_step() at the top of the loop"
+    "Loop over model.steps(), or call model.collectives.begin_step() at the top of the loop. Nor "
+    "can a worker write it that was interrupted while it loaded the job's model"
 )
 
 

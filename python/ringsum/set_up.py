@@ -12,10 +12,10 @@ import os
 import pickle
 import queue
 import time
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any
 
-from ringsum import _core
+from ringsum import _core, sites
 from ringsum.errors import CallMismatch, CollectiveTimeout, Error, JoinError
 from ringsum.exchanges import Answer
 from ringsum.joining import join
@@ -103,6 +103,8 @@ class SetUp:
         self.ring, self.notes.run, self._is_borrowed = ring, ring._run, False
         if self._is_founder():
             self.cursor = len(self._entries)
+            self.notes.way_in = sites.lines(frames := sites.stack())
+            self.notes.sources |= sites.sources(frames)
         elif not self.is_complete:
             self._fetch()
         self._publish()
@@ -151,7 +153,7 @@ class SetUp:
             self._own_ring.close()
         self._own_ring, self._observers = None, []
 
-    def record(self, answer: Answer) -> None:
+    def record(self, answer: Answer, frames: Sequence[sites.Frame] = ()) -> None:
         """A call that is made again, after an exception, finds its entry already there."""
         is_for_restarts = BUFFERS not in answer.kind and answer.kind != START
         if self.is_closed or not self._is_founder() or not is_for_restarts:
@@ -168,6 +170,7 @@ class SetUp:
                     *(self.name, _LOG_BYTES >> 20, answer.kind),
                 )
             self._log, self._entries = self._log + entry, [*self._entries, answer]
+            self.notes.sources |= sites.sources(frames)
             self._publish()
         self.cursor += 1
 
@@ -253,8 +256,8 @@ class SetUp:
                 *(self.name, checkpoint),
             )
 
-    def recall(self, kind: str, site: int, timeout: float) -> Answer:
-        """The next answer to a call from the same lines or, if there is none, simply the next.
+    def recall(self, kind: str, site: int, frames: Sequence[sites.Frame], timeout: float) -> Answer:
+        """The next answer to a call from the same lines or, if there is none, the next of all.
 
         Barriers carry nothing, and may be added or left out.
         """
@@ -265,6 +268,8 @@ class SetUp:
             raise CallMismatch(f"{self.name} cannot restart in epoch {self.epoch}, {_AT_TOP}")
         self.cursor = self.cursor if found is None else found
         while (entry := self._next_entry(kind, timeout)) and entry.kind in (kind, BARRIER):
+            if entry.kind == kind != BARRIER and site not in entry.sites:
+                self._check_lines(entry, frames)
             self._recalled.add(self.cursor)
             self.cursor += 1
             if entry.kind == kind:
@@ -278,6 +283,23 @@ class SetUp:
             f"{self.name} joined a job that had begun, and called a {kind} where the job's first "
             f"workers called {theirs}. A script must make the same calls each time that it sets up"
         )
+
+    def _check_lines(self, entry: Answer, frames: Sequence[sites.Frame]) -> None:
+        """Refuses the script's own call an answer that is known to be another's, or a loop's."""
+        notes, line = self.notes, sites.scripts_own_call(frames)
+        if line is None:
+            return
+        is_comparable = not sites.is_edited(frames, notes.sources)
+        known = {site - (self.epoch or 0) for site in entry.sites}
+        is_anothers = is_comparable and sites.is_elsewhere(frames, notes.way_in, known)
+        if is_anothers or self.cursor in notes.repeated:
+            raise CallMismatch(
+                f"{self.name} joined a job that had begun, and called a {entry.kind} at "
+                f"{line.file}:{line.number}, by lines that the job's first workers did not take "
+                "before their first step, so no answer is kept. Make that call on every path "
+                "through the set-up. If it follows a step, keep its value in the shared state, and "
+                "leave the call out on a restart"
+            )
 
     def _next_entry(self, kind: str, timeout: float) -> Answer | None:
         """The first workers may still be setting up, and then we must not overtake them."""
@@ -381,6 +403,8 @@ class SetUp:
         self.notes.changed = sorted({*self.notes.changed, *notes.changed})
         self.notes.began = self.notes.began or notes.began
         self.notes.run = notes.run if self.notes.run is None else self.notes.run
+        self.notes.way_in = self.notes.way_in or notes.way_in
+        self.notes.sources = notes.sources | self.notes.sources
         self._is_borrowed |= self.ring is None
         self.notes.has_foreign_group |= notes.has_foreign_group
         self.is_complete |= is_complete

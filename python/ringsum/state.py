@@ -114,6 +114,8 @@ class Access:
         self.described: _Concatenation | None = None
         """The native side drops this when the call ends."""
         self._prepared: _Concatenation | None = None
+        self.is_half_loaded = False
+        """A copy has begun to overwrite the model. Only a whole one ends that."""
 
     def digest(self) -> int | None:
         """Of the state as it is now. None if the script cannot give it yet."""
@@ -144,6 +146,7 @@ class Access:
 
     def prepare(self, header: bytes, total_bytes: int) -> None:
         self.described = self._prepared = None
+        self.is_half_loaded |= self._is_in_place
         self._prepared = _Concatenation(self._state.prepare(header))
         if self._prepared.nbytes != total_bytes:
             ours = self._prepared.nbytes
@@ -154,8 +157,9 @@ class Access:
         self._prepared.write(start, values)
 
     def finish(self) -> None:
-        self._prepared = None
+        self._prepared, self.is_half_loaded = None, True
         self._state.loaded()
+        self.is_half_loaded = False
 
     @staticmethod
     def is_interrupt(error: BaseException, traceback: TracebackType | None) -> bool:

@@ -1,0 +1,18 @@
+# A restart's collective was given the answer to another line's call
+
+**Fixed**, for a script that has not been edited. Found by a tester of the core.
+
+**How it showed.** A restart skipped a warm-up loop, and its `mean` after that loop got the answer to the loop's first. Or it found a checkpoint, took another branch, and
+its broadcast got the other branch's seed, under PyTorch too. Its gradients counted, and all exited 0 with a result of 10423 in place of 90.
+
+**Cause.** A call with no entry from its own lines was given the next entry of its kind, so that a script could be edited.
+
+**Fix.** The first workers publish a checksum of each module that their calls came through, and the lines from which they joined. If no file differs, a call of the script's own
+must be from an entry's lines, or it raises `CallMismatch` and names its line. The frames outside the function that joins do not count, since `train(checkpoint)` and `train()` are
+the same calls. An entry that the job has repeated never goes to other lines of the script's, even after an edit.
+
+**Test.** The last three of `tests/test_restarts_in_unmarked_places.py`. The third guards a script that worked before.
+
+**Cost.** A restart that makes the first workers' call from another branch used to get the right answer, and now raises. The job goes on without it.
+
+**Still by order.** Calls that a framework makes for itself, whose lines differ on a resume; calls from another thread than the one that joined; and all calls after an edit.

@@ -375,7 +375,7 @@ def test_a_restarted_worker_gets_a_large_answer_and_not_the_next_of_its_kind(job
     ] * 3
 
 
-def test_a_restarted_worker_may_differ_in_its_barriers_and_in_no_other_call(job):
+def test_a_restarted_worker_may_differ_in_its_barriers_and_in_no_other_call(job, monkeypatch):
     def set_up(group):
         group.barrier()
         group.sum(1)
@@ -391,6 +391,7 @@ def test_a_restarted_worker_may_differ_in_its_barriers_and_in_no_other_call(job)
             group.max(5)
 
     with restart(job, set_up) as start_again:
+        monkeypatch.setattr("ringsum.sites._checksum", lambda _: -1)  # The script is edited.
         start_again(again)
 
 

@@ -173,3 +173,19 @@ def test_a_half_loaded_model_gives_no_checkpoint_until_its_copy_is_whole(job):
     list(ring.catch_up())
     assert ring.state_dict()["step"] == ring.next_step
     assert ours.weights.tolist() == [1] * 4
+
+
+@pytest.mark.parametrize("call", ["allreduce", "catch_up"])
+def test_a_worker_that_is_late_for_a_rollback_does_not_replay_over_a_newer_file(job, call):
+    weights = np.zeros((2, 4))
+    settings = {"workers": 2, "min_workers": 1, "step_timeout": 2, "history": 1000}
+    rings = job.each(range(2), lambda i: join(job, f"w{i}", weights[i], **settings))
+    job.each(range(2), lambda i: train_until_counted(rings[i], weights[i], f"w{i}"))
+    weights[0] = 0
+    rings[0].load_state_dict(rings[0].state_dict())
+    for _ in range(3):
+        train_until_counted(rings[0], weights[0], "w0")
+    weights[1] = weights[0]
+    rings[1].load_state_dict(rings[1].state_dict())
+    training = job.start(train_until_counted, rings[0], weights[0], "w1")
+    assert train_until_counted(rings[1], weights[1], "w1", call) == training.result()

@@ -91,6 +91,9 @@ class Ring:
         self._copied_at = core.collective_place()[1]
         self._at_rest: int | None = None
         """Meanwhile, the state's digest at the end of `catch_up`, or of a second copy."""
+        self._is_load_unproven = False
+        """Its last load does not say which weights it is of, and no step has followed."""
+        self._copy_before_load: int | None = None
         self._may_be_resuming = True
         """The script has neither loaded a checkpoint nor begun a step."""
         self._has_caught_up = self._has_said_stale = False
@@ -316,10 +319,13 @@ class Ring:
                 self._at_join = self._state.digest()
             return
         self._check_nothing_unclaimed()
+        is_of_now = state.get("step", self.next_step) == self.next_step
         with self._call():
+            self._is_load_unproven = is_of_now and self._model is not None
+            self._copy_before_load = self._core.collective_place()[1]
             self._core.restore(state["codec"], bool(state["exact"]))
         self._note_checkpoint(is_loaded=True)
-        self._state = None  # The load says which step its weights are of.
+        self._state = None  # Any other load says which step its weights are of.
         self._is_starting = self._may_be_resuming = self._has_said_stale = False
         self._at_rest = None
 
@@ -452,15 +458,22 @@ class Ring:
         """A first worker that has missed its first step may have loaded what was saved since.
 
         To replay would apply those steps twice. Its state is unknown, so it fetches the job's.
+        So does any worker that has missed the step after a load of weights alone.
         """
-        if self._state is None or (step := self._unclaimed_step()) is None:
+        is_unknown = self._state is not None or self._is_load_unproven
+        if not is_unknown or (step := self._unclaimed_step()) is None:
             return False
         is_idle = has_abstained and self.name in step.skipped and not self._core.behind()
-        is_copy = self._core.collective_place()[1] is not None
+        is_copy = self._core.collective_place()[1] != self._copy_before_load
         if is_copy or is_idle or self.name in step.members or not step.members:
-            self._state = None
+            self._state, self._is_load_unproven = None, False
             return False
         self._core.unclaimed = None
+        if self._is_load_unproven:
+            logger.warning("%s: it was late for a load, so it takes the job's state", self.name)
+            self._core.reload()
+            self._is_load_unproven = False
+            return True
         return self._override()
 
     def _sit_out(self) -> None:

@@ -584,7 +584,7 @@ class Collectives:
         if (ring := self._set_up.ring) is not None and self._is_recalling():
             self._look_for(ring, kind, site)
         if ring is None or self._is_recalling():
-            return self._set_up.recall(kind, site, frames, timeout)
+            return self._set_up.recall(kind, site, timeout, frames)
         wait = Wait(for_behind, timeout, self.quorum_timeout, give_up_after)
         since_top = self._place.since_top
         answer = self._ask(ring, kind, site, data, wait)

@@ -256,7 +256,9 @@ class SetUp:
                 *(self.name, checkpoint),
             )
 
-    def recall(self, kind: str, site: int, frames: Sequence[sites.Frame], timeout: float) -> Answer:
+    def recall(
+        self, kind: str, site: int, timeout: float, frames: Sequence[sites.Frame] = ()
+    ) -> Answer:
         """The next answer to a call from the same lines or, if there is none, the next of all.
 
         Barriers carry nothing, and may be added or left out.

@@ -77,7 +77,7 @@ def is_elsewhere(frames: Sequence[Frame], way_in: Sequence[Line], sites: Collect
         (at, there)
         for at, frame in enumerate(frames)
         for there, (function, _) in enumerate(theirs)
-        if function == frame.function
+        if function == frame.function != "<lambda>"
     ]
     if not any(frames[at].is_the_scripts for at, _ in shared):
         return False  # They joined in another thread.

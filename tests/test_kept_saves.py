@@ -12,6 +12,7 @@ import pytest
 import ringsum
 from ringsum.switches import Switch
 from test_saving import contents, file_of, folder_of, start, visible
+from threaded_job import gradient
 
 IMPORTS = "import os, shutil, sys, tempfile, ringsum; from pathlib import Path\n"
 NO_STORE = "ringsum://127.0.0.1:1"
@@ -257,6 +258,17 @@ def test_a_restart_spares_a_checkpoint_that_has_replaced_a_file_that_it_made(job
     assert (out / "new/last.pt").exists()
 
 
+def test_a_restart_deletes_no_save_that_only_some_members_have_heard_of(job, out):
+    """The others are late, and have yet to come to the save."""
+    rings, groups = start(job, 6, min_workers=1, straggler_wait=0.1)
+    for _ in range(2):
+        rings[0].allreduce(gradient(rings[0].shapes, 0))
+    assert len(rings[0].members) == 6
+    groups[0].save(file_of("1"), out / "saved")
+    for _ in range(4):
+        assert "may not delete" in errors_of(job.coordinator.url, out, "os.remove('saved')")
+
+
 def test_a_restart_may_clear_a_checkpoint_deep_in_its_temporary_folder(job, out):
     rings, (group,) = start(job, 1)
     job.step(rings)
@@ -268,5 +280,44 @@ with tempfile.TemporaryDirectory() as scratch:
     with zipfile.ZipFile(f"{scratch}/unpacked/last.pt", "w") as archive:
         archive.writestr("last/data.pkl", "1")
 assert not os.path.exists(scratch)
+"""
+    assert "Traceback" not in errors_of(job.coordinator.url, out, lines)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_restart_removes_a_checkpoint_that_it_renamed_only_while_that_is_its_own(
+    job, out, is_replaced
+):
+    rings, (group,) = start(job, 1)
+    job.step(rings)
+    group.barrier()
+    lines = """
+import zipfile
+os.mkdir("new")
+with zipfile.ZipFile("new/part", "w") as archive:
+    archive.writestr("last/data.pkl", "0")
+os.replace("new/part", "new/last.pt"); print(); input(); shutil.rmtree("new", True)
+"""
+    with restart(job.coordinator.url, out, lines) as late:
+        late.stdout.readline()
+        if is_replaced:
+            with zipfile.ZipFile(out / "draft", "w") as archive:
+                archive.writestr("last/data.pkl", "1")
+            job.start((out / "draft").replace, out / "new/last.pt").result()
+        late.communicate("\n")
+    assert (out / "new/last.pt").exists() == is_replaced
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job may have written there")
+def test_a_restart_may_clear_a_checkpoint_that_it_has_unpacked_under_a_fixed_name(job, out):
+    rings, (group,) = start(job, 1)
+    job.step(rings)
+    group.barrier()
+    lines = """
+import zipfile
+os.mkdir("unpacked")
+with zipfile.ZipFile("unpacked/last.pt", "w") as archive:
+    archive.writestr("last/data.pkl", "1")
+shutil.rmtree("unpacked")
 """
     assert "Traceback" not in errors_of(job.coordinator.url, out, lines)

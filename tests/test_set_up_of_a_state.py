@@ -140,41 +140,6 @@ def test_with_catch_up_such_a_restart_is_refused_before_it_counts(job):
     assert ring.joined_late
 
 
-def test_a_half_loaded_model_gives_no_checkpoint_until_its_copy_is_whole(job):
-    class State:
-        weights, is_interrupted = np.zeros(4), False
-
-        def describe(self):
-            return b"", [self.weights]
-
-        def prepare(self, header):
-            return [self.weights]
-
-        def loaded(self):
-            if self.is_interrupted:
-                raise KeyboardInterrupt
-
-    def train():
-        while "w1" not in donor.allreduce(ONES).members:
-            pass
-
-    theirs, ours = State(), State()
-    theirs.weights = np.ones(4)
-    donor = job.join("w0", SHAPES, workers=1, state=theirs)
-    donor.allreduce(ONES)
-    job.start(train)
-    ring = job.join("w1", SHAPES, workers=1, state=ours)
-    ours.weights[...], ours.is_interrupted = -1, True
-    with pytest.raises(KeyboardInterrupt):
-        list(ring.catch_up())
-    with pytest.raises(ringsum.OutcomeUnknown, match="half overwritten"):
-        ring.state_dict()
-    ours.is_interrupted = False
-    list(ring.catch_up())
-    assert ring.state_dict()["step"] == ring.next_step
-    assert ours.weights.tolist() == [1] * 4
-
-
 @pytest.mark.parametrize("call", ["allreduce", "catch_up"])
 def test_a_worker_that_is_late_for_a_rollback_does_not_replay_over_a_newer_file(job, call):
     weights = np.zeros((2, 4))

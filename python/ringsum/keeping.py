@@ -11,8 +11,10 @@ import logging
 import os
 import re
 import sys
+import threading
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import asdict, dataclass, field
 from enum import Enum
 from pathlib import Path
@@ -20,6 +22,7 @@ from typing import Any
 
 from ringsum import _core, commands, drafts
 from ringsum.errors import Error, JoinError
+from ringsum.replaced import _identity
 from ringsum.settings import launcher_job, launcher_rank, rank_in
 
 logger = logging.getLogger("ringsum")
@@ -86,6 +89,18 @@ class Notes:
     def unpack(cls, published: bytes) -> tuple["Notes", bytes]:
         head, _, log = published.partition(b"\n")
         return cls(**json.loads(head)), log
+
+    def add(self, other: "Notes") -> "Notes":
+        """A member that lags, or was given a copy, knows less than the rest."""
+        self.saves = [*{*self.saves, *other.saves}]
+        self.repeated = sorted({*self.repeated, *other.repeated})
+        self.changed = sorted({*self.changed, *other.changed})
+        self.began = self.began or other.began
+        self.run = other.run if self.run is None else self.run
+        self.has_foreign_group |= other.has_foreign_group
+        self.way_in = self.way_in or other.way_in
+        self.sources = other.sources | self.sources
+        return self
 
 
 class _Absence(Enum):
@@ -177,7 +192,7 @@ def _ask_job(is_thorough: bool) -> Notes | _Absence:
     try:
         observer = _observer()
         if found := observer.set_up_log():
-            return Notes.unpack(found[0])[0]
+            return functools.reduce(Notes.add, (Notes.unpack(each)[0] for each, _ in found))
         absence = _Absence(is_thorough and observer.may_be_running())
         if absence is _Absence.UNKNOWN and (log := observer.set_up_log_of_host()):
             return Notes.unpack(log)[0]
@@ -200,8 +215,8 @@ class _Keeper:
         self._names: set[str] = set()
         self._saves: set[Path] = set()
         self._began: float | None = None
-        self._written: set[Path] = set()
-        """By this process, with `torch.save` or a rename."""
+        self._written: set[tuple[int, int] | None] = set()
+        """The files, and not the names, that this process has made by `torch.save` or a rename."""
         self._scratch: set[Path] = set()
         """Folders whose names no other process knows."""
         self._made: set[Path] = set()
@@ -215,6 +230,8 @@ class _Keeper:
         """That name, until the store has heard of its start."""
         self._awaited: str | None = None
         """A worker of the job's last run that has not started again."""
+        self._savers: set[int] = set()
+        """The threads that are in a save."""
 
     def start(self) -> None:
         """At a worker's import."""
@@ -252,15 +269,23 @@ class _Keeper:
         if self._pid is not None:
             self.stop(is_training=True)
 
+    @contextmanager
+    def excusing_a_save(self) -> Iterator[None]:
+        """A restart that the job makes its writer must fence drafts and replace saves."""
+        self._savers.add(thread := threading.get_ident())
+        try:
+            yield
+        finally:
+            self._savers.discard(thread)
+
     def before_writing(self, path: Any) -> None:
         if self._pid == os.getpid():
             self._check("overwrite", path)
-            self._note_written(path)
             self._note_made(path)
 
-    def _note_written(self, name: Any) -> None:
-        if isinstance(name, str | bytes | os.PathLike):
-            self._written.add(_entry(os.fsdecode(name)))
+    def after_writing(self, name: Any) -> None:
+        if self._pid == os.getpid() and isinstance(name, str | bytes | os.PathLike):
+            self._written.add(_identity(os.fsdecode(name)))
 
     def _audit(self, event: str, given: tuple[Any, ...]) -> None:
         if self._pid is None or event not in _EVENTS or self._pid != os.getpid():
@@ -278,7 +303,7 @@ class _Keeper:
         elif event == "os.rename":
             self._check("move", given[0], given[2])
             self._check("replace", given[1], given[3])
-            self._note_written(given[1])
+            self.after_writing(path_given(given[0], given[2]))
             self._note_made(given[1], given[3])
         elif event == "os.truncate" or given[2] & os.O_TRUNC:
             self._check("overwrite", given[0])
@@ -306,6 +331,8 @@ class _Keeper:
         is_entry = os.path.isdir(path) or (os.path.islink(path) and not os.path.exists(path))
         is_there = os.path.isfile(path) or (verb != "overwrite" and is_entry)
         if not is_there or "__pycache__" in path or self._pid is None:
+            return
+        if threading.get_ident() in self._savers:
             return
         entry = Path(os.path.realpath(path)) if verb == "overwrite" else _entry(path)
         if not self._is_kept(verb, entry):
@@ -404,7 +431,7 @@ class _Keeper:
 
     def _is_scripts_checkpoint(self, path: Path) -> bool:
         """One that it wrote itself, once the job was training. Only its writer knew its name."""
-        if self._began is None or path in self._written or path.is_symlink():
+        if self._began is None or _identity(path) in self._written or path.is_symlink():
             return False
         if path in self._made and not self._scratch.isdisjoint(path.parents):
             return False

@@ -84,8 +84,8 @@ class Ring:
         self._is_first = core.collective_place()[1] is None and not core.has_copy()
         self._state = state
         """The model, until it is known that the script's set-up has not put it out of step."""
+        self._access = state and weakref.ref(state)
         self._at_join = None if self._is_first or state is None else state.digest()
-        self._model = state
         self._is_starting = state is not None and not self._is_first
         """It has been given a copy, and has since begun no gradient that may count."""
         self._copied_at = core.collective_place()[1]
@@ -168,6 +168,10 @@ class Ring:
         if step is not None and step < 0:
             raise ValueError(f"steps are numbered from 0, so there is no step {step} to flush")
         self._core.request_flush(step)
+
+    def _note_unwanted(self, step: int) -> None:
+        """The caller has thrown those sums away. What the next step flushes is written off."""
+        self._core.note_unwanted(step)
 
     def divert(self, names: Set[str]) -> Outputs:
         """For `ringsum.torch`: takes these tensors out of `step.sums` for good."""
@@ -285,12 +289,13 @@ class Ring:
 
         Raises:
             OutcomeUnknown: An interrupted call's step has committed. Fetch and apply it first.
-                Or a copy of the job's model was interrupted, and `catch_up` must finish that.
+            Error: An interrupted call has left half a copy in `state`. Call `catch_up` first.
         """
-        if self._is_half_loaded:
-            raise OutcomeUnknown(
+        access = self._access and self._access()
+        if access and access.is_half_written and not self._is_in_call:
+            raise Error(
                 f"{self.name} was interrupted while it loaded the job's model, so its own is half "
-                "overwritten. Do not save it: exit, or apply the steps of catch_up() first"
+                "overwritten and must not be saved; call catch_up() first, or restart it"
             )
         self._check_nothing_unclaimed()
         codec, exact = self._core.checkpoint()
@@ -366,8 +371,8 @@ class Ring:
         return self._calling.locked()
 
     @property
-    def _is_half_loaded(self) -> bool:
-        return self._model is not None and self._model.is_half_loaded
+    def _model(self) -> Access | None:
+        return self._access() if self._access else None
 
     def _detach(self) -> None:
         """Ends this worker as a kill would, and so keeps its residual."""
@@ -491,9 +496,9 @@ class Ring:
         return is_spoilt
 
     def _holds_set_up(self) -> bool:
-        """Whether the script has written over its copy of the job's model, or it has half one."""
+        """Whether the script has written over its copy of the job's model."""
         state = None if self._is_first else self._state
-        return self._is_half_loaded or (state is not None and self._may_have_changed(state))
+        return state is not None and self._may_have_changed(state)
 
     def _may_have_changed(self, state: Access) -> bool:
         return self._at_join is None or self._at_join != state.digest()

@@ -4,11 +4,12 @@ import copy
 import heapq
 import json
 import logging
+import math
 import pickle
 import random
 import time
 import zlib
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -26,6 +27,7 @@ from ringsum.torch.dealing import TRIES
 from ringsum.torch.lanes import MARKS, Lanes, Layout, Task
 from ringsum.torch.passing import Passing
 from ringsum.torch.prefetch import Feed, loading_settings
+from ringsum.torch.remembering import remembered
 from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
@@ -43,6 +45,11 @@ _IN_STEP = (
     "the workers' samplers split the data anew in each pass, by a count or a generator that a "
     "restart would put out of step, so that their shares would overlap from then on. Have the "
     "order depend on set_epoch() alone, and keep that number as `epoch`"
+)
+_KEEPS = (
+    "the workers split one random order, and the sampler keeps {} from one pass to the next, which "
+    "a restart would put out of step. Have its __iter__ keep nothing, and go by a number that "
+    "set_epoch() is given and keeps as `epoch`"
 )
 _END = object()
 _NOT_SEEN = {"first": 0, "again": 1, "other": 2, "remembers": False, "counts": 0, "sketches": []}
@@ -121,7 +128,7 @@ class Reader:
         """A restart is given the first workers' answers, and looks only at its own order."""
         ours: dict[str, Any] = {"accumulation": accumulation, "batches": self.length}
         size = getattr(self._loader, "batch_size", None)
-        ours["batch_size"] = size if type(size) is int else 0
+        ours["batch_size"] = size if type(size) is int else self._stated_size()
         ours |= {"own": self._own, "rows": 0, "ignores": None, **_NOT_SEEN}
         if self.sampler is None:
             cut = [getattr(self._loader, name, None) for name in ("batch_size", "num_workers")]
@@ -141,6 +148,8 @@ class Reader:
             theirs, workers = compare(
                 collectives, ours | self._try_seeds(has_looked, ours["counts"])
             )
+            if kept := next((each["keeps"] for each in theirs.values() if "keeps" in each), None):
+                raise Unsupported(_KEEPS.format(kept))
             if not all(each["follows_seed"] for each in theirs.values()):
                 raise Unsupported(_IN_STEP)
             seed = next(iter(theirs.values()))["seed"]
@@ -153,12 +162,22 @@ class Reader:
         size = max(each["batch_size"] for each in theirs.values())
         return replace(layout, batch_size=size, seed=seed)
 
+    def _stated_size(self) -> int:
+        """Of its batches, if no `len()` tells. Only its ratio to a checkpoint's is used."""
+        layers = self._layers if self.length is None else []
+        sizes = [getattr(each, "batch_size", None) for each in layers]
+        # As in lhotse's samplers. Elsewhere that may be a single sample's.
+        sizes += (getattr(x, "max_duration", None) for x in layers if hasattr(x, "max_cuts"))
+        return next((int(x) for x in sizes if isinstance(x, int | float) and 1 <= x < math.inf), 0)
+
     def _try_seeds(self, looks: bool, counts: int) -> dict[str, Any]:
         """A restart would put the workers' generators out of step, so each pass gets a seed.
         Digests are all by seed 0."""
         self._seed = 0
-        if not looks or self.length is None or counts or drawing.counts_passes(self.sampler):
+        if not looks or self.length is None or counts:
             return {"follows_seed": False}
+        if kept := shards.in_a_child(partial(remembered, self.sampler, digest_of)):
+            return {"follows_seed": False, "keeps": kept}
         seen = shards.in_a_child(self._try_out) | {"seed": drawing.seed_of(self.sampler)}
         del seen["indices"]
         other = self._digest_in_a_child(1, {}, None)
@@ -175,13 +194,25 @@ class Reader:
                 "its share would overlap the others'. Seed it alike in every process"
             )
 
-    def keep_order(self, epoch: int, *, is_told: bool) -> None:
+    def keep_order(self, lanes: Lanes, *, is_told: bool) -> None:
         """A framework sets the next epoch at its own epoch's start, which a fault puts in our pass.
 
         It `is_told` then, though it may not show that. A worker that takes a copy is told later.
         """
-        if self._order is not _END and (is_told or self.order != self._order):
-            self.set_epoch(epoch if self._order is None else self._order)
+        if self._order is _END or not (is_told or self.order != self._order):
+            return
+        self.set_epoch(lanes.epoch if self._order is None else self._order)
+        self.keep_place(lanes)
+
+    def keep_place(self, lanes: Lanes) -> None:
+        """A pass that `set_epoch` has rewound, as by refilling a queue, is opened again."""
+        is_in_a_thread = self.sampler is None and not self._batches
+        if lanes.position and lanes.layout.kind != "random" and not is_in_a_thread:
+            place, self._place = self._place, None  # After an exception, it starts again.
+            if self._watched.is_rewound():
+                self.close()
+            else:
+                self._place = place
 
     def can_name(self, layout: Layout) -> bool:
         """Whether the sampler gives the batches that it gave to a checkpoint's workers."""
@@ -200,8 +231,7 @@ class Reader:
         lane, sought, self._sought = (lanes.epoch, task.lane), self._sought, None
         if sought is None or sought[0] != lane or sought[1] > task.next:
             self._prepare(lanes, task)
-            # A sampler may be its own iterator, as lhotse's are, and begin again at each `iter()`.
-            sought = lane, 0, (name for name in self._source())
+            sought = lane, 0, self._watch()
         (_, at, names), deadline = sought, time.monotonic() + seconds
         while at < task.next:
             at = task.next if next(names, _END) is _END else at + 1
@@ -269,6 +299,7 @@ class Reader:
         self._sought = None
         self._passing.stop()
         self._passing = Passing(())
+        self._watched = _Watched((), _mark)
         self._unnamed: Iterator[Any] = iter(())
         self._unloaded: Iterator[Any] = iter(())
         self._names: list[Any] = []
@@ -307,13 +338,17 @@ class Reader:
     def _source(self) -> Any:
         return self.sampler if self._seed is None else drawing.drawn(self.sampler, self._seed)
 
+    def _watch(self) -> Iterator[Any]:
+        self._watched = _Watched(() if self.sampler is None else self._source(), _spelled)
+        return self._watched
+
     def _open(self, lanes: Lanes, task: Task) -> None:
         sought, self._sought, at = self._sought, None, 0
         if sought is not None and sought[:2] == ((lanes.epoch, task.lane), task.next):
             _, at, source = sought
         else:
             self._prepare(lanes, task)
-            source = self._source()
+            source = self._watch()
         if self.sampler is None:
             way = partial(self._way, lanes, copy.copy(task), self.reads_through)
             self._passing, self.reads_through = Passing(way(), again=way), None
@@ -384,7 +419,8 @@ class Reader:
             self._set_counters(epoch)
         # Some count an epoch only at its end, which a worker that lags may never reach.
         self._counted_to = None if self._counters and not lanes._limit else epoch + 1
-        rest = self._again(epoch) if task.next and is_unsure else chain(self._loader)
+        rest = self._again(lanes) if task.next and is_unsure else chain(self._loader)
+        rest = self._watched = _Watched(rest, _mark)
         marked, mark = task.marked, task.mark
         for at, batch in enumerate(islice(rest, task.next)):
             if mark and at == marked and _mark(batch) != mark:
@@ -395,10 +431,12 @@ class Reader:
         yield from rest
         self._counted_to = epoch + 1
 
-    def _again(self, epoch: int) -> Iterator[Any]:
+    def _again(self, lanes: Lanes) -> Iterator[Any]:
         """One that begins otherwise each time may not have the order that it had."""
         first = _mark([*islice(self._loader, 1)], 8)
-        self._set_counters(epoch)
+        if (order := self.order if lanes.order is None else lanes.order) is not None:
+            self.set_epoch(order)  # It may begin again only then.
+        self._set_counters(lanes.epoch)
         second = [*islice(rest := iter(self._loader), 1)]
         self.is_anew = first != _mark(second, 8)
         return chain(second, rest)
@@ -491,6 +529,32 @@ class Reader:
             "sketches": [] if first == again else [*map(_sketch, passes)],
             "indices": batch if is_indices else [],
         }
+
+
+class _Watched:
+    """One pass over something, which shows whether that has gone back to its beginning."""
+
+    def __init__(self, source: Iterable[Any], mark: Callable[[Any], object]) -> None:
+        # A sampler may be its own iterator, as lhotse's are, and begin again at each `iter()`.
+        self._rest, self._mark = chain(source), mark
+        self._ahead: deque[Any] = deque()
+        self._marks: list[object] = []
+        """Of the first two. If those are alike, marks do not tell its batches apart."""
+
+    def __iter__(self) -> Iterator[Any]:
+        return self
+
+    def __next__(self) -> Any:
+        batch = self._ahead.popleft() if self._ahead else next(self._rest)
+        if len(self._marks) < 2:
+            self._marks.append(self._mark(batch))
+        return batch
+
+    def is_rewound(self) -> bool:
+        if not self._marks or self._marks[0] in self._marks[1:]:
+            return False
+        self._ahead += (ahead := [*islice(self._rest, 1)])
+        return self._marks[0] in map(self._mark, ahead)
 
 
 def compare(collectives: Collectives, ours: Mapping[str, Any]) -> tuple[dict[str, Any], list[str]]:

@@ -26,10 +26,8 @@ from torch.optim import Optimizer
 from ringsum import ending
 from ringsum.errors import BadInput
 from ringsum.saving import PathLike, Saved
-from ringsum.set_up import START
-from ringsum.settings import rank_in
 from ringsum.step import Array, Step
-from ringsum.torch import backend, fingerprint, private
+from ringsum.torch import backend, fingerprint, founders, private
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.copies import Copies, check_no_teacher
@@ -170,11 +168,13 @@ class DataParallel(nn.Module):
             "(fingerprint)": fingerprint.FLOAT_COUNT,
             "(notes)": NOTE_FLOATS,
             "(own files)": 4,
+            "(start)": founders.FLOAT_COUNT,
         }
         settings |= {"state": self._replica, "same_start": True}
         settings["bits"] = choose_bits(parameters, optimizers, settings)
         settings["tuning"] = choose_tuning(optimizers, settings)
         self._copies = Copies(module, self._progress.parameters())
+        self._start = founders.Start(self._replica, self._summed)
         self._exchange = self._Exchange(module, parameters, metadata, quorum_timeout, settings)
         self.ring = self._exchange.ring
         try:
@@ -187,7 +187,7 @@ class DataParallel(nn.Module):
             self.collectives.on_top = WeakHook(self._on_top)
             self.collectives.may_hold_set_up = weakref.WeakMethod(self._may_hold_set_up)
             self.collectives.has_resumed = weakref.WeakMethod(self.ringsum_state._has_resumed)
-            self._check_start()
+            self._start.compare(self.ring, self.collectives)
             if self._progress.uses_leader:
                 self.collectives.note_absence("was restarted, in a script that asks who leads")
             self._uses = Uses(self._is_in_a_save)
@@ -382,20 +382,6 @@ class DataParallel(nn.Module):
 
     def __getstate__(self) -> NoReturn:
         raise Unsupported("a worker cannot be copied or pickled; use its .module or state_dict()")
-
-    def _check_start(self) -> None:
-        """Under DDP all start from rank 0's model, and here from the first worker's by name."""
-        ring = self.ring
-        if ring._rank is None or not self.collectives._set_up._is_founder():
-            return
-        is_lost = ring._rank == 0 and self._replica.was_replaced
-        if None in map(rank_in, ring.members):
-            is_lost = any(self.collectives.gather_bytes(bytes(is_lost), START).values())
-        if is_lost:
-            raise Unsupported(
-                "all start from the model of the first worker by name, and rank 0's is another. "
-                "Leave the workers their default names, or seed and load the same on every worker"
-            )
 
     def _enter_loop(self) -> None:
         self._has_looped = True
@@ -712,6 +698,7 @@ class DataParallel(nn.Module):
                 "(fingerprint)": ours(),
                 "(notes)": self._notes,
                 "(own files)": np.concatenate([signs * (self.ring._rank == 0), signs]),
+                "(start)": self._start.vote(),
                 **self._buffer_sync.metadata(self.ring),
             }
         )
@@ -744,6 +731,7 @@ class DataParallel(nn.Module):
                     "a backward pass was not applied, and no loop over model.steps() or a "
                     "ringsum.torch.Loader showed it to be a dry run"
                 )
+            self._start.check(self.ring.name, outcome)
             gradients = self._exchange.averages(outcome, self._replica.loss_scale())
         elif scaler is not None:
             note_overflow(self.ring.name, outcome, scaler)

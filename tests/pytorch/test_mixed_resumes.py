@@ -1,0 +1,99 @@
+"""First workers that have read different checkpoints neither go back to the older, nor mix them."""
+
+import pytest
+import torch
+from ringsum.torch import DataParallel, Diverged
+from threaded_job import crash
+
+
+@pytest.fixture
+def start(job):
+    """Gives each worker's first step and weight, or what it raised. A weight counts its updates."""
+    models = []
+
+    def work(rank, step, how, early):
+        net = torch.nn.Linear(1, 1, bias=False)
+        torch.nn.init.zeros_(net.weight)
+        optimizer = torch.optim.SGD(net.parameters(), 1.0)
+
+        def load():
+            if step is not None:
+                net.load_state_dict({"weight": torch.full((1, 1), float(step))})
+            if step is not None and "weights" not in how:
+                saved = optimizer.state_dict()
+                saved["param_groups"][0] |= {"ringsum_step": step, "ringsum_stop": 100}
+                optimizer.load_state_dict(saved)
+
+        if "before" in how:
+            load()
+        place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+        settings = {"name": f"w{rank}", "workers": 3, "straggler_wait": "inf", "bits": 32}
+        settings["quorum_timeout"] = 20
+        models.append(model := DataParallel(net, optimizer, **place, **settings))
+        if "after" in how:
+            load()
+        try:
+            for first in model.steps(step or 0 if "told" in how else model.step, 100):
+                early.append(model.ringsum_state.state_dict())
+                model(torch.ones(1, 1)).sum().backward()
+                return first, net.weight.item()
+        except Exception:
+            crash(model.ring)
+            raise
+
+    def start(steps, how, early=None):
+        early = [] if early is None else early
+        futures = [job.start(work, rank, step, how, early) for rank, step in enumerate(steps)]
+        ends = [future.exception() or future.result() for future in futures]
+        for model in models:
+            crash(model.ring)
+        return [type(end) if isinstance(end, Exception) else end for end in ends]
+
+    return start
+
+
+@pytest.mark.parametrize("how", ["before", "before, told"])
+@pytest.mark.parametrize("steps", [(10, 40, 40), (None, 40, 40), (10, 10, 40)], ids=str)
+def test_no_worker_is_put_back_to_the_first_ones_older_checkpoint(start, steps, how):
+    early = []
+    assert start(steps, how, early) == [Diverged] * 3
+    assert not early  # Nor could any have saved at the top of its loop.
+
+
+@pytest.mark.parametrize("how", ["before, told", "after", "after, weights, told"])
+@pytest.mark.parametrize("steps", [(40, 10, 10), (40, None, None)], ids=str)
+def test_a_later_checkpoint_is_not_outvoted(start, steps, how):
+    assert start(steps, how) == [Diverged] * 3
+
+
+@pytest.mark.parametrize("first", [10, None])
+def test_a_step_does_not_go_with_the_first_workers_older_weights(start, first):
+    assert start((first, 40, 40), "before, weights, told") == [Diverged] * 3
+
+
+def test_nor_does_it_if_the_first_worker_is_stopped_for_loading_nothing(start):
+    start((40, 40, 40), "before")
+    assert start((None, 40, 40), "before, weights, told")[1:] == [Diverged] * 2
+
+
+@pytest.mark.parametrize("steps", [(40, 40, 40), (40, None, None), (40, 10, 40)], ids=str)
+def test_all_go_on_from_the_first_workers_checkpoint_if_none_is_later(start, steps):
+    assert start(steps, "before") == [(40, 40.0)] * 3
+
+
+@pytest.mark.parametrize("how", ["before, told", "after", "before, weights, told"])
+def test_the_others_go_on_without_a_worker_that_has_an_older_checkpoint(start, how):
+    assert start((40, 40, 10), how) == [(40, 40.0), (40, 40.0), Diverged]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first step compares them")
+def test_a_worker_that_loads_an_older_checkpoint_after_wrapping_comes_to_no_save(start):
+    early = []
+    start((10, 40, 40), "after", early)
+    assert all(each["step"] == 40 for each in early)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may have been chosen")
+def test_a_run_does_not_go_back_if_only_an_older_checkpoint_is_read(start):
+    start((40, 40, 40), "before")
+    assert (10, 10.0) not in start((10, None, None), "before")

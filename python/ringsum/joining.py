@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ringsum import _core
+from ringsum.career import Career
 from ringsum.keeping import keeper
 from ringsum.options import Options
 from ringsum.ring import Ring
@@ -81,8 +82,10 @@ def join(
     # `start` waits on a lock that an interrupt can break, and only the main thread is interrupted.
     relay = threading.Thread(target=_relay, args=(log, settings.name), daemon=True)
     _thread.start_new_thread(relay.start, ())
+    career = Career(settings, tensors)
     core = _core.Ring(config, access)
     try:
+        career.enter(core)
         keeper.note_join()
         # `ringsum.torch`, which gives the divisor, watches over its model by itself.
         watched = access if divisor is None else None

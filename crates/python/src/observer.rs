@@ -56,6 +56,19 @@ impl Observer {
             .map_err(to_python)
     }
 
+    fn closed_run(&self, py: Python<'_>) -> PyResult<Option<u64>> {
+        py.detach(|| self.runtime.block_on(self.observer.closed_run())).map_err(to_python)
+    }
+
+    fn career(&self, py: Python<'_>, name: &str) -> PyResult<Vec<u8>> {
+        py.detach(|| self.runtime.block_on(self.observer.career(name))).map_err(to_python)
+    }
+
+    fn write_career(&self, py: Python<'_>, name: &str, career: &[u8]) -> PyResult<()> {
+        py.detach(|| self.runtime.block_on(self.observer.write_career(name, career)))
+            .map_err(to_python)
+    }
+
     fn note_late(&self, py: Python<'_>, name: &str, program: &str) -> bool {
         py.detach(|| self.runtime.block_on(self.observer.note_late(name, program)))
     }

@@ -1,5 +1,5 @@
 //! Looks at a job without joining it. No member keeps it in mind, and it writes nothing to the
-//! store, but in [`Observer::note_start`].
+//! store, but in [`Observer::note_start`] and [`Observer::write_career`].
 
 use std::collections::HashSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -56,6 +56,21 @@ impl Observer {
     pub async fn has_finished_without(&self, name: &str) -> Result<bool, StoreError> {
         let Some(view) = self.registry.peek_view().await? else { return Ok(false) };
         Ok(self.registry.note().await?.has_finished_without(&view, name))
+    }
+
+    /// The job's last run, if its members have closed it after some step.
+    pub async fn closed_run(&self) -> Result<Option<u64>, StoreError> {
+        let note = self.registry.note().await?;
+        Ok((note.round > 0 && !note.closed.is_empty()).then_some(note.run))
+    }
+
+    /// What [`Observer::write_career`] last wrote for this name, if anything.
+    pub async fn career(&self, name: &str) -> Result<Vec<u8>, StoreError> {
+        Ok(self.registry.career(name).await?.1)
+    }
+
+    pub async fn write_career(&self, name: &str, career: &[u8]) -> Result<(), StoreError> {
+        self.registry.write_career(name, career).await
     }
 
     /// The address that a worker on this machine would choose.

@@ -1,5 +1,5 @@
 //! A job's keys in the store: its ring's view, the worker that newcomers should call, the note on
-//! how its run fares, and what has started under each worker's name.
+//! how its run fares, and what has started and joined under each worker's name.
 //!
 //! etcd keeps them for good, under the secret of the run that wrote them. Once that run has
 //! finished, or Slurm has requeued it, a worker with another secret takes them for deleted. It
@@ -245,6 +245,22 @@ impl Registry {
         starts: &Starts,
     ) -> Result<bool, StoreError> {
         self.store.swap(&self.starts_key(name), version, &encode(starts)).await
+    }
+
+    /// The version and value of what workers of this name have noted about the jobs they joined.
+    pub async fn career(&self, name: &str) -> Result<(u64, Vec<u8>), StoreError> {
+        let entry = self.store.find(&self.career_key(name)).await?.or_missing();
+        Ok((entry.version, entry.value.unwrap_or_default()))
+    }
+
+    pub async fn write_career(&self, name: &str, career: &[u8]) -> Result<(), StoreError> {
+        let key = self.career_key(name);
+        while !self.store.swap(&key, self.career(name).await?.0, career).await? {}
+        Ok(())
+    }
+
+    fn career_key(&self, name: &str) -> String {
+        format!("ringsum/{}/career/{name}", self.job)
     }
 
     fn starts_key(&self, name: &str) -> String {

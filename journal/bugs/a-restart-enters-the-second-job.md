@@ -1,0 +1,22 @@
+# A restart entered its script's second job with the first one's data
+
+**How it showed.** Two jobs in a row had the same tensors. A worker that was killed in the second ran the first one's lines again,
+was admitted, and its gradients counted. As rank 0 it wrote the second job's weights over the first one's result. A tester of the
+operator's tools found it, in one script and in two commands of one shell.
+
+**Cause.** Only a process knew which runs it had closed, and a run did not say which of the launch's jobs it was.
+
+**Fix.** `career.py`. Each rank keeps a key in the store, with the job that it wants, the last run of each job, and which of those finished.
+A job is a command line, the text of the lines that join, the tensors, and a count within the process. A worker is refused if its job's
+run has finished and it, or one of four members, has gone on to another job. Founders also refuse a first worker of that kind, whose state
+they were given. None of this is in the workers' shared settings, since command lines and paths may differ, and a job that the store does not
+know, as after an edit, is admitted.
+
+**Test.** `tests/test_jobs_in_a_row.py`.
+
+**Cost.** Such a restart fails, and the job goes on without it. So does one that skips the finished turns of a loop, unless each job has its
+own name. About eight calls to the store for each `join`, and up to 8 s if it is silent.
+
+**Open.** Two processes with one command line, told apart by a variable or a file, are one job to ringsum. The environment differs from one
+restart to the next, so it cannot count. Members do not put these keys back in a store that has lost them, and a store that is down refuses
+nobody. The first has a test that is expected to fail.

@@ -8,16 +8,16 @@ or on fresh ones, outvoted rank 0, and exited 0. A tester of the operator's tool
 step for right, whatever weights it went with, and though the minority was ahead.
 
 **Fix.** `torch/founders.py`. After the first model has spread, the founders gather the steps that they had loaded, and all raise if one
-was later. Until a step is applied, each step also sums the bits of `model.step`. The majority goes on only if those that differ are all
+was later. They gather `model.step` again before their first gradient (`a-worker-with-no-checkpoint-counts.md`). For loads after a dry
+run, each step until one is applied also sums the bits of `model.step`. The majority goes on only if those that differ are all
 at one earlier step, and it holds no weights of the first worker's under another step than theirs. In a run that must resume, such weights
 also need the first worker in that step, since it raises before it if it has loaded nothing. Starting from the newest founder's state would
 not do: the others' scripts keep what else they read.
 
 **Test.** `tests/pytorch/test_mixed_resumes.py`.
 
-**Cost.** One more restart of all the workers, and a job whose rank 0 has only an old checkpoint does not start until that is mended. Two workers
-with different older checkpoints, loaded after wrapping, stop all. One gather at the start, and 72 floats in each step.
+**Cost.** One more restart of all the workers, and a job whose rank 0 has only an old checkpoint does not start until that is mended. One gather at the start, and 72 floats in each step.
 
 **Open.** Nothing is seen if no worker of the first step has read the later checkpoint. The store could note the last saved step, but a run
-that goes back on purpose, as to its best checkpoint, looks the same; that was not built. A load after wrapping is compared only in the first step,
-and a save may come before it. Both have tests that are expected to fail. The NumPy interface knows no step at `join`, and is unchanged.
+that goes back on purpose, as to its best checkpoint, looks the same; that was not built. A load after wrapping is compared only in the first pass,
+and a save may come before that. Both have tests that are expected to fail. The NumPy interface knows no step at `join`, and is unchanged.

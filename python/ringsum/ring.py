@@ -71,6 +71,9 @@ class Ring:
         """The job was under way when this worker came, and has yet to count a gradient of it."""
         self._core = core
         self._step_timeout = settings.step_timeout
+        wait = settings.straggler_wait
+        self._patience = settings.step_timeout if wait is None else min(wait, settings.step_timeout)
+        """The longest that a step may wait for a live worker."""
         self._run = core.run()
         self._must_resume = core.must_resume() and not self.joined_late
         self._has_given_state = False

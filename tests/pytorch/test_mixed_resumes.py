@@ -7,7 +7,12 @@ from threaded_job import crash
 
 
 @pytest.fixture
-def start(job):
+def counted():
+    return set()
+
+
+@pytest.fixture
+def start(job, counted):
     """Gives each worker's first step and weight, or what it raised. A weight counts its updates."""
     models = []
 
@@ -30,12 +35,18 @@ def start(job):
         settings = {"name": f"w{rank}", "workers": 3, "straggler_wait": "inf", "bits": 32}
         settings["quorum_timeout"] = 20
         models.append(model := DataParallel(net, optimizer, **place, **settings))
+        if "dry run" in how:
+            model(torch.ones(1, 1)).sum().backward()
+            optimizer.zero_grad()
         if "after" in how:
             load()
+        if "state" in how and step is not None:
+            model.ringsum_state.load_state_dict(model.ringsum_state.state_dict() | {"exact": True})
         try:
             for first in model.steps(step or 0 if "told" in how else model.step, 100):
                 early.append(model.ringsum_state.state_dict())
                 model(torch.ones(1, 1)).sum().backward()
+                counted.update(model.last_step.members)
                 return first, net.weight.item()
         except Exception:
             crash(model.ring)
@@ -60,7 +71,9 @@ def test_no_worker_is_put_back_to_the_first_ones_older_checkpoint(start, steps, 
     assert not early  # Nor could any have saved at the top of its loop.
 
 
-@pytest.mark.parametrize("how", ["before, told", "after", "after, weights, told"])
+@pytest.mark.parametrize(
+    "how", ["before, told", "after", "after, state", "after, weights, told", "after a dry run"]
+)
 @pytest.mark.parametrize("steps", [(40, 10, 10), (40, None, None)], ids=str)
 def test_a_later_checkpoint_is_not_outvoted(start, steps, how):
     assert start(steps, how) == [Diverged] * 3
@@ -82,11 +95,19 @@ def test_all_go_on_from_the_first_workers_checkpoint_if_none_is_later(start, ste
 
 
 @pytest.mark.parametrize("how", ["before, told", "after", "before, weights, told"])
-def test_the_others_go_on_without_a_worker_that_has_an_older_checkpoint(start, how):
-    assert start((40, 40, 10), how) == [(40, 40.0), (40, 40.0), Diverged]
+@pytest.mark.parametrize("last", [10, None])
+def test_the_others_go_on_without_a_worker_that_has_an_older_checkpoint(start, counted, how, last):
+    assert start((40, 40, last), how) == [(40, 40.0), (40, 40.0), Diverged]
+    assert counted == {"w0", "w1"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first step compares them")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the step compares them")
+def test_after_a_dry_run_no_gradient_of_an_older_checkpoint_counts(start, counted):
+    start((40, 40, 10), "after a dry run")
+    assert counted == {"w0", "w1"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first pass compares them")
 def test_a_worker_that_loads_an_older_checkpoint_after_wrapping_comes_to_no_save(start):
     early = []
     start((10, 40, 40), "after", early)

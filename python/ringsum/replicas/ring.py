@@ -24,6 +24,7 @@ _FIXED = (
     "shapes",
     "_rank",
     "_run",
+    "_patience",
     "_min_workers",
     "_first_workers",
 )

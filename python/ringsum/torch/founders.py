@@ -1,16 +1,19 @@
 """The first workers of a run may have read different checkpoints. It must not go back to the older.
 
-They are compared twice: when the first of them hands out its state, and in the first step.
+They are compared when the first of them hands out its state, and before their first gradient. The
+first step does it once more, for loads after a dry run, and for workers that came too late.
 """
 
 import json
 import zlib
 from collections.abc import Sequence
+from contextlib import suppress
 
 import numpy as np
 from torch import Tensor
 
 from ringsum.collectives import Collectives
+from ringsum.errors import TooFarBehind
 from ringsum.exchanges import some_of
 from ringsum.ring import Ring
 from ringsum.set_up import START
@@ -34,6 +37,8 @@ class Start:
         """The step and digest of the state that has replaced this worker's own."""
         self._needed: str | None = None
         """Whose that was, in a run that it cannot enter unless it has loaded a checkpoint."""
+        self._is_due = False
+        """It is one of the first workers, and has yet to compare the step of its first pass."""
 
     def compare(self, ring: Ring, collectives: Collectives) -> None:
         """Under DDP all start from rank 0's model, and here from the first worker's by name."""
@@ -54,9 +59,29 @@ class Start:
                 f"all would start from the first worker's state, which is of step {step}, but "
                 f"{some_of(ahead)} loaded a later one, up to step {max(steps)}. {_ADVICE}"
             )
+        self._is_due = len(parts) > 2  # Of two that differ, neither outvotes the other in a step.
         if was_replaced:
             self._given = step, self._digest()
             self._needed = next(iter(parts)) if any(must_resumes) else None
+
+    def before_pass(self, ring: Ring, collectives: Collectives) -> None:
+        """A step would count a gradient of older weights, or keep out a later load unseen."""
+        if not self._is_due:
+            return
+        step, parts = self._progress.step, {}
+        if not ring.behind and ring.last_outcome is None and collectives._set_up._is_founder():
+            with suppress(TooFarBehind), collectives.over_present():
+                parts = collectives.gather_bytes(b"%d" % step, START, ring._patience)
+        self._is_due, steps = False, [*map(int, parts.values())]
+        if {*steps} <= {step}:
+            return
+        latest = max(steps)
+        if step != latest or 2 * steps.count(latest) <= len(steps) or self._has_anothers_weights():
+            raise Diverged(
+                f"{ring.name} starts with model.step at {step}, and the first workers have loaded "
+                f"steps {sorted({*steps})}. See that each reads the latest checkpoint, and start "
+                "those that have ended again"
+            )
 
     def vote(self) -> Array:
         """The bits of the step, highest first, and of their checksum."""

@@ -632,6 +632,7 @@ class DataParallel(nn.Module):
                 f"{self.ring.name} was too far behind to replay, and has been given a later model, "
                 "so the script's own count of steps lags. Loop over model.steps() or a Loader"
             )
+        self._start.before_pass(self.ring, self.collectives)
         self._bystanders.clear()
         self._progress.begin_pass()
         is_first = not self._replica.has_made_a_pass

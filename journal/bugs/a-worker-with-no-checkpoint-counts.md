@@ -15,4 +15,4 @@ others go on if they are the majority. So a later load can no longer be kept out
 that is given, and the step's own wait follows.
 
 **Open.** A worker that loads after a dry run, or restarts before the first step, is judged only by that step, as before. So are those
-that a `straggler_wait` leaves out of the gather. Workers that load only weights, and set no step, are not compared.
+that a `straggler_wait` leaves out of the gather. After a dry run, a majority that loads nothing still goes on without one that did. Workers that load only weights, and set no step, are not compared.

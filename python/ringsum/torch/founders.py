@@ -54,7 +54,7 @@ class Start:
                 "all start from the model of the first worker by name, and rank 0's is another. "
                 "Leave the workers their default names, or seed and load the same on every worker"
             )
-        if ahead := [name for name, theirs in zip(parts, steps, strict=True) if theirs > step]:
+        if ahead := tuple(name for name, its in zip(parts, steps, strict=True) if its > step):
             raise Diverged(
                 f"all would start from the first worker's state, which is of step {step}, but "
                 f"{some_of(ahead)} loaded a later one, up to step {max(steps)}. {_ADVICE}"

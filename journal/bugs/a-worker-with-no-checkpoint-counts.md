@@ -5,14 +5,14 @@ the first step had committed with its gradient, and the others saved 116.67 in p
 
 **Cause.** Only `ringsum_state` puts a load into the votes. The fingerprint rides in the sum, and is judged after the commit.
 
-**Fix.** Before their first gradient the first workers gather `model.step` (`Start.before_pass`). One that is behind raises there. The
-others go on if they are the majority. So a later load can no longer be kept out of the step by a majority with an earlier one, either.
+**Fix.** Before their first gradient, the first workers whose step was set after wrapping gather it (`Start.before_pass`). One that is behind
+raises there, and the rest go on if they are the majority. If some pass the call by, they put a load into the votes, which keeps those out.
+A gather by every worker was tried first. It changed how a fresh run's first pass waits, and whom its error names.
 
-**Test.** `test_the_others_go_on_without_a_worker_that_has_an_older_checkpoint`, and
-`test_a_later_checkpoint_is_not_outvoted` with `ringsum_state`.
+**Test.** `test_the_others_go_on_without_a_worker_that_has_an_older_checkpoint`.
 
-**Cost.** With three workers or more, one small collective in the first backward pass. It waits for a slow first worker for `step_timeout`, or for `straggler_wait` if
-that is given, and the step's own wait follows.
+**Cost.** With three workers or more, one small collective in the first pass of such a resume. It waits for a slow first worker for
+`step_timeout`, or for `straggler_wait` if that is given, and the step's own wait follows.
 
 **Open.** A worker that loads after a dry run, or restarts before the first step, is judged only by that step, as before. So are those
 that a `straggler_wait` leaves out of the gather. After a dry run, a majority that loads nothing still goes on without one that did. Workers that load only weights, and set no step, are not compared.

@@ -8,7 +8,7 @@ or on fresh ones, outvoted rank 0, and exited 0. A tester of the operator's tool
 step for right, whatever weights it went with, and though the minority was ahead.
 
 **Fix.** `torch/founders.py`. After the first model has spread, the founders gather the steps that they had loaded, and all raise if one
-was later. They gather `model.step` again before their first gradient (`a-worker-with-no-checkpoint-counts.md`). For loads after a dry
+was later. Those that set `model.step` later gather it before their first gradient (`a-worker-with-no-checkpoint-counts.md`). For loads after a dry
 run, each step until one is applied also sums the bits of `model.step`. The majority goes on only if those that differ are all
 at one earlier step, and it holds no weights of the first worker's under another step than theirs. In a run that must resume, such weights
 also need the first worker in that step, since it raises before it if it has loaded nothing. Starting from the newest founder's state would

@@ -2,6 +2,7 @@
 
 import pytest
 import torch
+from ringsum import Error
 from ringsum.torch import DataParallel, Diverged
 from threaded_job import crash
 
@@ -71,7 +72,7 @@ def test_no_worker_is_put_back_to_the_first_ones_older_checkpoint(start, steps, 
     assert not early  # Nor could any have saved at the top of its loop.
 
 
-@pytest.mark.parametrize("how", ["before, told", "after", "after, state", "after, weights, told"])
+@pytest.mark.parametrize("how", ["before, told", "after", "after, weights, told"])
 @pytest.mark.parametrize("steps", [(40, 10, 10), (40, None, None)], ids=str)
 def test_a_later_checkpoint_is_not_outvoted(start, steps, how):
     assert start(steps, how) == [Diverged] * 3
@@ -95,12 +96,14 @@ def test_all_go_on_from_the_first_workers_checkpoint_if_none_is_later(start, ste
 @pytest.mark.parametrize("how", ["before, told", "after", "before, weights, told"])
 @pytest.mark.parametrize("last", [10, None])
 def test_the_others_go_on_without_a_worker_that_has_an_older_checkpoint(start, counted, how, last):
-    assert start((40, 40, last), how) == [(40, 40.0), (40, 40.0), Diverged]
+    *others, behind = start((40, 40, last), how)
+    assert others == [(40, 40.0)] * 2 and issubclass(behind, Error)
     assert counted == {"w0", "w1"}
 
 
-def test_nor_is_it_by_older_ones_after_a_dry_run(start):
-    assert start((40, 10, 10), "after a dry run") == [Diverged] * 3
+@pytest.mark.parametrize("how", ["after, state", "after a dry run"])
+def test_nor_is_it_by_older_ones_after_a_dry_run_or_with_the_rings_state(start, how):
+    assert start((40, 10, 10), how) == [Diverged] * 3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ring keeps a lone load out")

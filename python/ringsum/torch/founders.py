@@ -14,7 +14,7 @@ from torch import Tensor
 
 from ringsum.collectives import Collectives
 from ringsum.errors import TooFarBehind
-from ringsum.exchanges import some_of
+from ringsum.exchanges import Answer, some_of
 from ringsum.ring import Ring
 from ringsum.set_up import START
 from ringsum.step import Array, Step
@@ -37,8 +37,8 @@ class Start:
         """The step and digest of the state that has replaced this worker's own."""
         self._needed: str | None = None
         """Whose that was, in a run that it cannot enter unless it has loaded a checkpoint."""
-        self._is_due = False
-        """It is one of the first workers, and has yet to compare the step of its first pass."""
+        self._first: int | None = None
+        """The step that the first workers were all given, until this one's first pass."""
 
     def compare(self, ring: Ring, collectives: Collectives) -> None:
         """Under DDP all start from rank 0's model, and here from the first worker's by name."""
@@ -59,29 +59,38 @@ class Start:
                 f"all would start from the first worker's state, which is of step {step}, but "
                 f"{some_of(ahead)} loaded a later one, up to step {max(steps)}. {_ADVICE}"
             )
-        self._is_due = len(parts) > 2  # Of two that differ, neither outvotes the other in a step.
+        self._first = step if len(parts) > 2 else None  # Of two, neither outvotes the other.
         if was_replaced:
             self._given = step, self._digest()
             self._needed = next(iter(parts)) if any(must_resumes) else None
 
     def before_pass(self, ring: Ring, collectives: Collectives) -> None:
-        """A step would count a gradient of older weights, or keep out a later load unseen."""
-        if not self._is_due:
+        """A step would count a gradient of older weights, or keep out a later load unseen.
+
+        Only those whose step has been set since wrapping meet here. The others pass the call by.
+        """
+        first, step, answer = self._first, self._progress.step, Answer("", {}, {})
+        is_level = first is not None and not ring.behind and ring.last_outcome is None
+        if is_level and step != first and collectives._set_up._is_founder():
+            ours = json.dumps([step, self._has_anothers_weights()]).encode()
+            with suppress(TooFarBehind):
+                answer = collectives._call(ours, START, False, ring._patience)
+        self._first = None
+        if first is None or not answer.parts:
             return
-        step, parts = self._progress.step, {}
-        if not ring.behind and ring.last_outcome is None and collectives._set_up._is_founder():
-            with suppress(TooFarBehind), collectives.over_present():
-                parts = collectives.gather_bytes(b"%d" % step, START, ring._patience)
-        self._is_due, steps = False, [*map(int, parts.values())]
-        if {*steps} <= {step}:
-            return
-        latest = max(steps)
-        if step != latest or 2 * steps.count(latest) <= len(steps) or self._has_anothers_weights():
+        told, passed = [*map(json.loads, answer.parts.values())], answer.that_are("passed")
+        steps = [theirs for theirs, _ in told]
+        is_clear = 2 * told.count([max(steps), False]) > len(told) + len(passed)
+        if step < first and len(passed) > len(told):
+            steps.append(first)
+        if {*steps} != {step} and not (step == max(steps) and is_clear):
             raise Diverged(
                 f"{ring.name} starts with model.step at {step}, and the first workers have loaded "
                 f"steps {sorted({*steps})}. See that each reads the latest checkpoint, and start "
                 "those that have ended again"
             )
+        if passed and is_clear and step > first:
+            ring.load_state_dict({**ring.state_dict(), "exact": True})  # It keeps them out.
 
     def vote(self) -> Array:
         """The bits of the step, highest first, and of their checksum."""

@@ -3,6 +3,7 @@
 import errno
 import itertools
 import os
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -11,11 +12,19 @@ from ringsum.drafts import Draft
 
 OLD = {"a": "1", "b": "1", "alias": Path("a"), "sub/c": "1", "sub/in/old/d": "1"}
 NEW = {"a": "2", "b": "2", "alias": Path("b"), "sub/c": "2", "sub/in/new/e": "2", "more/f": "2"}
+DEEP_FILES = {"in/old", "sub/in/old"}
 NEXT = {name: "3" if isinstance(text, str) else text for name, text in NEW.items()}
 
 
 class Killed(BaseException):
     pass
+
+
+@pytest.fixture(autouse=True)
+def _deep_files_may_go(monkeypatch):
+    """A save would be refused for dropping `sub/in/old`, which shows here what a switch leaves."""
+    usual = drafts._lacking
+    monkeypatch.setattr(drafts, "_lacking", lambda *both: {*usual(*both)} - DEEP_FILES)
 
 
 def fill(folder, files):
@@ -115,6 +124,20 @@ def test_a_save_that_never_took_effect_does_not_bar_one_of_the_old_names(tmp_pat
     assert (path / "more" / "f").is_symlink() and as_a_script_reads(path) == read(OLD)
     save(path, OLD, False)
     assert as_it_lies(path) == OLD
+
+
+@pytest.mark.parametrize("merge", [True, False])
+def test_a_copy_that_followed_a_switchs_links_can_be_saved_over(tmp_path, merge):
+    for renames in itertools.count():
+        fill(path := tmp_path / str(renames) / "last", OLD)
+        if not is_killed(prepared(path, NEW, merge)[0], renames):
+            break
+        # It complains of the dead links, and copies the rest.
+        subprocess.run(["cp", "-rL", path, copy := path.with_name("copy")], capture_output=True)
+        drafts.delete(copy.glob("*.draft"))
+        save(copy, NEXT, merge)
+        assert as_a_script_reads(copy) == read(NEXT) and not any(copy.glob("*.switch"))
+    assert renames > 10
 
 
 def test_a_merge_leaves_an_open_log_in_use(tmp_path):

@@ -439,3 +439,20 @@ def test_a_worker_that_the_job_has_passed_replaces_no_later_save(job, out):
     with pytest.raises(SaveFailed, match="has made later steps"):
         groups[2].save(file_of("1"), out / "last")
     assert contents(out) == {"last": "3"}
+
+
+def test_a_worker_that_was_once_found_current_replaces_no_later_save(job, out, monkeypatch):
+    """A replica keeps that answer for the whole step."""
+    monkeypatch.setattr(ringsum.Collectives, "_is_current", lambda *_: True)
+    test_a_worker_that_the_job_has_passed_replaces_no_later_save(job, out)
+
+
+def test_each_launch_may_have_its_own_link_to_one_volume(job, out, tmp_path):
+    _, (group,) = start(job, 1)
+    (volume := tmp_path / "volume").mkdir()
+    for text in "12":
+        (out / text).mkdir()
+        (link := out / text / "ckpt").symlink_to(volume)
+        group.save(folder_of(model=text, extra=""), link)
+        group.save(file_of(text), link / "extra")
+        assert link.is_symlink() and contents(volume) == {"model": text, "extra": text}

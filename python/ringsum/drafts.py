@@ -255,6 +255,10 @@ def _is_anothers(path: Path, link: Path) -> bool:
     for file in (path, *inside):
         name = _saved_as(file)
         is_ours = not name or name == link.name or Path(name).is_relative_to(os.path.abspath(link))
+        # A link of that name in another launch's folder, or in one that has since been renamed.
+        through = os.path.join(os.sep, link.name, os.path.relpath(file, path))
+        if not is_ours and name and name.endswith(through):
+            is_ours = os.path.realpath(name) != name or not os.path.lexists(name)
         if not is_ours:
             return True
     return False

@@ -137,14 +137,18 @@ class _Change:
                 drafts.delete([*fenced, draft.folder])
             return left
 
-        ring = self.calls._set_up.ring
-        if ring is not None and not self.calls._is_current(ring, self.calls._place.round):
+        if self.on_first(self._is_passed):
             self.kept = None
             raise _Failed(_BEHIND)
         left: replaced.Left = self.on_first(work)
         self.kept = None
         self.note_applied()
         return left
+
+    def _is_passed(self) -> bool:
+        """Asked afresh, since a replica keeps its first answer in a step."""
+        ring = getattr(self.calls._set_up.ring, "_real", self.calls._set_up.ring)
+        return ring is not None and ring._core.rounds_known() > self.calls._place.round
 
     def _spare_the_last_run(self) -> None:
         """A set-up may write its other files again, and only then resume."""

@@ -13,9 +13,9 @@ The residual keeps a part of every step, and delivers it later, whether or not a
 
 ## Fix
 
-`discards.py`. At a pass's first gradient, the last step counts as thrown away if an optimizer has not been called since, and the gradients that it was given are gone.
+`discards.py`. At a pass's first gradient, the last step counts as thrown away if some optimizer's gradients are gone, and none that holds those parameters has been called with any.
 
-- If the next step flushes, as it does after a spike, each worker leaves out its residual for the chunks that are flushed. That is announced as a write-off.
+- If nothing of it was applied, and it was a spike, each worker leaves out its residual for the chunks that the next step flushes. That is announced as a write-off.
 - After two such steps in 32, every step is a flush, so nothing is put off.
 
 Neither needs agreement, so a worker that judges wrongly costs only bytes, or a write-off.
@@ -23,7 +23,7 @@ Neither needs agreement, so a worker that judges wrongly costs only bytes, or a 
 ## What is left
 
 A script on `ringsum.join` makes the very same calls whether it applies a step or not, so nothing can tell. It has `load_state_dict` and `request_flush` to say so.
-A worker that is skipped or evicted in the step after a spike still delivers its own part. A single step that is thrown away and is no spike leaks as much as any step's error.
+A worker that is skipped or evicted in the step after a spike still delivers its own part. So does a spike that one optimizer skips and another applies, since a chunk may hold tensors of both. A single step that is thrown away and is no spike leaks as much as any step's error.
 
 ## Test
 

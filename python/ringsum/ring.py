@@ -172,9 +172,9 @@ class Ring:
             raise ValueError(f"steps are numbered from 0, so there is no step {step} to flush")
         self._core.request_flush(step)
 
-    def _note_unwanted(self, step: int) -> None:
-        """The caller has thrown those sums away. What the next step flushes is written off."""
-        self._core.note_unwanted(step)
+    def _note_unwanted(self, step: int, is_again: bool) -> None:
+        """The caller has thrown those sums away. A spike's residual is then written off."""
+        self._core.note_unwanted(step, is_again)
 
     def divert(self, names: Set[str]) -> Outputs:
         """For `ringsum.torch`: takes these tensors out of `step.sums` for good."""

@@ -422,6 +422,46 @@ def accumulate_without_no_sync(kind):
     assert max(notes("weights")[0]) < 0, notes("weights")[0]
 
 
+def a_void_step_among_other_habits(habit):
+    """The step that loses rank 0 is void. It follows one that the first optimizer did not apply."""
+    from ringsum.torch import DataParallel, Loader
+
+    def work(rank):
+        parts = torch.nn.ModuleList(torch.nn.Linear(28, 1, bias=False) for _ in "ab")
+        parts.forward = lambda x: parts[0](x) + parts[1](x)
+        for part in parts:
+            torch.nn.init.zeros_(part.weight)
+        owners = parts if habit == "two optimizers" else [parts]
+        first, *others = (torch.optim.SGD(each.parameters(), 1) for each in owners)
+        model = DataParallel(parts, [first, *others])
+        loader = Loader(model, torch.utils.data.DataLoader(torch.eye(28), 4))
+        for _ in loader.epochs(1):
+            for x in loader:
+                if (rank, model.step) == (0, 2) and once("killed"):
+                    die()
+                if others:
+                    (-model(x).mean()).backward()
+                    others[0].step()
+                    others[0].zero_grad()
+                    continue
+                if not model.replay():
+                    first.zero_grad()
+                    (-model(x).mean() * (1e4 if model.step == 1 else 1)).backward()
+                if model.step != 2:
+                    first.step()
+        if others:
+            first.step()
+        note("weights", parts[0].weight[0].tolist())
+        model.collectives.declare_result()
+
+    settings = {"min_workers": 2, "bits": 32, "straggler_wait": "inf"}
+    assert forked_jobs.run(work, 3, **settings) == [-9, 0, 0]
+    weights = notes("weights")[0]
+    assert max(weights) < 1
+    if habit == "two optimizers" and not min(weights):
+        note("untrained", weights)
+
+
 def accumulate_into_a_short_step():
     """With no fault. In the second step one worker has a single batch, and so repeats it."""
     from ringsum.torch import DataParallel, Loader

@@ -12,22 +12,53 @@ from torch import nn
 WIDTH = 128
 
 
-def test_a_spike_that_the_script_skips_does_not_come_back(job, wrap):  # noqa: F811
+@pytest.mark.parametrize("way", ["no step", "cleared before the step", "lasts"])
+def test_a_spike_that_the_script_skips_does_not_come_back(job, wrap, way):  # noqa: F811
+    spike = range(20, 23 if way == "lasts" else 21)
+
     def train(rank):
         module, random = nn.Linear(WIDTH, WIDTH), torch.Generator().manual_seed(rank)
         optimizer = torch.optim.SGD(module.parameters(), 0.01)
         model, norms = wrap(module, optimizer, rank, 3, min_workers=3), []
         for step in model.steps(30):
             loss = model(torch.randn(64, WIDTH, generator=random)).square().mean()
-            (loss * (1e4 if (step, rank) == (20, 1) else 1)).backward()
-            if step != 20:
+            (loss * (1e4 if step in spike and rank == 1 else 1)).backward()
+            if step not in spike:
                 norms.append(module.weight.grad.norm().item())
+                optimizer.step()
+            elif way == "cleared before the step":
+                optimizer.zero_grad()
                 optimizer.step()
             optimizer.zero_grad()
         return norms, model.ring.write_offs
 
     for norms, write_offs in job.each(range(3), train):
         assert max(norms[20:]) < 3 * max(norms[:20]) and write_offs
+
+
+@pytest.mark.parametrize("case", ["one after the other", "another's spike", "before a flush"])
+def test_what_an_optimizer_has_applied_is_not_written_off(job, wrap, case):  # noqa: F811
+    def train(rank):
+        module, random = nn.Linear(WIDTH, WIDTH), torch.Generator().manual_seed(rank)
+        parts = [[module.weight], [module.bias]]
+        parts = [[*module.parameters()]] * 2 if case == "one after the other" else parts
+        first, second = (torch.optim.SGD(each, 0.01) for each in parts)
+        model = wrap(module, [first, second], rank, 3, min_workers=3)
+        model.flush_at(12)
+        for step in model.steps(16):
+            loss = model(torch.randn(64, WIDTH, generator=random)).square().mean()
+            (loss * (100 if (step, case) == (5, "another's spike") else 1)).backward()
+            called = {
+                "one after the other": [first if step < 5 else second],
+                "another's spike": [first] if step == 5 else [first, second],
+                "before a flush": [] if step == 10 else [first, second],
+            }
+            for optimizer in called[case]:
+                optimizer.step()
+            model.zero_grad()
+        return model.ring.write_offs, model.last_step.flushed
+
+    assert job.each(range(3), train) == [([], False)] * 3
 
 
 def critics_errors(job, wrap, is_frozen):  # noqa: F811

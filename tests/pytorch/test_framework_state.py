@@ -66,6 +66,21 @@ def test_a_short_step_keeps_what_was_accumulated_without_no_sync(tmp_path):
     check("framework_state.py", tmp_path, "accumulate_into_a_short_step")
 
 
+def test_a_void_step_revives_no_gradient_that_was_cleared_after_replay(tmp_path):
+    check("framework_state.py", tmp_path, "a_void_step_among_other_habits", "clears late")
+
+
+class Untrained(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Untrained, reason="it is kept only if none has stepped")
+def test_a_void_step_keeps_what_one_of_two_optimizers_had_accumulated(tmp_path):
+    check("framework_state.py", tmp_path, "a_void_step_among_other_habits", "two optimizers")
+    if (tmp_path / "untrained.notes").exists():
+        raise Untrained
+
+
 class Mismatch(Exception):
     pass
 

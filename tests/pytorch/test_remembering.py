@@ -1,5 +1,6 @@
 """A sampler whose passes are drawn in a child is refused if it would miss what it forgets."""
 
+import array
 import logging
 import random
 import time
@@ -177,4 +178,22 @@ def test_a_sampler_is_refused_wherever_it_keeps_its_place(kind):
 @pytest.mark.parametrize("kind", ORDINARY)
 def test_a_sampler_may_shuffle_in_place_and_keep_what_it_does_not_go_by(kind, cut):
     sampler = reader_of(1, ORDINARY[kind](), cut).sampler
+    assert shards.in_a_child(lambda: remembering.remembered(sampler, digest_of)) is None
+
+
+class Row:
+    __slots__ = ("index",)
+
+    def __init__(self, index):
+        self.index = index
+
+    def __int__(self):
+        return self.index
+
+
+@pytest.mark.parametrize("kind", ["slots", "objects", "array"])
+def test_a_shuffle_in_place_is_seen_whatever_holds_the_items(kind):
+    rows = array.array("i", ROWS) if kind == "array" else [*map(Row, ROWS)]
+    rows = np.array(rows, object) if kind == "objects" else rows
+    sampler = Sampler(lambda own: shuffle(own.rows) or own.rows, rows=rows)
     assert shards.in_a_child(lambda: remembering.remembered(sampler, digest_of)) is None

@@ -195,6 +195,11 @@ impl Codec {
         layout.set_flushes(state.flushes());
     }
 
+    /// Whether this step flushes the tensor unasked.
+    pub fn follows_spike(&self, tensor: usize) -> bool {
+        self.state.flushes().nth(tensor).flatten().is_some()
+    }
+
     /// Members with the same digest decode the same bytes to the same sums.
     pub fn state_digest(&self) -> u64 {
         self.state.digest

@@ -125,8 +125,8 @@ impl Ring {
         py.detach(|| self.ring.request_flush(step));
     }
 
-    fn note_unwanted(&self, py: Python<'_>, step: u64) {
-        py.detach(|| self.ring.note_unwanted(step));
+    fn note_unwanted(&self, py: Python<'_>, step: u64, is_again: bool) {
+        py.detach(|| self.ring.note_unwanted(step, is_again));
     }
 
     fn refuse(&self, py: Python<'_>, tensor: String, reason: String) {

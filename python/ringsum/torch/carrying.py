@@ -18,6 +18,9 @@ class Carrying:
     def __init__(self, summed: Sequence[Tensor], progress: Progress) -> None:
         self._summed, self._progress = summed, progress
         self._hooks: dict[Tensor, Any] = {}
+        self._kept: object = ()
+        self._too_early: object = ()
+        """What was kept before the script may have cleared `.grad`."""
 
     def watch(self) -> None:
         """Only a script that has left a step unapplied gets hooks. It may yet clear `.grad`."""
@@ -29,12 +32,17 @@ class Carrying:
     @torch.compiler.disable
     def keep(self, _: Tensor | None = None) -> None:
         """Before anything of this step is added to `.grad`."""
-        if self._hooks and self._progress.carried is None and self._progress.has_gradients:
-            self._progress.carried = {
+        is_due = self._progress.carried is None and self._progress.has_gradients
+        if self._hooks and (is_due or self._progress.carried is self._too_early):
+            self._kept = self._progress.carried = {
                 at: p.grad.detach().to("cpu", copy=True)
                 for at, p in enumerate(self._summed)
                 if p.grad is not None and has_gradient(p)
             }
+
+    def look_again(self) -> None:
+        """No pass has begun after all."""
+        self._too_early = self._kept
 
     def gradients(self) -> dict[Tensor, Tensor]:
         kept = ((self._summed[at], each) for at, each in (self._progress.carried or {}).items())

@@ -6,7 +6,8 @@ same, and so would what a GAN's generator leaves in the critic's `.grad`.
 
 import logging
 import math
-from collections.abc import Iterable
+import weakref
+from collections.abc import Iterable, Iterator
 
 from torch import Tensor
 from torch.optim import Optimizer
@@ -21,9 +22,11 @@ _RECENT_STEPS = 32
 
 class Discards:
     def __init__(self) -> None:
-        self._filled: Iterable[Tensor] = ()
+        self._filled: list[Tensor] = []
         """The parameters that the last step gave a gradient, until the next pass has begun."""
-        self._step = 0
+        self._optimizers: weakref.WeakKeyDictionary[Optimizer, int] = weakref.WeakKeyDictionary()
+        """The last step that each has applied."""
+        self._step = -1
         self._earlier = self._latest = -math.inf
         """The last two steps that were thrown away."""
         self._has_warned = False
@@ -31,15 +34,25 @@ class Discards:
     def note_step(self, number: int, filled: Iterable[Tensor]) -> None:
         self._step, self._filled = number, [*filled]
 
-    def note_gradient(self, leaf: Tensor, not_called: Iterable[Optimizer], ring: Ring) -> None:
+    def note_update(self, optimizer: Optimizer, *_: object) -> None:
+        """Before and after it. A framework calls it even if a hook has cleared the gradients."""
+        if any(p.grad is not None for p in _parameters(optimizer)):
+            self._optimizers[optimizer] = self._step
+
+    def note_gradient(self, leaf: Tensor, ring: Ring) -> None:
         """At a pass's first, any other `.grad` that is left is still the last step's."""
-        filled, self._filled = self._filled, ()
-        for optimizer in not_called if filled else ():
-            own = {p for group in optimizer.param_groups for p in group["params"]}
-            others = [p for p in filled if p in own and p is not leaf]
-            if others and not any(map(_is_kept, others)):
-                self._earlier, self._latest = self._latest, self._step
-                return ring._note_unwanted(self._step)
+        filled, self._filled = self._filled, []
+        idle = [each for each, step in self._optimizers.items() if filled and step != self._step]
+        if not idle:
+            return
+        applied = {p for each in self._optimizers if each not in idle for p in _parameters(each)}
+        unapplied = {*filled} - applied - {leaf}
+        parts = ([p for p in _parameters(each) if p in unapplied] for each in idle)
+        if any(part and not any(map(_is_kept, part)) for part in parts):
+            self._earlier, self._latest = self._latest, self._step
+            # A chunk's residual is dropped whole, so none of it may be wanted.
+            if applied.isdisjoint(filled) and not any(map(_is_kept, unapplied)):
+                ring._note_unwanted(self._step, self._step <= self._earlier + _RECENT_STEPS)
 
     def request_flush(self, ring: Ring) -> None:
         """While it keeps happening, nothing may be put off at all."""
@@ -55,6 +68,10 @@ class Discards:
                 "generator's pass",
                 ring.name,
             )
+
+
+def _parameters(optimizer: Optimizer) -> Iterator[Tensor]:
+    return (parameter for group in optimizer.param_groups for parameter in group["params"])
 
 
 def _is_kept(parameter: Tensor) -> bool:

@@ -28,7 +28,7 @@ from ringsum.torch.overflows import note_overflow
 from ringsum.torch.private import GradBucket
 from ringsum.torch.progress import has_gradient
 from ringsum.torch.support import Unsupported
-from ringsum.torch.updates import after_any_update
+from ringsum.torch.updates import after_any_update, before_any_update
 from ringsum.torch.widths import choose_bits, choose_tuning, watch_optimizers, widths_of
 from ringsum.torch.writing import writer_of
 
@@ -89,6 +89,8 @@ class HookState:
         self._update = _Update(parameters.values())
         weakref.finalize(self, after_any_update.add(self._update.note).remove)
         self._discards, note = Discards(), partial(_note_gradient, weakref.ref(self))
+        for hooks in before_any_update, after_any_update:
+            weakref.finalize(self, hooks.add(self._discards.note_update).remove)
         for parameter in parameters.values():
             weakref.finalize(self, parameter.register_post_accumulate_grad_hook(note).remove)
         self.ringsum_state = RingsumState(self.ring, model.module, None, self._update.is_due)
@@ -166,7 +168,6 @@ class HookState:
         if isinstance(outcome, Step):
             averages = self._exchange.averages(outcome, self._loss_scale)
             self._discards.note_step(outcome.number, averages)
-            self._update.not_called = weakref.WeakSet(self._update.optimizers)
             for first, buffer, future in self._buckets:
                 future.set_result(averages[first] if buffer.is_sparse else buffer)
         else:
@@ -184,15 +185,11 @@ class _Update:
 
     def __init__(self, parameters: Iterable[Tensor]) -> None:
         self.has_gradients = False
-        self.optimizers, self.not_called = (weakref.WeakSet[Optimizer]() for _ in range(2))
-        """Those that have ever updated the model, and those that have not since the last step."""
         self._parameters = set(parameters)
 
     def note(self, optimizer: Optimizer) -> None:
         if any(p in self._parameters for group in optimizer.param_groups for p in group["params"]):
             self.has_gradients = False
-            self.optimizers.add(optimizer)
-            self.not_called.discard(optimizer)
 
     def is_due(self) -> bool:
         return self.has_gradients and any(map(has_gradient, self._parameters))
@@ -201,7 +198,7 @@ class _Update:
 @torch.compiler.disable
 def _note_gradient(state: "weakref.ref[HookState]", leaf: Tensor) -> None:
     if (alive := state()) is not None:
-        alive._discards.note_gradient(leaf, alive._update.not_called, alive.ring)
+        alive._discards.note_gradient(leaf, alive.ring)
 
 
 def ddp_hook(state: HookState, bucket: GradBucket) -> Future[Tensor]:

@@ -205,6 +205,8 @@ class DataParallel(nn.Module):
                 *self._progress.attach(),
                 *(p.register_post_accumulate_grad_hook(self._on_gradient) for p in self._summed),
                 *(each.register_step_pre_hook(self._guard.before_update) for each in optimizers),
+                *(each.register_step_pre_hook(self._discards.note_update) for each in optimizers),
+                *(each.register_step_post_hook(self._discards.note_update) for each in optimizers),
                 *(each.register_step_post_hook(self._after_update) for each in optimizers),
             ]
         except BaseException:
@@ -372,6 +374,8 @@ class DataParallel(nn.Module):
             self._load_again()
             self._deliver(outcome, self._replica.fingerprint())
             self._is_idle = self._listener is not None  # Until the Loader gives the next batch.
+        else:
+            self._carrying.look_again()
         return outcome is not None
 
     def close(self) -> None:
@@ -621,7 +625,7 @@ class DataParallel(nn.Module):
     def _on_gradient(self, leaf: Tensor) -> None:
         only_accumulates = not (self._forward_syncs and self.require_backward_grad_sync)
         self._repeats.note_gradient(leaf, only_accumulates)
-        self._discards.note_gradient(leaf, self._progress.yet_to_update, self.ring)
+        self._discards.note_gradient(leaf, self.ring)
         if only_accumulates:
             self._guard.objection = NOT_SYNCHRONIZED
             return

@@ -6,7 +6,9 @@ is made again by the same seed. It must give the same batches, wherever the samp
 It must also leave the same values behind, since a count may tell only after many passes.
 """
 
+import array
 import copy
+import copyreg
 import inspect
 import logging
 import time
@@ -32,7 +34,10 @@ _SEEDS = 16
 """That are tried before a list is taken to move by itself. A short one may by chance."""
 _MOST_HOLDERS, _MOST_VALUES, _DEPTH = 1000, 30_000, 6
 """A sampler may refer to a whole dataset. Beyond these, only its batches show its state."""
-_ROWS, _ARRAYS = (list, tuple, range, deque, set, frozenset), (torch.Tensor, np.ndarray)
+_ROWS, _ARRAYS = (
+    (list, tuple, range, deque, set, frozenset, array.array),
+    (torch.Tensor, np.ndarray),
+)
 _CELL = "cell_contents"
 _PLAIN = (Number, str, bytes, np.generic, type(None))
 
@@ -182,7 +187,8 @@ def _values(thing: Any, depth: int = _DEPTH) -> Iterator[Any]:
     elif _is_array(thing):
         yield len(flat := thing.reshape(-1))
         for at in range(0, len(flat), _MOST_VALUES):
-            yield from (x for x in flat[at : at + _MOST_VALUES].tolist() if isinstance(x, _PLAIN))
+            for each in flat[at : at + _MOST_VALUES].tolist():
+                yield from (each,) if isinstance(each, _PLAIN) else _values(each, max(0, depth - 1))
     elif depth and isinstance(thing, (dict, *_ROWS)):
         yield len(thing)
         for each in thing.items() if isinstance(thing, dict) else thing:
@@ -194,6 +200,8 @@ def _values(thing: Any, depth: int = _DEPTH) -> Iterator[Any]:
         yield repr(thing)
     elif depth and _is_holder(thing):
         yield from _values(vars(thing), depth - 1)
+    elif depth and (slots := copyreg._slotnames(type(thing))):  # type: ignore[attr-defined]
+        yield from _values([getattr(thing, name, None) for name in slots], depth - 1)
 
 
 def _is_array(thing: Any) -> bool:
@@ -204,7 +212,7 @@ def _is_array(thing: Any) -> bool:
 
 def _containers(thing: Any, depth: int = _DEPTH) -> Iterator[Any]:
     """Those in it that could be shuffled in place, or be given a shuffled copy."""
-    if isinstance(thing, list | deque | dict) or _is_array(thing):
+    if isinstance(thing, list | deque | dict | array.array) or _is_array(thing):
         yield thing
     if depth and isinstance(thing, list | tuple | deque | dict):
         for each in thing.values() if isinstance(thing, dict) else thing:
@@ -218,7 +226,9 @@ def _copy(container: Any) -> Any:
 
 
 def _refill(container: Any, content: Any) -> None:
-    if not _is_array(container):
+    if isinstance(container, array.array):
+        container[:] = content
+    elif not _is_array(container):
         container.clear()
         (container.update if isinstance(container, dict) else container.extend)(content)
     elif repr([*_values(container)]) != repr([*_values(content)]):  # It may be a mapped file.

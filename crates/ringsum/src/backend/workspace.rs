@@ -4,7 +4,6 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use ringsum_codec::{Cause, Codec, Encode, Layout, Measure, Message, Sink, Source};
@@ -115,8 +114,8 @@ pub struct Workspace {
     delivers: bool,
     /// The rounds since the last step that were refused for an overflow.
     overflows: u32,
-    /// The step after one that the caller has thrown away.
-    pub drops_in: AtomicU64,
+    /// The last step that the caller has thrown away, and whether it had just done so before.
+    pub unwanted: parking_lot::Mutex<Option<(u64, bool)>>,
     /// How many may decode a step that is replayed.
     pub threads: usize,
 }
@@ -138,7 +137,7 @@ impl Workspace {
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
             overflows: 0,
-            drops_in: AtomicU64::new(u64::MAX),
+            unwanted: Default::default(),
             threads: 1,
         })
     }
@@ -163,9 +162,13 @@ impl Workspace {
                  commits; the gradients have diverged",
             );
         }
+        let (_, is_again) = self.unwanted.lock().filter(|(unwanted, _)| unwanted + 1 == step)?;
         let layout = self.codec.layout();
-        let is_unwanted = step == self.drops_in.load(Relaxed)
-            && layout.tensors_in(chunk.blocks.clone()).any(|it| layout.flush_bits(it).is_some())
+        let is_flushed = |tensor| match is_again {
+            true => layout.flush_bits(tensor).is_some(),
+            false => self.codec.follows_spike(tensor),
+        };
+        let is_unwanted = layout.tensors_in(chunk.blocks.clone()).any(is_flushed)
             && residual.iter().any(|&value| value != 0.0);
         is_unwanted.then_some("is dropped, since it is left from a step that the script skipped")
     }

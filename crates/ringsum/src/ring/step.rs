@@ -65,10 +65,11 @@ impl Ring {
         self.node.state.lock().worker.request_flush(step);
     }
 
-    /// The caller has thrown this step's sums away. If the next one flushes a tensor, as it does
-    /// after a spike, our residual for that is written off and not delivered.
-    pub fn note_unwanted(&self, step: u64) {
-        self.node.workspace.read().drops_in.store(step + 1, std::sync::atomic::Ordering::Relaxed);
+    /// The caller has thrown this step's sums away. If they were a spike, our residual is written
+    /// off and not delivered. A spike that lasts is not seen as one, so if this `is_again`, any flush
+    /// will do.
+    pub fn note_unwanted(&self, step: u64, is_again: bool) {
+        *self.node.workspace.read().unwanted.lock() = Some((step, is_again));
     }
 
     /// Makes this round a refusal on every member. `reason` follows "tensor T of worker W".

@@ -11,3 +11,5 @@
 **Test.** `test_a_doubted_view_of_another_run_does_not_clear_a_run_to_save`, with `test_with_no_store_a_run_replaces_its_own_saves_and_waits_at_others`. The finder's script is OK.
 
 **Cost.** After etcd has come back with an earlier run's view, such a save waits until the ring has put its own back. What is given up for a replaced run with no store is given up here too.
+
+**Attacked.** By reading only, which found nothing. A doubted view of this run, or of none, still clears the save, as before.

@@ -12,3 +12,6 @@ Two of four that stalled together, and saved by their clocks, did the same.
 **Test.** `test_a_worker_that_the_job_has_passed_replaces_no_later_save`. The finder's script is OK.
 
 **Cost.** Such a save raises `SaveFailed`, even under a name that is free.
+
+**Attacked.** It refused no save that all had called after a NaN, or after an interrupt between steps. **A late replica still saved step 15 over step 20**, if its script had asked
+`is_leader` earlier in that step, since a replica remembers its first answer about a round. Without that question it raised.

@@ -14,3 +14,5 @@ A forked child, and a Trainer that has not begun to train, take no draft.
 **Test.** `test_a_lone_save_that_freezes_before_its_rename_spoils_no_file_of_the_next_run`, and `test_of_two_runs_the_new_ones_lone_save_stays_whichever_freezes`, which has two jobs of real processes and stands in for the old one's store.
 
 **Cost.** One more listing of the folder. If two unrelated jobs save to one path at the same moment, one of them raises, where one used to overwrite the other.
+
+**Attacked.** Only for needless refusals: `save_model()`, `save_pretrained` and `accelerator.save()` all went on in three runs that followed one another in the same folders. No writer was frozen.

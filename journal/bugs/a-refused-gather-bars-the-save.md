@@ -9,3 +9,5 @@
 **Fix.** The refusal is an answer like any other. It takes its place, enters the set-up's log, and is raised last.
 
 **Test.** `test_other_calls_may_follow_a_gather_that_was_too_large`. The finder's script is OK.
+
+**Attacked.** On real processes a small gather, a step and seven saves followed a refused gather, in three jobs. A restart that recalls a refusal was not tried.

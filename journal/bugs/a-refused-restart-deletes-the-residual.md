@@ -11,3 +11,5 @@
 **Test.** `test_a_restart_that_is_refused_leaves_the_residual_to_the_next`. The finder's script is OK.
 
 **Cost.** After a change of model, the old files and the new both take room until the worker is admitted. If there is none, the old are used in place, as before. A worker that is killed just then leaves its draft behind.
+
+**Attacked.** By reading only, which found nothing.

@@ -16,3 +16,5 @@ If no other is left the save raises `SaveFailed`. A last save after the loop, or
 
 **Open.** The restart could pass over the save, and make it when it comes to the job's turn. But a loop that begins at the job's epoch never comes to that count, and the save would then be missing with no sign.
 It was not built (`test_a_restart_takes_a_save_over_once_it_comes_to_the_jobs_epoch`).
+
+**Attacked.** By reading only. A restart that lags has no vote on what to remove, but counts among the voters, so in a job of two that save removes nothing. No file is lost by that.

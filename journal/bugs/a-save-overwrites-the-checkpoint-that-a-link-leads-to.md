@@ -17,3 +17,6 @@ says only whether a link was followed. There it also raises if the save was move
 
 **Open.** A file with no mark is overwritten, as by `torch.save`. It looks just like the old model on a volume, which the user wants replaced
 (`test_a_save_spares_a_file_of_the_scripts_own_that_its_name_leads_to`). `accelerator.save()`, `save_model()` and `save_pretrained` follow every link, as they do under DDP.
+
+**Attacked.** Links to files and folders, on the same file system and another, were followed through resumes, plainly and under Accelerate. **The fix has a new fault.** A file that is saved below a linked folder is marked
+with the launch's own path. A later launch in another folder, with the same link, takes the whole folder for another's. On the same file system it replaces the link in silence, and the store keeps the old model. On another it raises.

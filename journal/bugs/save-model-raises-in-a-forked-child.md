@@ -11,3 +11,5 @@
 **Test.** `test_accelerate_saves_a_model_in_a_forked_process` and `test_a_slow_childs_model_replaces_no_later_one_though_rank_0_is_lost`.
 
 **Cost.** The workers know nothing of a child's save. Nobody takes it over, it is not the job's result, and it cannot ask the store whether its run has been replaced.
+
+**Attacked.** By reading only, which found nothing.

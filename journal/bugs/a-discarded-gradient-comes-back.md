@@ -32,3 +32,13 @@ A worker that is skipped or evicted in the step after a spike still delivers its
 ## Cost
 
 Such a GAN sends float32, about 15 times the bytes, and its history covers fewer steps. So do LBFGS and SAM, and any script for 32 steps after it has skipped two. A skipped spike loses about one ordinary step's gradient, and changes the view.
+
+## Attacked
+
+A skipped spike stayed out under `no_sync()`, a scaler with an overflow, the hook with bucket views, replicas (whole, ZeRO and HSDP), a kill, a pause and a frozen store.
+With the store frozen to the job's end, `write_offs` never listed the drop. Four things broke, with no fault, and the first three were not so before this fix.
+
+- With two optimizers that update the same weights one after the other, the idle one made every step pass for thrown away: one write-off, and float32 for good.
+- When one optimizer skipped a step, 75% of a spike that another had applied was dropped.
+- A skipped step that was no spike had all residuals dropped, if the next was a requested flush.
+- A spike that is skipped by `zero_grad()` before `step()`, as in a hook of Lightning's, still came back.

@@ -23,3 +23,6 @@ Under Accelerate on two processes, a cycle and a helper's float were refused at 
 
 **What it cannot see**, by reading. State that changes no batch within those passes and that cannot be read either, as in a file, an iterator or a generator's frame. A list that one pass both rotates and shuffles in part.
 A sampler whose passes share few samples is [not seen to be in step](sampler-counts-its-own-epochs.md), and so is neither checked nor drawn in a child.
+
+**Attacked.** The twelve tests of a refusal fail on the code before. Of 27 samplers in usual styles, 20 passed the check. Three that only shuffle in place, and used to run, were refused under Accelerate:
+a list of objects with `__slots__`, a NumPy array of objects, and a record array. The check also refuses an `array.array`, a list made in the first pass, and a list of samplers of which one has its own generator. It raises on a helper whose `__dict__` has a key that is no string.

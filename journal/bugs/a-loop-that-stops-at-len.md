@@ -17,3 +17,5 @@ They are not postponed, since such a script would never catch up with them.
 **Open.** Outside `epochs()` there is only a warning, and `test_a_loop_that_stops_at_the_loaders_len_outside_epochs_loses_no_epoch` is expected to fail. Three fixes were weighed, and none was built.
 To end the epoch when the next loop begins would lose samples in `while model.step < n` and add an epoch in `while loader.epoch < n`, which are right today and look the same. An error
 would end those at their first fault. To run on into the next epoch, as under Lightning, would move the epoch's end away from the script's, on which a resume relies.
+
+**Attacked.** The finder's script now has its 32 untrained samples in `lost`, as 8 batches, and logged. The test's two cases with a fault fail on the code before.

@@ -14,3 +14,6 @@ A joiner is given it with the model. It is also what is left when a short step's
 
 **Cost.** In each step that carries a gradient over, a copy of it in the host's memory, 4.8 GB for the reference job, and as much more in a joiner's copy. A script that has once left a step
 unapplied keeps a second hook on each parameter. Others pay nothing. A sharded replica is not covered: it has no `Loader`, and so no void step.
+
+**Attacked.** It held through restarts, a pause and a copy. Two things broke, each when a kill made a step void. `model.replay()` kept a skipped gradient that the script
+cleared just afterwards, and the void step applied it, which was not so before this fix. And with two optimizers, of which only one accumulates, that one's gradient was still wiped.

@@ -12,3 +12,5 @@ epoch 3. Rank 1 began another, and waited for a quorum that never came.
 **Test.** `test_a_restart_knows_of_a_stop_that_lightnings_min_epochs_has_put_off`, in `tests/pytorch/test_framework_state.py`.
 
 **Cost.** None.
+
+**Attacked.** It held in the finder's script, with 2 and 3 batches to a step, and with slow validations and no history, through a kill and a pause.

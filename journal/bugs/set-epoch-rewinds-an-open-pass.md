@@ -17,3 +17,6 @@ To open every such pass again was tried first. It would read a whole stream in e
 
 **What it cannot see**, by reading. A rewound sampler or stream that begins otherwise each time, and a stream that is just then being read up to its place. Outside Lightning and Trainer
 nothing undoes a `set_epoch` with another number, or inside the loop, that the script makes in mid-pass.
+
+**Attacked.** Loops that set the epoch again after every batch or every third trained on each sample once an epoch, with a queue or a stream, with loading processes, and through a kill.
+The tests fail on the code before. A stream that fills one tensor again for each batch repeats some samples and misses others, with `lost` at 0, as it did before this fix.

@@ -11,3 +11,5 @@
 **Test.** `test_speechbrains_mean_loss_leaves_spare_batches_out`, in `tests/pytorch/test_framework_state.py`.
 
 **Cost.** None. As under DDP, the mean is of this worker's own batches.
+
+**Attacked.** It held in the finder's script, and with accumulation through a pause.

@@ -12,3 +12,5 @@
 **Test.** `test_a_death_does_not_skew_speechbrains_statistics_of_features`, in `tests/pytorch/test_framework_state.py`.
 
 **Cost.** The statistics differ from DDP's in their last bits. A batch makes one collective in place of three. A release that lacks that function keeps its own sums.
+
+**Attacked.** With no fault, three workers had the data's mean and deviation to six digits. After a pause they agreed, had counted 3,020 frames for 3,000, and were within 0.1%.

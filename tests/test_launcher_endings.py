@@ -213,3 +213,13 @@ def test_a_preemption_spares_a_data_loaders_processes_while_their_script_saves(t
         launcher.terminate()
         assert launcher.wait(120) == 128 + signal.SIGTERM
     assert (tmp_path / "saved").exists()
+
+
+@pytest.mark.parametrize("name", ["USR1", "USR2"])
+def test_a_schedulers_warning_reaches_the_script_that_handles_it_and_kills_nothing(tmp_path, name):
+    inner = f"trap 'touch saved; exit' {name}; touch ready; while :; do sleep 0.1; done"
+    with launch(tmp_path, f'sh -c "{inner}"; touch done', "-n1") as launcher:
+        wait_for(tmp_path / "ready", launcher)
+        launcher.send_signal(getattr(signal, f"SIG{name}"))
+        assert launcher.wait(120) == 0
+    assert (tmp_path / "saved").exists() and (tmp_path / "done").exists()

@@ -54,6 +54,8 @@ def run(
         for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
             if signal.getsignal(number) is not signal.SIG_IGN:
                 signal.signal(number, pass_on)
+        for number in (signal.SIGUSR1, signal.SIGUSR2):  # A scheduler's warning of a time limit.
+            signal.signal(number, lambda number, _: fleet.warn(number))
         fleet.start()
         local_jobs.publish(fleet)
         code = fleet.wait(restarts, keeps_store=True)

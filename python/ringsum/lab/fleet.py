@@ -99,6 +99,11 @@ class Fleet:
         for worker in self.workers.values():
             worker.ask_to_stop()
 
+    def warn(self, number: int) -> None:
+        """Sends a signal to the workers' processes that handle it. It takes no lock either."""
+        for worker in self.workers.values():
+            worker.warn(number)
+
     def wait(self, restarts: int = 0, *, keeps_store: bool = False) -> int:
         """Waits for all the workers, starting each one that fails again up to `restarts` times.
 

@@ -13,7 +13,7 @@ from contextlib import suppress
 
 def main(directory: str) -> None:
     # Slurm and systemd signal every process of a job, and kill the launcher some time later.
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2):
         signal.signal(number, signal.SIG_IGN)
     groups = set()
     for line in sys.stdin:

@@ -73,6 +73,10 @@ class Process:
             self._child.ask_to_stop()
         self.resume()
 
+    def warn(self, number: int) -> None:
+        if self._child:
+            self._child.warn(number)
+
     def pause(self) -> None:
         self.signal(signal.SIGSTOP)
 

@@ -55,6 +55,15 @@ class Child:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGTERM)
 
+    def warn(self, number: int) -> None:
+        """Any other process would die of it, such as a shell in front of the script."""
+        names = _names_in_group(self.popen.pid) if self.popen.returncode is None else {}
+        for pid in (pid for pid, name in names.items() if name != _LOADER):
+            with suppress(OSError):
+                status = Path(f"/proc/{pid}/status").read_bytes()
+                if int(status.rpartition(b"SigCgt:")[2].split()[0], 16) >> (number - 1) & 1:
+                    os.kill(pid, number)
+
 
 def _names_in_group(group: int) -> dict[int, str]:
     names = {}

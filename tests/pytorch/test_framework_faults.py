@@ -144,6 +144,10 @@ def test_trainer_says_what_to_do_about_huge_logits_and_an_epoch_that_is_cut_shor
     run(1, "trainer_refusals.py", tmp_path)
 
 
+def test_trainer_refuses_fsdp_on_a_cpu_too(tmp_path):
+    run(1, "trainer_with_fsdp.py", tmp_path)
+
+
 def test_a_recipe_skips_a_nan_and_sees_its_checkpoints_whole_on_every_worker(tmp_path):
     run(2, "speechbrain_habits.py", tmp_path)
 

@@ -829,6 +829,8 @@ def _check_arguments(args: transformers.TrainingArguments) -> None:
         if option.init and value and value != option.default and not _KNOWN_OPTIONS.fullmatch(name):
             why = _WAYS_ROUND.get(name, "ringsum does not know that it is safe")
             raise Unsupported(f"leave {name} off: {why}")
+    if getattr(args, "fsdp", None):  # On a CPU, Accelerate shows no sign of it.
+        raise Unsupported("leave fsdp off: ringsum needs the whole model in every worker")
     if "lomo" in args.optim or "layerwise" in args.optim:
         raise Unsupported("this optim steps inside the backward pass, before the sum; take another")
     if args.n_gpu > 1:

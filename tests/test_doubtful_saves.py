@@ -62,6 +62,25 @@ def test_a_job_whose_last_save_of_its_result_failed_has_not_succeeded(job, tmp_p
     assert [isinstance(each, Unfinished) for each in errors] == [then == "nothing"] * 3
 
 
+def test_a_worker_that_missed_a_failed_save_of_the_result_does_not_vouch_for_it(job, tmp_path):
+    rings, groups = start(job, min_workers=2, straggler_wait=0.1)
+
+    def save(group, write):
+        group.save(write, tmp_path / "final", is_result=True)
+
+    def step(ring):
+        return ring.allreduce(gradient(ring.shapes, 0))
+
+    job.each(groups, lambda group: save(group, file_of("1")))
+    for _ in range(2):
+        job.each(rings[:2], step)
+    assert all(job.errors(groups[:2], lambda group: save(group, refuse(errno.ENOSPC))))
+    while rings[2].next_step < rings[0].next_step:
+        [*rings[2].catch_up()]
+    errors = job.errors(groups, lambda group: group.finish())
+    assert all(isinstance(each, Unfinished) for each in errors), errors
+
+
 class Killed(BaseException):
     pass
 

@@ -17,3 +17,7 @@ Seen once each, on a machine that was far overloaded:
 Leads of the testers, from reading. None has been run:
 
 - A lone tool in a worker's environment waits and raises at a deletion if the store has lost word of the starts.
+
+Seen while [another bug](a-loop-repeats-a-sum-after-an-aborted-step.md) was traced, and not run by itself:
+
+- A new collective, as in the handler of `StepAborted`, may leave out a caller that had already entered that step. All callers get the same answer, and log who is missing.

@@ -15,7 +15,7 @@ import traceback
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
@@ -95,6 +95,18 @@ class _Place:
     """Whether the script is still in that validation."""
 
 
+@dataclass
+class _Turn:
+    """The calls since the last step, which the script makes again if it gives the next one up."""
+
+    round: int = -1
+    tries: int = 0
+    """The ring's count of attempts at a step, as of those calls."""
+    places: dict[int, _Place] = field(default_factory=dict)
+    """Of the first call from each site."""
+    given: dict[tuple[int, int], tuple[str, bytes]] = field(default_factory=dict)
+
+
 def _repeatable(
     method: "Callable[Concatenate[Collectives, P], T]",
 ) -> "Callable[Concatenate[Collectives, P], T]":
@@ -120,6 +132,7 @@ def _repeatable(
             )
         is_save = method.__name__ == "save"
         self._end_interrupted_save((args[1:] or [kwargs.get("path")])[0] if is_save else None)
+        self._follow_a_retry()
         before = self._locate(), self._set_up.cursor
         try:
             return method(self, *args, **kwargs)
@@ -169,6 +182,8 @@ class Collectives:
         self._has_result = False
         self._has_lost_result = False
         """The last save of the result failed, so whatever an earlier one left is stale."""
+        self._result_in: int | None = None
+        """The `saved_in` of `ending.Word`."""
         self._absence: str | None = None
         self._damage: str | None = None
         self._unseen: tuple[int, str] | None = None
@@ -186,6 +201,7 @@ class Collectives:
         self._astray: str | None = None
         self._given: dict[tuple[int, int], tuple[str, bytes]] = {}
         """The kind and a digest of its latest contributions, by round and index."""
+        self._turn = _Turn()
         self._interrupted: tuple[int, str, Callable[[], None]] | None = None
         """A save's round and path, and what makes the rest of its calls."""
         self._known: set[str] = set()
@@ -425,10 +441,12 @@ class Collectives:
         self._place = replace(self._place, holders=frozenset(), recounts=())
         if is_result:
             self._has_result, self._has_lost_result = False, True
+            self._result_in = self._place.round
 
         def on_saved(saved: Saved) -> None:
             if is_result:
                 self._has_result, self._has_lost_result = bool(saved.writer), False
+                self._result_in = self._result_in if saved.writer else None
 
         self._set_up.note_saves([] if merge else [os.fspath(path)])
         site = _call_site()
@@ -445,7 +463,7 @@ class Collectives:
 
     def declare_result(self) -> None:
         """Says that the job's result is safe, so that it succeeds whatever becomes of rank 0."""
-        self._has_result, self._has_lost_result = True, False
+        self._has_result, self._has_lost_result, self._result_in = True, False, None
 
     @_repeatable
     def barrier(self, timeout: float | None = None) -> tuple[str, ...]:
@@ -549,6 +567,23 @@ class Collectives:
             )
         return answer.parts
 
+    def _follow_a_retry(self) -> None:
+        """After a step that raised, a call from the lines of an earlier one is that call again.
+
+        Other workers may not have seen the step raise, and then make no second call.
+        """
+        place, ring = self._locate(), self._set_up.ring
+        if self._is_pinned or not isinstance(ring, Ring) or place.is_copy or place.index is None:
+            return
+        if self._turn.round != place.round:
+            self._turn = _Turn(place.round, ring._tries)
+        turn, site = self._turn, _call_site()
+        if turn.tries == ring._tries or ring._is_in_call:
+            turn.places.setdefault(site, place)
+        elif (first := turn.places.get(site)) is not None:
+            self._place = replace(place, index=first.index, since_top=first.since_top)
+            self._given, turn.tries = dict(turn.given), ring._tries
+
     def _note_values(self, data: bytes, kind: str) -> None:
         """The first contribution in a place stands, even if an exception then ends its call."""
         place = self._place
@@ -557,10 +592,13 @@ class Collectives:
         key, ours = (place.round - place.back, place.index), (kind, hashlib.sha256(data).digest())
         self._given = {later: given for later, given in self._given.items() if later >= key}
         first = self._given.setdefault(key, ours)
+        if self._turn.round == place.round:
+            self._turn.given[key] = first
         if first[0] == kind and first != ours:
             raise CallMismatch(
                 f"{self.name} called a {kind} in place of one that an exception ended, and would "
-                "be given that one's answer. Make the same call again, with the same values"
+                "be given that one's answer. Make the same call again, with the same values. If a "
+                "step raised, call that again, and not the collectives before it"
             )
 
     def _check_holders(self, kind: str, answer: Answer) -> None:
@@ -721,7 +759,7 @@ class Collectives:
         return [work()]
 
     def _start(self) -> None:
-        self._place, self._given = _Place(), {}
+        self._place, self._given, self._turn = _Place(), {}, _Turn()
         self._locate()
         if self._set_up.ring is not None:
             self._known.update(self._set_up.ring.members)
@@ -773,10 +811,8 @@ class Collectives:
         absence = "saw a save of the result fail" if self._has_lost_result else self._absence
         ring = self._set_up.ring
         copied_at = None if ring is None else ring._core.collective_place()[1]
-        is_rank_0 = self._is_rank_0()
-        return ending.Word(
-            self._has_result, is_rank_0, absence, self._damage, copied_at, self._unseen
-        )
+        facts = absence, self._damage, copied_at, self._unseen, self._result_in
+        return ending.Word(self._has_result, self._is_rank_0(), *facts)
 
     def _is_first(self) -> bool:
         """Whether this worker leads a job that has no faults."""

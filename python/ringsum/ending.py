@@ -52,6 +52,8 @@ class Word(NamedTuple):
     """The round of its last copy of the model. It may have missed any line up to there."""
     unseen: tuple[int, str] | None = None
     """The round and path of the first file that it left to rank 0, which then missed a step."""
+    saved_in: int | None = None
+    """The round of its last save of the result, unless the script has declared one since."""
 
 
 def _objection(words: Mapping[str, Word]) -> tuple[str, str] | None:
@@ -63,7 +65,9 @@ def _objection(words: Mapping[str, Word]) -> tuple[str, str] | None:
         for word in words.values() if first.is_rank_0 else ():
             if word.unseen and word.unseen[0] <= (first.copied_at or -1):
                 return name, f"rank 0 has missed steps, and may not have saved {word.unseen[1]}"
-    if any(word.has_result for word in words.values()):
+    # A worker that was away may have missed a later save of the result, which failed.
+    latest = max(word.saved_in or 0 for word in words.values())
+    if any(word.has_result and word.saved_in in (None, latest) for word in words.values()):
         return None
     unsaved = "so the job's result may not have been saved. Resume from the last checkpoint"
     for name, word in words.items():

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ringsum import _core
+from ringsum.errors import JoinError
 from ringsum.keeping import keeper
 from ringsum.options import Options
 from ringsum.ring import Ring
@@ -22,6 +23,9 @@ if TYPE_CHECKING:
     from typing_extensions import Unpack
 
 logger = logging.getLogger("ringsum")
+
+_half_written: set[int] = set()
+"""The digests of states in which a `join` that raised has left a part of a copy."""
 
 
 def join(
@@ -81,11 +85,22 @@ def join(
     # `start` waits on a lock that an interrupt can break, and only the main thread is interrupted.
     relay = threading.Thread(target=_relay, args=(log, settings.name), daemon=True)
     _thread.start_new_thread(relay.start, ())
-    core = _core.Ring(config, access)
+    # `ringsum.torch`, which gives the divisor, watches over its model by itself.
+    watched = access if divisor is None else None
     try:
+        core = _core.Ring(config, access)
+    except BaseException:
+        if watched and watched.is_half_written and (digest := watched.digest()) is not None:
+            _half_written.add(digest)
+        raise
+    try:
+        if _half_written and watched and not core.has_copy() and watched.digest() in _half_written:
+            raise JoinError(
+                f"{settings.name} would start a new run from a state that is half overwritten, "
+                "since an earlier join() was interrupted while it loaded the job's. Restart this "
+                "worker, or set the state anew before you call join() again"
+            )
         keeper.note_join()
-        # `ringsum.torch`, which gives the divisor, watches over its model by itself.
-        watched = access if divisor is None else None
         return Ring(core, checked, settings, widths | dict.fromkeys(exact, 32), watched)
     except BaseException:
         # After Ctrl-C, the traceback would keep this worker alive, and its name from the retry.

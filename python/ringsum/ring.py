@@ -92,7 +92,7 @@ class Ring:
         self._growth = GrowthWatch(self.name)
         self._outliers = OutlierWatch(self.name)
         self._is_closed = False
-        self._wasted_gradients = 0
+        self._wasted_gradients = self._tries = 0
         self._pending: object | None = None
         self._calling, self._detaching = threading.Lock(), threading.RLock()
         self._pid = os.getpid()
@@ -121,6 +121,7 @@ class Ring:
             if self._core.unclaimed is None:
                 self._check_start()
                 self._sums.begin()
+                self._tries += 1
                 self._core.allreduce(arrays)
             if self._takes_a_copy():
                 self._sit_out()
@@ -589,6 +590,7 @@ class Pending:
                 if self._is_withdrawn:
                     self._hand_in_again(ring)
                 self._is_withdrawn = True
+                ring._tries += 1
                 ring._core.finish()
             if ring._takes_a_copy(has_abstained=not self._added):
                 self._added = {}

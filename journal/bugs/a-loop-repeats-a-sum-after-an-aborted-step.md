@@ -1,0 +1,15 @@
+# After `StepAborted`, a loop's `continue` made a second sum on only some workers
+
+**Fixed.** A tester suspected it from reading.
+
+**How it showed.** Four workers summed a count at the top of the loop. Two froze, and the step raised on the others, which went back to the top. Their second sum was 10, the first had been 40, and the weights differed at exit 0.
+
+**Cause.** A call is matched by its place since the last step. The second sum had a new place, which the frozen workers never came to.
+
+**Fix.** Once a step has been tried and has not ended, a call from the lines of an earlier one goes back to that one's place. It gets the same answer, or raises `CallMismatch` if its values differ.
+`BadInput` ends its step, and is not affected. Nor are the PyTorch wrappers, which try again by themselves.
+
+**Test.** `test_a_loop_that_goes_on_after_an_aborted_step_is_given_the_same_sums` and `test_a_sum_of_other_values_is_refused_after_an_aborted_step_but_not_after_bad_input`.
+The first case now gives 40 on all, also with a save and a barrier at the top.
+
+**Cost.** A loop that goes on with a new batch, and sums something of it before the step, raises. Outside the wrappers a collective walks the stack up to twice more, and keeps a digest until the next step.

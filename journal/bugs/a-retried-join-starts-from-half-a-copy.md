@@ -1,0 +1,13 @@
+# A `join` that was interrupted and retried started a new run from half a copy
+
+**Fixed.** A tester suspected it from reading.
+
+**How it showed.** Ctrl-C struck a restart's `join` in its copy, and the script called it again once the other worker had restarted too. The two began a new run with different weights, and exited 0.
+
+**Cause.** Only the first call knew that it had written into the script's arrays.
+
+**Fix.** That call leaves a digest of them. A later one that is given no copy, and finds the same digest, raises `JoinError`. Wrapping the same PyTorch module again raised already.
+
+**Test.** `test_a_join_that_is_retried_starts_no_run_from_half_a_copy`. The first case now raises.
+
+**Cost.** Such an interrupt takes one pass over the state to come out. A script that sets a part of its state anew is trusted to have set it all.

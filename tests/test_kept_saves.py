@@ -12,7 +12,7 @@ import pytest
 import ringsum
 from ringsum.switches import Switch
 from test_saving import contents, file_of, folder_of, start, visible
-from threaded_job import gradient
+from threaded_job import crash, gradient
 
 IMPORTS = "import os, shutil, sys, tempfile, ringsum; from pathlib import Path\n"
 NO_STORE = "ringsum://127.0.0.1:1"
@@ -267,6 +267,18 @@ def test_a_restart_deletes_no_save_that_only_some_members_have_heard_of(job, out
     groups[0].save(file_of("1"), out / "saved")
     for _ in range(4):
         assert "may not delete" in errors_of(job.coordinator.url, out, "os.remove('saved')")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the member has not heard of it")
+def test_a_restart_deletes_no_save_that_no_member_who_answers_has_heard_of(job, out):
+    """The writer is gone, and the other has yet to come to the save."""
+    rings, groups = start(job, 2, min_workers=1, straggler_wait=0.1)
+    for _ in range(2):
+        rings[0].allreduce(gradient(rings[0].shapes, 0))
+    groups[0].save(file_of("1"), out / "saved")
+    crash(rings[0])
+    errors_of(job.coordinator.url, out, "os.remove('saved')")
+    assert (out / "saved").exists()
 
 
 def test_a_restart_may_clear_a_checkpoint_deep_in_its_temporary_folder(job, out):

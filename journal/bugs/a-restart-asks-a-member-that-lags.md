@@ -13,3 +13,4 @@
 **Cost.** Eight answers in place of one, and 1 s more for each question while one of the eight is silent. The protocol is the same.
 
 **What is left.** All who answer may lag: the rest may be silent, or not among the eight. If a tenth of a large ring lags, the second has one chance in a hundred million. Under `ringsum run` the launcher has the names too.
+`test_a_restart_deletes_no_save_that_no_member_who_answers_has_heard_of` is expected to fail.

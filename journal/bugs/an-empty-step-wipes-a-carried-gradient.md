@@ -13,4 +13,7 @@ A joiner is given it with the model. It is also what is left when a short step's
 **Test.** `test_a_step_with_no_gradient_keeps_what_was_accumulated_without_no_sync` and `test_a_short_step_keeps_what_was_accumulated_without_no_sync`, in `tests/pytorch/test_framework_state.py`.
 
 **Cost.** In each step that carries a gradient over, a copy of it in the host's memory, 4.8 GB for the reference job, and as much more in a joiner's copy. A script that has once left a step
-unapplied keeps a second hook on each parameter. Others pay nothing. A sharded replica is not covered: it has no `Loader`, and so no void step.
+unapplied keeps a second hook on each parameter. Others pay nothing.
+
+**What is left.** A sharded replica is not covered. It has no `Loader`, and so no void step, but a step in which all give `weigh(0)` wipes what was carried. No fix has been tried: FSDP calls no hook
+before it adds to a shard, and a joiner would need each process's copy. `test_a_replicas_step_of_no_weight_keeps_what_was_accumulated[sharded]` is expected to fail.

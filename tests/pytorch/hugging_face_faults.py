@@ -610,6 +610,19 @@ def accelerate_saves_a_model_in_a_child():
     run(work, 1)
 
 
+def a_replaced_runs_child_saves():
+    def work():
+        accelerator, _, steps = accelerated()
+        next(steps)
+        Path("last").write_text("100")
+        ringsum.replaced._ask = lambda _: True
+        fork = multiprocessing.get_context("fork")
+        (child := fork.Process(None, accelerator.save, args=(1, "last"))).start()
+        child.join()
+
+    run(work, 1)
+
+
 def a_lone_save_freezes_after_the_stores_answer():
     """The next run begins just then, and saves step 100."""
 

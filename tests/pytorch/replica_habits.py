@@ -163,6 +163,20 @@ def a_step_that_fsdp_accumulates_has_one_weight():
     assert run(script, **PATIENT) == [0, 0]
 
 
+def a_step_of_no_weight_keeps_what_was_accumulated(layout):
+    def script(_):
+        model, _ = wrap(layout)
+        model(torch.randn(4, WIDTH)).sum().backward()
+        before = model.module[0].weight.grad.clone()
+        model.weigh(0)
+        model(torch.randn(4, WIDTH)).sum().backward()
+        after = model.module[0].weight.grad
+        if after is None or not torch.equal(after, before):
+            once("wiped")
+
+    assert run(script, **PATIENT) == [0, 0]
+
+
 def a_replay_drops_weights_that_were_being_gathered():
     def script(rank):
         model, optimizer = wrap("sharded")

@@ -106,3 +106,28 @@ def test_a_spike_that_a_numpy_script_skips_does_not_come_back(job):
 
     norms = job.each(job.found(3, {"w": (20_000,)}), train)[0]
     assert norms[21] < 3 * max(norms[:20])
+
+
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a block shares its noise")
+
+
+@pytest.mark.parametrize("bits", [pytest.param(None, marks=OPEN), 32])
+@pytest.mark.parametrize("kind", ["padding", "mask"])
+def test_a_weight_whose_gradient_is_zero_on_all_stays(job, wrap, kind, bits):  # noqa: F811
+    def train(rank):
+        random = torch.Generator().manual_seed(rank)
+        start = torch.randn(50, 96, generator=torch.Generator().manual_seed(9))
+        module = nn.Embedding.from_pretrained(start.clone(), False, 0 if is_padding else None)
+        if not is_padding:
+            module.weight.register_hook(lambda gradient: gradient * ~fixed)
+        optimizer = torch.optim.Adam(module.parameters())
+        model = wrap(module, optimizer, rank, 2, min_workers=2, bits=bits)
+        for _ in model.steps(5):
+            model(torch.randint(50, (64,), generator=random)).square().mean().backward()
+            optimizer.step()
+            optimizer.zero_grad()
+        return torch.equal(module.weight[fixed], start[fixed])
+
+    is_padding, places = kind == "padding", torch.arange(50 * 96).view(50, 96)
+    fixed = places < 96 if is_padding else places % 2 == 0
+    assert all(job.each(range(2), train))

@@ -129,3 +129,12 @@ def test_replicas_that_draw_the_same_whole_batches_by_chance_go_on():
 def test_a_restart_survives_an_unfinished_folder_that_it_loads_before_wrapping(run, tmp_path):
     run(tmp_path, "a_restart_loads_an_unfinished_folder_before_wrapping")
     assert (tmp_path / "went on").exists()
+
+
+NO_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="shards are not copied")
+
+
+@pytest.mark.parametrize("layout", ["whole", pytest.param("sharded", marks=NO_COPY)])
+def test_a_replicas_step_of_no_weight_keeps_what_was_accumulated(run, tmp_path, layout):
+    run(tmp_path, f"a_step_of_no_weight_keeps_what_was_accumulated {layout}")
+    assert not (tmp_path / "wiped").exists()

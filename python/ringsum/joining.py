@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ringsum import _core
+from ringsum.career import Career
 from ringsum.errors import JoinError
 from ringsum.keeping import keeper
 from ringsum.options import Options
@@ -85,6 +86,7 @@ def join(
     # `start` waits on a lock that an interrupt can break, and only the main thread is interrupted.
     relay = threading.Thread(target=_relay, args=(log, settings.name), daemon=True)
     _thread.start_new_thread(relay.start, ())
+    career = Career(settings, tensors)
     # `ringsum.torch`, which gives the divisor, watches over its model by itself.
     watched = access if divisor is None else None
     try:
@@ -100,6 +102,7 @@ def join(
                 "since an earlier join() was interrupted while it loaded the job's. Restart this "
                 "worker, or set the state anew before you call join() again"
             )
+        career.enter(core)
         keeper.note_join()
         return Ring(core, checked, settings, widths | dict.fromkeys(exact, 32), watched)
     except BaseException:

@@ -42,3 +42,5 @@ With the store frozen to the job's end, `write_offs` never listed the drop. Four
 - When one optimizer skipped a step, 75% of a spike that another had applied was dropped.
 - A skipped step that was no spike had all residuals dropped, if the next was a requested flush.
 - A spike that is skipped by `zero_grad()` before `step()`, as in a hook of Lightning's, still came back.
+
+Those three are fixed, and the tester's scripts are OK: `test_what_an_optimizer_has_applied_is_not_written_off`, and the case "cleared before the step".

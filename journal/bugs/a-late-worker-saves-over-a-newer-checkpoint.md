@@ -15,3 +15,5 @@ Two of four that stalled together, and saved by their clocks, did the same.
 
 **Attacked.** It refused no save that all had called after a NaN, or after an interrupt between steps. **A late replica still saved step 15 over step 20**, if its script had asked
 `is_leader` earlier in that step, since a replica remembers its first answer about a round. Without that question it raised.
+
+The replica's case is fixed, by asking the ring afresh, and the tester's script is OK: `test_a_worker_that_was_once_found_current_replaces_no_later_save`.

@@ -20,3 +20,5 @@ says only whether a link was followed. There it also raises if the save was move
 
 **Attacked.** Links to files and folders, on the same file system and another, were followed through resumes, plainly and under Accelerate. **The fix has a new fault.** A file that is saved below a linked folder is marked
 with the launch's own path. A later launch in another folder, with the same link, takes the whole folder for another's. On the same file system it replaces the link in silence, and the store keeps the old model. On another it raises.
+
+That is fixed. A file counts as the link's own if it was saved through a link of the same name. The tester's script is OK: `test_each_launch_may_have_its_own_link_to_one_volume`.

@@ -13,7 +13,13 @@ A joiner is given it with the model. It is also what is left when a short step's
 **Test.** `test_a_step_with_no_gradient_keeps_what_was_accumulated_without_no_sync` and `test_a_short_step_keeps_what_was_accumulated_without_no_sync`, in `tests/pytorch/test_framework_state.py`.
 
 **Cost.** In each step that carries a gradient over, a copy of it in the host's memory, 4.8 GB for the reference job, and as much more in a joiner's copy. A script that has once left a step
-unapplied keeps a second hook on each parameter. Others pay nothing. A sharded replica is not covered: it has no `Loader`, and so no void step.
+unapplied keeps a second hook on each parameter. Others pay nothing.
+
+**What is left.** A sharded replica is not covered. It has no `Loader`, and so no void step, but a step in which all give `weigh(0)` wipes what was carried. No fix has been tried: FSDP calls no hook
+before it adds to a shard, and a joiner would need each process's copy. `test_a_replicas_step_of_no_weight_keeps_what_was_accumulated[sharded]` is expected to fail.
 
 **Attacked.** It held through restarts, a pause and a copy. Two things broke, each when a kill made a step void. `model.replay()` kept a skipped gradient that the script
 cleared just afterwards, and the void step applied it, which was not so before this fix. And with two optimizers, of which only one accumulates, that one's gradient was still wiped.
+
+The first is fixed: if nothing is replayed, the pass looks at `.grad` again (`test_a_void_step_revives_no_gradient_that_was_cleared_after_replay`).
+The second is open, with no fix tried: `test_a_void_step_keeps_what_one_of_two_optimizers_had_accumulated` is expected to fail.

@@ -113,7 +113,7 @@ class Ring:
         self._growth = GrowthWatch(self.name)
         self._outliers = OutlierWatch(self.name)
         self._is_closed = False
-        self._wasted_gradients = 0
+        self._wasted_gradients = self._tries = 0
         self._pending: object | None = None
         self._calling, self._detaching = threading.Lock(), threading.RLock()
         self._pid = os.getpid()
@@ -141,6 +141,7 @@ class Ring:
         with self._call():
             if self._core.unclaimed is None:
                 self._check_start()
+                self._tries += 1
                 if self._is_withheld:
                     self._sit_out()
                 else:
@@ -681,6 +682,7 @@ class Pending:
                 if self._is_withdrawn:
                     self._hand_in_again(ring)
                 self._is_withdrawn = True
+                ring._tries += 1
                 ring._core.finish()
             if ring._takes_a_copy(has_abstained=not self._added):
                 self._added = {}

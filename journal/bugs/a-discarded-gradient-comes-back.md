@@ -43,4 +43,4 @@ With the store frozen to the job's end, `write_offs` never listed the drop. Four
 - A skipped step that was no spike had all residuals dropped, if the next was a requested flush.
 - A spike that is skipped by `zero_grad()` before `step()`, as in a hook of Lightning's, still came back.
 
-Those three are fixed, and the tester's scripts are OK: `test_what_an_optimizer_has_applied_is_not_written_off`, and the case "cleared before the step".
+Those are fixed, and the tester's scripts are OK: `test_what_an_optimizer_has_applied_is_not_written_off`, and the case "cleared before the step".

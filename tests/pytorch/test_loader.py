@@ -228,9 +228,9 @@ def test_a_worker_that_is_often_late_gets_no_sample_dropped():
     assert (dealer.epoch, dealer.samples_left, dealer.dropped) == (0, 8, [])
 
 
-def train_through(fault, folder, workers, most_deaths=None, **env):
+def train_through(fault, folder, workers, most_deaths=None, is_held=lambda *_: False, **env):
     """Restarts each worker that dies, and returns what each printed."""
-    lines, deaths = defaultdict(list), []
+    lines, deaths, down = defaultdict(list), [], set()
     env |= {"OMP_NUM_THREADS": "1", "RINGSUM_BITS": "32"}
     script = command("loader_faults.py", fault, folder)
     with Fleet(script, workers, env=env, output=lambda w, line, _: lines[w].append(line)) as fleet:
@@ -240,15 +240,25 @@ def train_through(fault, folder, workers, most_deaths=None, **env):
             assert not (folder / "failed").exists(), lines
             for name, worker in fleet.workers.items():
                 if not worker.running and not (folder / "done").exists():
-                    deaths.append(name)
-                    worker.start()
+                    deaths += [name] * (name not in down)
+                    down.add(name)
+                    if not is_held(name, deaths, lines):
+                        down.remove(name)
+                        worker.start()
             time.sleep(0.05)
         assert fleet.wait() == 0, lines
     return lines, deaths
 
 
 def test_an_unreadable_file_costs_four_tries_and_is_given_to_no_idle_worker(tmp_path):
-    lines, deaths = train_through("unreadable", tmp_path, 5, RINGSUM_MIN_WORKERS="2")
+    """A try is a death that a step shows. So none is skipped while it dies, and the last reader,
+    for want of whom the ring waits, is not the first to be back."""
+
+    def is_held(name, deaths, lines):
+        return name in deaths[TRIES - 1 :] and "are dropped" not in str(lines.copy())
+
+    env = {"RINGSUM_MIN_WORKERS": "2", "RINGSUM_STRAGGLER_WAIT": "inf"}
+    lines, deaths = train_through("unreadable", tmp_path, 5, is_held=is_held, **env)
     assert len(deaths) == TRIES
     assert "samples [77] of the dataset are dropped" in str(lines)
 

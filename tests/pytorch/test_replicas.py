@@ -11,7 +11,9 @@ import ringsum
 import torch
 from launching import DEVICES, assert_identical
 from ringsum.torch import DataParallel, Diverged, Unsupported
+from ringsum.torch.buffers import Buffers
 from ringsum.torch.cuda import CudaDevice
+from ringsum.torch.replica import Replica
 from support import until
 from torch import nn
 from torch.nn.utils import prune
@@ -194,6 +196,51 @@ class Pruning(Script):
             prune.l1_unstructured(self.module[0], "weight", 0.5)
 
 
+class MaskThatIsNotPersistent(Script):
+    def make_module(self):
+        module = super().make_module()
+        module.register_buffer("mask", torch.ones(100_000), persistent=False)
+        return module
+
+    def before(self, step):
+        if step == CHANGE_STEP:
+            self.module.mask[::2] = 0
+
+    def state(self):
+        return super().state(), self.module.mask
+
+
+class MaskOfAnotherType(MaskThatIsNotPersistent):
+    def before(self, step):
+        if step == CHANGE_STEP:
+            self.module.mask = torch.arange(100_000) % 2 == 0
+
+
+class Caches(MaskThatIsNotPersistent):
+    """Each worker has its own, beside the mask."""
+
+    sizes = itertools.count(100_000)
+
+    def make_module(self):
+        def rebuild(module, _):
+            assert len(module.grown) == self.length
+            module.filled.fill_(self.rank)
+            module.rebuilt = torch.randn(100_000)
+
+        module, self.length = super().make_module(), 100_000
+        for name in ("grown", "filled", "rebuilt"):
+            module.register_buffer(name, torch.zeros(100_000), persistent=False)
+        module.register_buffer("sized", torch.zeros(next(self.sizes)), persistent=False)
+        module.register_buffer("expanded", torch.ones(1).expand(100_000), persistent=False)
+        module.register_forward_pre_hook(rebuild)
+        return module
+
+    def after(self):
+        if self.rank == 0:  # As by an evaluation that goes round the wrapper.
+            self.length += 1
+            self.module.grown = torch.randn(self.length)
+
+
 class SecondOptimizer(Script):
     def before(self, step):
         if step >= CHANGE_STEP:
@@ -335,6 +382,9 @@ def wrap(job):
         AdaptiveLossWeight,
         NestedStages,
         Pruning,
+        MaskThatIsNotPersistent,
+        MaskOfAnotherType,
+        Caches,
         SecondOptimizer,
         Cyclic,
         SchedulerOfItsOwn,
@@ -644,6 +694,54 @@ def test_a_buffer_that_is_not_persistent_is_the_first_members_or_warned_of(job, 
 
     assert job.each(range(2), train) == ([3, 3] if size == 64 else [3, 6])
     assert caplog.text.count("shared_buffers=") == (0 if size == 64 else 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cache")
+def test_a_mask_that_is_not_persistent_is_copied_after_it_has_grown():
+    def replica(module):
+        module.register_buffer("mask", torch.ones(100_000), persistent=False)
+        return Replica(module, Buffers(module, ()), [], [], None, [], True)
+
+    giver, taker = map(replica, modules := [nn.Linear(1, 1), nn.Linear(1, 1)])
+    modules[0].mask = torch.zeros(200_000)
+    header, buffers = giver.describe()
+    for ours, theirs in zip(taker.prepare(header), buffers, strict=True):
+        ours[:] = theirs
+    taker.loaded()
+    assert modules[1].mask.equal(modules[0].mask)
+
+
+def test_a_large_buffer_that_is_not_persistent_starts_alike_and_is_compared(job, wrap):
+    def train(rank):
+        module = nn.Linear(WIDTH, WIDTH)
+        module.register_buffer("table", torch.full([100_000], 1.0 + rank), persistent=False)
+        model = wrap(module, torch.optim.SGD(module.parameters()), rank, 3)
+        with contextlib.closing(model):
+            for step in model.steps(3):
+                module.table[7] += (rank, step) == (1, 1)
+                model(torch.ones(WIDTH)).sum().backward()
+        assert module.table.eq(1).all()
+
+    first, harmed, last = job.errors(range(3), train)
+    assert (first, type(harmed), last) == (None, Diverged, None)
+    assert "buffers ['table']" in str(harmed)
+
+
+@pytest.mark.parametrize("is_called", [False, True])
+def test_a_cache_that_is_rebuilt_outside_the_wrapper_stays_a_workers_own(job, wrap, is_called):
+    """With the wrapper in use, that is told by a type that only some have changed."""
+
+    def train(rank):
+        module = nn.Linear(WIDTH, WIDTH)
+        module.register_buffer("cache", torch.zeros(100_000), persistent=False)
+        model = wrap(module, torch.optim.SGD(module.parameters()), rank, 2)
+        kind = torch.float16 if is_called and rank else torch.float32
+        for _ in model.steps(3):
+            module.cache = torch.full([100_000], rank, dtype=kind)
+            (model if is_called else module)(torch.ones(WIDTH)).sum().backward()
+        return module.cache[0].item()
+
+    assert job.each(range(2), train) == [0, 1]
 
 
 @pytest.mark.parametrize("fault", ["overflow", "first member leaves", "all are idle"])

@@ -4,6 +4,7 @@ They ride in the step itself, so they cost no round trip and a replay restores t
 member sends any. Three bytes go in each float32, where adding zeros cannot change them. One large
 table could outweigh all the gradients, so those are only checked, unless the script names them.
 One that is not persistent may be a cache, and is left alone while its size is not its first.
+If it is large, `Tables` looks after it.
 """
 
 import logging
@@ -24,6 +25,7 @@ from ringsum.torch import private
 from ringsum.torch.exchange import is_void
 from ringsum.torch.packing import bytes_of, checksum
 from ringsum.torch.support import Unsupported
+from ringsum.torch.tables import Tables
 from ringsum.torch.undoing import Undo
 
 logger = logging.getLogger("ringsum")
@@ -63,6 +65,7 @@ class Buffers:
         self._is_spare = False
         """This step's forward passes are on a spare batch."""
         self.undo = Undo(module, self._shared)
+        self.tables = Tables({k: v for k, v in self._constant.items() if k in self._caches})
 
     def note_batch(self, *, is_spare: bool, may_be_void: bool = False) -> None:
         """A step's first. A worker with a spare one may be a member, to send a Loader's note."""
@@ -91,7 +94,9 @@ class Buffers:
         return {name: (id(buffer), private.version(buffer)) for name, buffer in buffers.items()}
 
     def check_unchanged(self, marks: dict[str, tuple[int, int]]) -> None:
-        if changed := [name for name, mark in self.marks().items() if mark != marks.get(name)]:
+        changed = [name for name, mark in self.marks().items() if mark != marks.get(name)]
+        self.tables.note_forward(changed)
+        if changed:
             what = f"the forward pass changed buffers {changed}, which are too large to be shared "
             what += "unasked, so replicas differ in them; list them in shared_buffers="
             if not self._caches.issuperset(changed):

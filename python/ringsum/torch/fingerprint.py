@@ -13,9 +13,9 @@ from ringsum.torch import private
 from ringsum.torch.packing import bytes_of
 
 PARTS = 12
-_BITS = 16
+BITS = 16
 """The step is hashed too, so a difference that one step misses is found by the next."""
-FLOAT_COUNT = PARTS * _BITS
+FLOAT_COUNT = PARTS * BITS
 
 _TENSORS_SAMPLED = 8
 """One is too few: it may get no gradient, as a bias before a normalization gets none."""
@@ -44,7 +44,11 @@ def take(parts: Sequence[object], step: int) -> Array:
             samples.append(bytes_of(values[step % stride :: stride]))
     for index, sample in zip(owners, _download(samples), strict=True):
         hashes[index] = zlib.crc32(sample, hashes[index])
-    return (hashes[:, None] >> np.arange(_BITS) & 1).astype(np.float32).ravel()
+    return bits(hashes.tolist())
+
+
+def bits(hashes: Sequence[int]) -> Array:
+    return (np.array(hashes, np.int64)[:, None] >> np.arange(BITS) & 1).astype(np.float32).ravel()
 
 
 def differing(ours: Array, sums: Array, members: int, ring: int) -> list[int]:
@@ -52,7 +56,7 @@ def differing(ours: Array, sums: Array, members: int, ring: int) -> list[int]:
 
     Only members vote. Unless they are most of the `ring`, they decide nothing.
     """
-    disagreeing = np.where(ours, members - sums, sums).reshape(PARTS, _BITS).max(axis=1)
+    disagreeing = np.where(ours, members - sums, sums).reshape(-1, BITS).max(axis=1)
     return np.flatnonzero(2 * disagreeing >= ring).tolist() if 2 * members > ring else []
 
 

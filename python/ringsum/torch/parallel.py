@@ -29,7 +29,7 @@ from ringsum.saving import PathLike, Saved
 from ringsum.set_up import START
 from ringsum.settings import rank_in
 from ringsum.step import Array, Step
-from ringsum.torch import backend, fingerprint, private
+from ringsum.torch import backend, private
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.copies import Copies, check_no_teacher
@@ -167,7 +167,7 @@ class DataParallel(nn.Module):
 
         metadata = {
             "(buffers)": self._buffer_sync.float_count,
-            "(fingerprint)": fingerprint.FLOAT_COUNT,
+            "(fingerprint)": self._replica.float_count,
             "(notes)": NOTE_FLOATS,
             "(own files)": 4,
         }

@@ -115,6 +115,8 @@ class Replica:
         self._stages = Stages(optimizers)
         self._searched_at: object = None
         self.is_checked = is_checked
+        self.float_count = fingerprint.FLOAT_COUNT + buffers.tables.float_count
+        """In a `fingerprint`."""
         self._incoming: Unpacking | None = None
         self._copy: _Copy | None = None
         """Kept until the first backward pass."""
@@ -268,8 +270,9 @@ class Replica:
             raise
 
     def fingerprint(self) -> Array:
+        tables = self._buffers.tables.vote(self.progress.step, self.is_checked)
         if not self.is_checked:
-            return np.zeros(fingerprint.FLOAT_COUNT, np.float32)
+            return np.concatenate([np.zeros(fingerprint.FLOAT_COUNT, np.float32), tables])
         step, tracked = self.progress.step, self._others
         weights = fingerprint.some(self._weights, step)
         groups = [group for each in self.optimizers for group in each.param_groups]
@@ -284,7 +287,7 @@ class Replica:
             self.scaler and self.scaler.state_dict(),
             *(tuple(map(_summary, tracked[at::_TRACKED_PARTS])) for at in range(_TRACKED_PARTS)),
         ]
-        return fingerprint.take(parts, step)
+        return np.concatenate([fingerprint.take(parts, step), tables])
 
     def check(self, ours: Array, step: Step) -> str | None:
         """Raises if most of the ring cannot agree with `ours`.
@@ -292,24 +295,35 @@ class Replica:
         Returns what differs from the step's members, if those were too few to say who is right.
         """
         sums, members = step.sums["(fingerprint)"], len(step.members)
-        if not (differing := fingerprint.differing(ours, sums, members, members)):
+        tables, cut = self._buffers.tables, fingerprint.FLOAT_COUNT
+        tables.learn(ours[cut:], sums[cut:], members)
+
+        def differing_in(ring: int) -> str:
+            parts = fingerprint.differing(ours[:cut], sums[:cut], members, ring)
+            names = tables.differing(ours[cut:], sums[cut:], members, ring)
+            return self._name_parts(parts, names)
+
+        if not (differing := differing_in(members)):
             return None
         # A worker that has yet to apply a step has nothing to lose by fetching the model again.
         ring = members + (0 if self.progress.is_untried else len(step.skipped))
-        if outvoted := fingerprint.differing(ours, sums, members, ring):
+        if outvoted := differing_in(ring):
             raise Diverged(
                 f"at step {self.progress.step} this worker differs from the others in: "
-                f"{self._name_parts(outvoted)}. What a script does to these must be the same "
+                f"{outvoted}. What a script does to these must be the same "
                 "everywhere: it may depend on model.step, and not on this worker's own loss, "
                 "counters or kind of processor"
             )
-        return self._name_parts(differing)
+        return differing
 
-    def _name_parts(self, differing: list[int]) -> str:
+    def _name_parts(self, differing: list[int], tables: list[str]) -> str:
         kinds = [type(part).__name__ for part in self._others]
         tracked = (" or ".join(kinds[at::_TRACKED_PARTS]) for at in range(_TRACKED_PARTS))
         names = [*_PARTS, *(f"tracked {kind or 'objects'}" for kind in tracked)]
-        return names[0] if 0 in differing else "; ".join(names[index] for index in differing)
+        named = [names[index] for index in differing]
+        if tables:
+            named.append(f"buffers {tables} (to be given the first member's, use shared_buffers=)")
+        return names[0] if 0 in differing else "; ".join(named)
 
     def _keep(self, unpacking: Unpacking, state: dict[str, Any]) -> Callable[[], None]:
         """What a batch may change, and no step brings. The copy has had this step's batches."""
@@ -392,6 +406,7 @@ class Replica:
             "is_running": self.has_made_a_pass,
             "progress": self.progress.state_dict(),
             "module": self._module.state_dict(),
+            "tables": self._buffers.tables.state_dict(),
             "groups": [*map(self._groups, self.optimizers)],
             "optimizers": [optimizer.state_dict() for optimizer in self.optimizers],
             "parts": {key: saved(part) for key, part in _keyed(parts).items()},
@@ -412,6 +427,7 @@ class Replica:
             kinds = [[kind for kind, _ in each] for each in (ours, theirs)]
             raise Unsupported("this worker trains with {}, and the job with {}".format(*kinds))
         self._load_module(state["module"])
+        self._buffers.tables.load_state_dict(state["tables"])
         for at, optimizer in enumerate(self.optimizers):
             if (groups := state["groups"][at]) != self._groups(optimizer):
                 if state["is_running"] and not is_final:

@@ -1,0 +1,20 @@
+# A large buffer with `persistent=False` differed between workers, unseen
+
+**How it showed.** A tester of the clients found it. With workers seeded by rank, each kept its own random projection, and
+the loss stayed at 198 where DDP's reached 0. A restarted worker trained on with a pruning mask of ones. Both exited 0.
+
+**Cause.** Every such buffer was taken for a cache: it was in no `state_dict`, so in no copy, and was left out of the checksums.
+
+**Fix.** `torch/tables.py` puts them in the copy, which also makes the first workers alike, and compares each in every step.
+A member says in the same step which it has seen to be caches, and all then leave those alone for good. So the members'
+copies have the same tables, and a cache that grows on one worker stops nobody.
+
+**Test.** In `tests/pytorch/test_replicas.py`: `test_a_large_buffer_that_is_not_persistent_starts_alike_and_is_compared`, and
+`MaskThatIsNotPersistent`, `MaskOfAnotherType` and `Caches` in `test_a_worker_that_runs_the_script_from_its_top_ends_as_the_others`.
+
+**Cost.** A checksum and 18 floats in each step for each, and its size in a copy. A cache that keeps its shape, differs between
+workers, and is written only outside the wrapper's forward pass now raises `Diverged`, until it is named in `shared_buffers=`.
+
+**Still open.** One that changes its shape is not copied (`test_a_mask_that_is_not_persistent_is_copied_after_it_has_grown`).
+Nothing tells it from a rotary cache, whose layer keeps the length in a plain attribute that no copy has, so giving it
+another worker's could spoil it. That was reasoned, and not tried.

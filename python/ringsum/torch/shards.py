@@ -13,10 +13,13 @@ import signal
 import stat
 import traceback
 import zlib
+from array import array
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
 from contextlib import suppress
 from functools import partial
 from itertools import islice, zip_longest
+from types import MemberDescriptorType
 from typing import Any
 
 import numpy as np
@@ -124,7 +127,7 @@ def checksum(batch: Any, depth: int = 8) -> int:
     if isinstance(batch, str | bytes | int | float | np.generic | os.PathLike):
         return zlib.crc32(repr(batch).encode())
     parts = batch if isinstance(batch, list | tuple | np.ndarray | Mapping) else None
-    parts = getattr(batch, "__dict__", {}) if parts is None else parts
+    parts = _attributes(batch) if parts is None else parts
     if not depth:
         return 0
     if isinstance(parts, Mapping):  # Keys that came from a set have another order in each process.
@@ -136,7 +139,7 @@ def checksum(batch: Any, depth: int = 8) -> int:
 
 def digest(dataset: Any) -> int:
     """With no row for each sample, any attribute may choose the shard, such as a rank or a path."""
-    attributes = [*getattr(dataset, "__dict__", {}).values()]
+    attributes = [*_attributes(dataset).values()]
     values = [*_values(dataset, len(dataset), _DEPTH)] or [*_values(attributes, None, 3)]
     return zlib.crc32(repr(values).encode())
 
@@ -149,17 +152,42 @@ def _values(thing: Any, samples: int | None, depth: int) -> Iterator[object]:
         is_table = samples is None or (thing.ndim and len(thing) == samples)
         for row in (_some(thing) if thing.ndim > 1 else [thing]) if is_table else ():
             yield from _values(_some(row.reshape(-1)).tolist(), None, depth)
-    elif depth and isinstance(thing, list | tuple | range | Mapping):
-        rows = [*islice(thing.values(), _SAMPLED)] if isinstance(thing, Mapping) else _some(thing)
+    elif depth and (rows := _rows(thing)) is not None:
         for row in rows:
             is_table = len(thing) == samples and not isinstance(row, Dataset)
             yield from _values(row, None if is_table else samples, depth - 1)
     elif depth:
         if isinstance(thing, Dataset) and isinstance(thing, Sized):
             samples = len(thing)
-        for value in getattr(thing, "__dict__", {}).values():
+        for value in _attributes(thing).values():
             yield from _values(value, samples, depth - 1)
 
 
-def _some(rows: Any) -> Any:
-    return rows[:: 1 + len(rows) // _SAMPLED]
+def _rows(table: Any) -> Any:
+    """Some of them, or None if it is not known to give them without loading anything."""
+    if isinstance(table, list | tuple | range | array):
+        return _some(table)
+    if isinstance(table, Mapping | deque):
+        return [*islice(table.values() if isinstance(table, Mapping) else table, _SAMPLED)]
+    kind = type(table)
+    library = kind.__module__.partition(".")[0]
+    if library == "pandas" and hasattr(kind, "iloc"):
+        return _some(table.iloc, len(table)).to_numpy().tolist()
+    if library == "pyarrow" and hasattr(kind, "to_pylist") and hasattr(kind, "slice"):
+        return [row for at in _some(range(len(table))) for row in table.slice(at, 1).to_pylist()]
+    return None
+
+
+def _attributes(thing: Any) -> dict[str, Any]:
+    """Those in `__slots__` too."""
+    held = dict(getattr(thing, "__dict__", {}))
+    for kind in (each for each in type(thing).__mro__ if "__slots__" in vars(each)):
+        for name, slot in vars(kind).items():
+            if isinstance(slot, MemberDescriptorType):
+                with suppress(AttributeError):  # It has not been set.
+                    held[name] = slot.__get__(thing)
+    return held
+
+
+def _some(rows: Any, count: int | None = None) -> Any:
+    return rows[:: 1 + (len(rows) if count is None else count) // _SAMPLED]

@@ -6,9 +6,12 @@ Workers are threads. One is away if it has been closed, and late if it is marked
 import copy
 import json
 import random
-from collections import Counter
+from array import array
+from collections import Counter, deque
 from contextlib import contextmanager, suppress
-from dataclasses import replace
+from dataclasses import dataclass, replace
+from functools import partial
+from itertools import islice
 
 import pytest
 import torch
@@ -16,6 +19,7 @@ from ringsum import BadInput, WorkerMissing
 from ringsum.torch import DataParallel, EvalLoader, Loader, Unsupported
 from ringsum.torch.dealing import Dealer, Rules
 from ringsum.torch.lanes import LAST, RESTARTED, Lanes, Layout
+from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.reading import Reader
 from torch.optim import lr_scheduler
 from torch.utils.data import (
@@ -107,6 +111,99 @@ def test_a_worker_that_is_away_while_the_loader_is_made_keeps_its_data(job, star
     assert lengths == (4, 4)
     assert [len(set(each)) for each in joined(counted)] == [24 - lost[0]] * 2
     assert lost[0] == (8 if kind == "own" else 0)
+
+
+CHANGES = {
+    "shuffle": lambda plain, _: setattr(plain.sampler, "shuffle", False),
+    "seed": lambda plain, _: setattr(plain.sampler, "seed", 9),
+    "collate_fn": lambda plain, _: setattr(plain, "collate_fn", lambda x: torch.tensor(x) + 50),
+    "on-the-loader": lambda _, ours: setattr(ours, "collate_fn", lambda x: torch.tensor(x) + 50),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize("kind", ["plain", "ranked", "framework's"])
+def test_a_loader_follows_what_the_script_changes_between_epochs(job, start, kind, change):
+    def run(rank):
+        model, sampler = models[rank], DistributedSampler(range(24), 2, rank, True, 0)
+        sampler.drop_last = kind == "ranked"
+        plain = DataLoader(sampler.dataset, 3, sampler=sampler)
+        if kind == "framework's":
+            (loader := EndlessLoader(model.collectives, plain, sharding="padded")).follow(model)
+        else:
+            loader = Loader(model, plain)
+        for epoch in range(3):
+            sampler.set_epoch(epoch)
+            if epoch == 1:
+                CHANGES[change](plain, loader)
+            usual, ours = [batch.tolist() for batch in plain], []
+            for batch in islice(loader, len(plain) if kind == "framework's" else None):
+                ours.append(batch.tolist())
+                train(model, batch)
+            assert ours == usual
+        assert min(map(min, ours)) >= 50 or change in ("shuffle", "seed")
+
+    with start(2) as models:
+        job.each(range(2), run)
+
+
+@pytest.mark.parametrize("steps", [4, 6, 8])
+def test_a_resume_goes_on_in_an_order_that_was_changed_after_the_first_epoch(job, start, steps):
+    def run(state=None):
+        sampler = DistributedSampler(range(16), 1, 0, shuffle=False)
+        batches, states = [], []
+        with start(1) as (model,):
+            loader = Loader(model, DataLoader(sampler.dataset, 4, sampler=sampler))
+            if state:
+                loader.load_state_dict(state)
+            for epoch in loader.epochs(3):
+                sampler.shuffle = epoch > 0
+                for batch in loader:
+                    train(model, batch)
+                    batches.append(batch.tolist())
+                    states.append(loader.state_dict())
+        return batches, states
+
+    batches, states = run()
+    assert batches[4:8] != batches[:4]
+    assert run(states[steps - 1])[0] == batches[steps:]
+
+
+def test_a_batch_size_that_is_changed_once_the_loader_is_made_is_refused(start):
+    plain = DataLoader(range(16), 2)
+    plain.batch_sampler.batch_size = 4
+    with start(1) as (model,):
+        loader = Loader(model, plain)
+        assert len(loader) == 4
+        plain.batch_sampler.batch_size = 8
+        with pytest.raises(Unsupported, match=r"batch_sampler\.batch_size"):
+            next(iter(loader))
+
+
+@dataclass(slots=True)
+class Clip:
+    path: str
+
+
+class Clips:
+    def __init__(self, rows):
+        self.rows, self.names = rows, ["alike"] * len(rows)
+
+    def __len__(self):
+        return len(self.rows)
+
+
+@pytest.mark.parametrize(
+    "table", [lambda x: [Clip(f"{at}.wav") for at in x], deque, partial(array, "i")]
+)
+def test_shards_are_refused_whatever_holds_their_rows(job, start, table):
+    def make(rank, shards):
+        Loader(models[rank], DataLoader(Clips(table(range(24)[rank % shards :: shards])), 2))
+
+    with start(2) as models:
+        errors = job.errors(range(2), lambda rank: make(rank, 2))
+        assert all("as if each had a shard" in str(error) for error in errors)
+        job.each(range(2), lambda rank: make(rank, 1))
 
 
 def test_distributed_samplers_that_are_not_the_jobs_are_refused_unless_told(job, start):

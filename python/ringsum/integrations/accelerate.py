@@ -1,5 +1,6 @@
 """Accelerate: import `Accelerator` from here, and loop over `train_loader.epochs(n)`."""
 
+import copy
 import logging
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -362,6 +363,7 @@ class Accelerator(Gathering):
             kind = _Loader if is_even or self.even_batches else _UnpaddedLoader
             seed = self._job.collectives.broadcast_object(_seed_of(usual), what="the loader's seed")
             settings = {"seed": seed, "is_whole": True}
+            loader = copy.copy(loader)  # Accelerate's does not see a later collate_fn either.
         elif is_batched:
             loader = unprepared(usual, self._job)
         elif is_stream(loader):

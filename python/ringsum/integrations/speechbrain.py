@@ -457,8 +457,8 @@ class _Recipe:
 
 def _plain(loader: Any) -> Any:
     if type(loader) is SaveableDataLoader:
-        loader = copy.copy(loader)
-        loader.__class__ = DataLoader
+        attributes, loader = vars(loader), DataLoader.__new__(DataLoader)
+        loader.__dict__ = attributes  # So what the script changes later is seen.
     return _Looped(loader) if isinstance(loader, LoopedLoader) else loader
 
 

@@ -306,6 +306,16 @@ class Dealer:
             self._shift = epoch - self.epoch
             self._start_pass(self._deal, self.position)
 
+    def reorder(self, changes: Mapping[str, Any]) -> None:
+        """Takes another `shuffle` or `seed`, for what is left of this epoch too."""
+        if all(getattr(self.rules, key) == value for key, value in changes.items()):
+            return
+        self.rules = dataclasses.replace(self.rules, **changes)
+        if self.position:
+            self._deal_the_rest(self._next_workers(), may_wait=False)
+        else:
+            self._start_pass(self._deal)
+
     def share_of(self, worker: str, position: int) -> Indices:
         if worker not in self.workers:
             return np.empty(0, np.int64)
@@ -385,7 +395,7 @@ class Dealer:
     def fingerprint(self) -> bytes:
         """Differs between two dealers that have come apart."""
         place = (self.steps, self.epoch, self._deal.number, self.position, self.samples_left)
-        return repr((place, self._shift)).encode()
+        return repr((place, self._shift, self.rules.shuffle, self.rules.seed)).encode()
 
     def state_dict(self) -> dict[str, Any]:
         """Text and numbers: at most a bit for each sample, and a number for each lost share."""

@@ -231,6 +231,15 @@ class Loader:
         return self._dealer.steps_per_epoch
 
     @property
+    def collate_fn(self) -> Any:
+        """The DataLoader's. A new one is used from the next epoch's start."""
+        return self._source.collate_fn
+
+    @collate_fn.setter
+    def collate_fn(self, collate_fn: Any) -> None:
+        self._source.collate_fn = collate_fn
+
+    @property
     def has_length(self) -> bool:
         return self._dealer.batches_per_epoch is not None
 
@@ -271,6 +280,7 @@ class Loader:
             logger.warning("%s. This loop has only the rest of it", _STOPPED_AT_LEN.format(epoch))
         if not (epoch or self._loads or self._joined_late):
             self._dealer.counts_apart = not self._is_asked
+        self._follow_changes()
         # Zero may be a script that never calls set_epoch(), which gets a new order all the same.
         if isinstance(self._dealer, Dealer) and (told := getattr(self._distributed, "epoch", 0)):
             self._dealer.set_epoch(told)
@@ -379,6 +389,7 @@ class Loader:
         if accumulation < 1:
             raise ValueError(f"a loader cannot have accumulation={accumulation}")
         self._name, self.accumulation = collectives.name, accumulation
+        self._source, self._seed = loader, seed
         self.dataset: Any = getattr(loader, "dataset", loader)
         self.batch_size: int | None = getattr(loader, "batch_size", None)
         sampler: Any = getattr(loader, "sampler", None)
@@ -405,6 +416,7 @@ class Loader:
                     raise ValueError(f"{rules.samples} samples are too few for one step")
             self._dealer = Dealer(rules, workers)
             self._prefetcher = Prefetcher(loader, accumulation)
+            self._order, self._cut = _order(loader, seed), _cut(loader)
         elif lengths is not None:
             raise Unsupported(
                 "with lengths= ringsum makes the batches, so give it the whole dataset, and no "
@@ -430,6 +442,22 @@ class Loader:
         self._batches_left = 0
         """In this step, after the one that was yielded last."""
         self._loads = self._epoch_of_step = 0
+
+    def _follow_changes(self) -> None:
+        """Those that the script has made to its DataLoader since it was last iterated."""
+        if self._reader is not None:
+            return self._reader.follow()
+        assert isinstance(self._dealer, Dealer)
+        if changed := [key for key, now in _cut(self._source).items() if now != self._cut[key]]:
+            raise Unsupported(
+                f"the script has changed batch_sampler.{changed[0]}, by which a Loader plans all "
+                "its epochs when it is made. Save a checkpoint, and resume it with the new value"
+            )
+        # Only changes: a restart has the job's order, and may not have run the line that set it.
+        before, self._order = self._order, _order(self._source, self._seed)
+        self._dealer.reorder({key: now for key, now in self._order.items() if now != before[key]})
+        if self._prefetcher.follow(self._source):
+            self._prefetched = None
 
     def _check_empty_loop(self, total: int) -> None:
         model = self._model
@@ -801,6 +829,7 @@ class EndlessLoader(Loader):
 
     def __iter__(self) -> Iterator[Any]:
         self._prefetched = None  # The script may have changed the dataset for this epoch.
+        self._follow_changes()
         while True:
             yield from self._next_step()
 
@@ -837,20 +866,30 @@ def _check_length(dataset: Any, rules: Rules) -> None:
         )
 
 
+def _order(loader: Any, seed: int | None) -> dict[str, Any]:
+    sampler = loader.sampler
+    if isinstance(sampler, data.DistributedSampler):
+        return {"shuffle": bool(sampler.shuffle), "seed": sampler.seed if seed is None else seed}
+    return {"shuffle": type(sampler) is data.RandomSampler, "seed": seed or 0}
+
+
+def _cut(loader: Any) -> dict[str, Any]:
+    """The DataLoader's own attributes of these names have no effect once it is made."""
+    keys = "batch_size", "drop_last", "sampler"
+    return {key: getattr(loader.batch_sampler, key, getattr(loader, key)) for key in keys}
+
+
 def _rules(
     loader: Any, accumulation: int, lengths: Sequence[float] | None, seed: int | None
 ) -> Rules:
-    sampler, samples = loader.sampler, len(loader.dataset)
-    shuffle = type(sampler) is data.RandomSampler
-    if isinstance(sampler, data.DistributedSampler):
-        shuffle, seed = sampler.shuffle, sampler.seed if seed is None else seed
+    samples, cut = len(loader.dataset), _cut(loader)
     if not samples:
         raise ValueError("a loader cannot have 0 samples")
     frames = None if lengths is None else np.asarray(lengths, np.float64)
     if frames is not None and not (frames.shape == (samples,) and (frames >= 0).all()):
         raise ValueError(f"lengths must be {samples} numbers, one for each sample, none negative")
-    drop_last = loader.drop_last
-    return Rules(samples, loader.batch_size, accumulation, shuffle, drop_last, seed or 0, frames)
+    settings = _order(loader, seed) | {"drop_last": cut["drop_last"]}
+    return Rules(samples, cut["batch_size"], accumulation, lengths=frames, **settings)
 
 
 def _agree(collectives: Collectives, rules: Rules, loader: Any, is_whole: bool) -> list[str]:

@@ -42,6 +42,12 @@ class Prefetcher:
         self._batches, self._steps = batches, steps
         self._loaded: Iterator[Any] | None = None
 
+    def follow(self, loader: "data.DataLoader[Any]") -> bool:
+        """Whether its settings had changed. If so, batches must be planned again."""
+        if has_changed := follow_settings(self._loader, loader):
+            self._spare = []
+        return has_changed
+
     def take(self, step: int, index: int, is_behind: Callable[[], bool]) -> list[Any]:
         """That batch, or nothing if it was left out or `is_behind` says that it is too late."""
         number = step * self._accumulation + index
@@ -94,6 +100,15 @@ class Feed:
 
     def __iter__(self) -> Iterator[list[int]]:
         return self.batches
+
+
+def follow_settings(inner: "data.DataLoader[Any]", loader: "data.DataLoader[Any]") -> bool:
+    """In place, so that persistent workers keep the old ones, as the script's own would."""
+    ours = loading_settings(inner)
+    changed = {key: now for key, now in loading_settings(loader).items() if now != ours[key]}
+    for key, now in changed.items():
+        setattr(inner, key, now)
+    return bool(changed)
 
 
 def loading_settings(loader: "data.DataLoader[Any]") -> dict[str, Any]:

@@ -26,7 +26,7 @@ from ringsum.torch import drawing, shards
 from ringsum.torch.dealing import TRIES
 from ringsum.torch.lanes import MARKS, Lanes, Layout, Task
 from ringsum.torch.passing import Passing
-from ringsum.torch.prefetch import Feed, loading_settings
+from ringsum.torch.prefetch import Feed, follow_settings, loading_settings
 from ringsum.torch.remembering import remembered
 from ringsum.torch.support import Unsupported
 
@@ -213,6 +213,11 @@ class Reader:
                 self.close()
             else:
                 self._place = place
+
+    def follow(self) -> None:
+        """The script may have changed how its DataLoader loads, as by another `collate_fn`."""
+        if "_inner" in vars(self) and follow_settings(self._inner, self._loader):
+            self._spare = []
 
     def can_name(self, layout: Layout) -> bool:
         """Whether the sampler gives the batches that it gave to a checkpoint's workers."""

@@ -1,0 +1,16 @@
+# A Loader ignored what the script changed between epochs
+
+**How it showed.** A tester of the clients found it. With SortaGrad, whose sampler turns `shuffle` on after the first epoch,
+every epoch was sorted. A new `collate_fn` and a larger `batch_sampler.batch_size` were ignored too.
+
+**Cause.** They were read once, when the Loader was made.
+
+**Fix.** Each iteration looks again, under the integrations too. A new `shuffle` or `seed` orders what is left of the epoch, and
+is compared between workers. Only a change is applied, so a restart keeps the job's order. Settings for loading are set on
+the inner DataLoader. Another batch size is refused, since `len()` and the planned steps of all epochs rest on it.
+
+**Test.** In `tests/pytorch/test_right_data.py`: `test_a_loader_follows_what_the_script_changes_between_epochs`,
+`test_a_resume_goes_on_in_an_order_that_was_changed_after_the_first_epoch`,
+`test_a_batch_size_that_is_changed_once_the_loader_is_made_is_refused`.
+
+**Cost.** A script that changes its batch size must resume a checkpoint to do so.

@@ -7,12 +7,13 @@ the loss stayed at 198 where DDP's reached 0. A restarted worker trained on with
 
 **Fix.** `torch/tables.py` puts them in the copy, which also makes the first workers alike, and compares each in every step.
 A member says in the same step which it has seen to be caches, and all then leave those alone for good. So the members'
-copies have the same tables, and a cache that grows on one worker stops nobody.
+copies have the same tables, and a cache that grows on one worker stops nobody. A first form gave up on any that a
+forward pass had changed, and so lost a mask that was set in Lightning's `training_step`. Now it must differ too.
 
 **Test.** In `tests/pytorch/test_replicas.py`: `test_a_large_buffer_that_is_not_persistent_starts_alike_and_is_compared`, and
-`MaskThatIsNotPersistent`, `MaskOfAnotherType` and `Caches` in `test_a_worker_that_runs_the_script_from_its_top_ends_as_the_others`.
+`MaskThatIsNotPersistent`, `MaskOfAnotherType`, `MaskThatAForwardPassSets` and `Caches` in `test_a_worker_that_runs_the_script_from_its_top_ends_as_the_others`.
 
-**Cost.** A checksum and 18 floats in each step for each, and its size in a copy. A cache that keeps its shape, differs between
+**Cost.** A checksum and 19 floats in each step for each, and its size in a copy. A cache that keeps its shape, differs between
 workers, and is written only outside the wrapper's forward pass now raises `Diverged`, until it is named in `shared_buffers=`.
 
 **Still open.** One that changes its shape is not copied (`test_a_mask_that_is_not_persistent_is_copied_after_it_has_grown`).

@@ -216,6 +216,18 @@ class MaskOfAnotherType(MaskThatIsNotPersistent):
             self.module.mask = torch.arange(100_000) % 2 == 0
 
 
+class MaskThatAForwardPassSets(MaskThatIsNotPersistent):
+    """As in Lightning's `training_step`."""
+
+    def set_up(self):
+        super().set_up()
+        prune = super().before
+        self.module.register_forward_pre_hook(lambda *_: prune(self.model.step))
+
+    def before(self, step):
+        pass
+
+
 class Caches(MaskThatIsNotPersistent):
     """Each worker has its own, beside the mask."""
 
@@ -384,6 +396,7 @@ def wrap(job):
         Pruning,
         MaskThatIsNotPersistent,
         MaskOfAnotherType,
+        MaskThatAForwardPassSets,
         Caches,
         SecondOptimizer,
         Cyclic,

@@ -1,8 +1,8 @@
 """Large buffers that are not persistent, which no `state_dict` has and no step carries.
 
 A mask or a fixed projection is part of the model, so it is copied and compared. A cache is each
-worker's own. A table is taken for one, by all and for good, once any member's forward pass has
-changed it, or it has another shape than at first, or only some have changed its type.
+worker's own. A table is taken for one, by all and for good, once it has another shape than at
+first, or only some have changed its type, or it differs and a forward pass has changed it.
 """
 
 import logging
@@ -28,14 +28,16 @@ class Tables:
         self._shapes = {name: _shape(getattr(*place)) for name, place in self._places.items()}
         """Of those that are not known to be caches."""
         self._types = {name: getattr(*place).dtype for name, place in self._places.items()}
+        self._moved: set[str] = set()
+        """Those that some member's forward pass has changed."""
         self._is_watched = False
         """The script makes forward passes through the wrapper, where a cache shows itself."""
-        self.float_count = len(places) * (2 + fingerprint.BITS)
-        """For each, whether it is a cache here, whether it has another type, and a few bits."""
+        self.float_count = len(places) * (3 + fingerprint.BITS)
+        """For each, whether it is a cache here, has moved, and has another type, and a few bits."""
 
     def note_forward(self, changed: Iterable[str]) -> None:
         self._is_watched = True
-        self._give_up(changed)
+        self._moved.update(changed)
 
     def state_dict(self) -> dict[str, Any]:
         """The checksums go in a copy's header, so that no joiner takes parts of unlike tables."""
@@ -58,28 +60,29 @@ class Tables:
         sums = _checksums(tensors) if is_checked else {}
         hashes = [zlib.crc32(f"{step} {sums.get(name)}".encode()) for name in self._places]
         flags = [name not in tensors for name in self._places]
+        flags += [name in self._moved for name in self._places]
         flags += [k in tensors and tensors[k].dtype != first for k, first in self._types.items()]
         return np.concatenate([np.array(flags, np.float32), fingerprint.bits(hashes)])
 
     def learn(self, ours: Array, sums: Array, members: int) -> None:
         """Which are caches, from the sum of the members' votes."""
-        count, unlike = len(self._places), ours * members != sums
-        self._give_up(compress(self._places, ours[:count] + sums[:count]))
-        self._give_up(compress(self._places, unlike[count : 2 * count]))
-        if not self._is_watched:
-            differ = unlike[2 * count :].reshape(count, fingerprint.BITS).any(axis=1)
-            names = [name for name in compress(self._places, differ) if name in self._shapes]
-            if names:
-                logger.warning(
-                    "replicas differ in buffers %s; list them in shared_buffers=, unless they are "
-                    "caches",
-                    names,
-                )
-            self._give_up(names)
+        names, cut, unlike = self._places, 3 * len(self._places), ours * members != sums
+        are_caches, have_moved, _ = (ours + sums)[:cut].reshape(3, len(names))
+        self._moved.update(compress(names, have_moved))
+        self._give_up(compress(names, are_caches + unlike[:cut].reshape(3, len(names))[2]))
+        differing = {*compress(names, unlike[cut:].reshape(-1, fingerprint.BITS).any(axis=1))}
+        self._give_up(differing & self._moved)
+        if not self._is_watched and (unseen := sorted(differing & self._shapes.keys())):
+            logger.warning(
+                "replicas differ in buffers %s; list them in shared_buffers=, unless they are "
+                "caches",
+                unseen,
+            )
+            self._give_up(unseen)
 
     def differing(self, ours: Array, sums: Array, members: int, ring: int) -> list[str]:
         """As `fingerprint.differing`."""
-        names, cut = [*self._places], 2 * len(self._places)
+        names, cut = [*self._places], 3 * len(self._places)
         places = fingerprint.differing(ours[cut:], sums[cut:], members, ring)
         return [names[at] for at in places if names[at] in self._shapes]
 

@@ -481,8 +481,8 @@ def _combine_statistics(own: tuple[int, torch.Tensor, torch.Tensor]) -> tuple[An
 
 def _plain(loader: Any) -> Any:
     if type(loader) is SaveableDataLoader:
-        loader = copy.copy(loader)
-        loader.__class__ = DataLoader
+        attributes, loader = vars(loader), DataLoader.__new__(DataLoader)
+        loader.__dict__ = attributes  # So what the script changes later is seen.
     return _Looped(loader) if isinstance(loader, LoopedLoader) else loader
 
 

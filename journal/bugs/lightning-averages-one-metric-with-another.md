@@ -13,3 +13,7 @@ that is in this epoch's order, and each call bears its name. Sorting, or one gat
 
 **The other frameworks.** By reading, Trainer and SpeechBrain reduce fixed values in a fixed order. **Fabric's is open:** `all_reduce` of a dict pairs by position, and a restart's dict can have another order. That was
 reproduced (`test_fabric_reduces_a_restarts_dict_by_its_keys`, expected to fail). The strategy is given one tensor at a time, so a fix must wrap `Fabric.all_reduce` and `all_gather`. None has been tried. By reading, Accelerate's `reduce` of a dict is the same.
+
+**Attacked.** The first case now passes. So did one job with MetricCollections, two validation loaders, a progress bar and names that only some batches log, under two kills and two pauses, one in each run.
+**The fix broke a script that has no fault:** if `on_train_epoch_end` computes a TorchMetric that is also logged, rank 0 raises `CallMismatch`. Its progress bar's call bears the logged name, and the others' does not.
+An older bug was also found: a mean with both `rank_zero_only` and `sync_dist` is NaN on a restart that has only replayed in that epoch, and an early stop that watches it ends the job.

@@ -9,3 +9,5 @@
 **Test.** `test_early_stopping_compares_a_shares_score_only_with_its_own_best` in `tests/pytorch/test_lightning_scores.py`. `restart` and `loss` failed without the fix.
 
 **Cost.** One small gather in each check. Patience starts afresh the first time that a validation is cut for another number of workers, so such a job may stop later. A resume gives all one worker's best, as under DDP.
+
+**Attacked.** The first case now passes. With a patience of 1 on an improving score without `sync_dist`, no kill or pause in training or in a validation stopped the job early. A stop that is due after a fault was not tried.

@@ -9,3 +9,5 @@
 **Test.** `test_a_limited_validation_has_the_same_samples_without_a_worker` in `tests/pytorch/test_lightning_scores.py`. Both cases failed without the fix.
 
 **Cost.** Each worker reads more batches than the limit while one is gone.
+
+**Attacked.** The first case now passes. With `drop_last=True` each worker still drops its short last batch, so a validation that lacked a worker read 64 samples of 72. Shuffled loaders were not tried.

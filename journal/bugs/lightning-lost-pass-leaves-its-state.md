@@ -17,3 +17,10 @@ in `tests/pytorch/test_lightning_scores.py`. Each failed without the fix.
 A hook that deleted its last best file in a lost pass has that path in its attribute again, and may raise when it next deletes it.
 
 **Still open.** What a hook does to files in a lost pass, and a total in a global or a library's object that no hook clears. `test_a_lost_validations_hook_writes_no_file_by_a_partial_score` is expected to fail.
+
+**Attacked.** The three first cases now pass, and so does `EMAWeightAveraging`. **Four scripts that stood a kill in a validation before the fix did not after it:**
+
+- A hook puts an average in and notes so, and a training hook takes it out, as with a schedule-free optimizer. The note is taken back and the weights are not, so training goes on from wrong weights. Exit 0.
+- A callback sums the weights at each validation. Its count is taken back, and a sum of over 2^16 values is not, so the average was 144 for 108. Exit 0.
+- A hook at the start fills a frozen copy of the weights. The hook at the end is called twice, and every worker raises on its empty list.
+- A hook deletes its last best file. Rank 0 raises in the repeated pass, as the cost above foresaw.

@@ -9,3 +9,5 @@
 **Test.** `test_a_worker_that_returns_during_a_validation_adds_nothing_to_its_sums` in `tests/pytorch/test_lightning_scores.py`. It failed without the fix. The newcomer has no test.
 
 **Cost.** That worker is in no sum or gather until the next step begins.
+
+**Attacked.** The first case now passes. A pause of rank 0 in a validation, or in the step before one, gave exact scores on all workers, and in the `test()` that followed. A newcomer was not tried.

@@ -14,3 +14,7 @@ that is in this epoch's order, and each call bears its name. Sorting, or one gat
 **The other frameworks.** By reading, Trainer and SpeechBrain reduce fixed values in a fixed order. Fabric's `all_reduce` of a dict paired by position, and its developer reproduced the bug there. `keyed.py` now sorts the keys for that, for Fabric's `all_gather` and for Accelerate's `reduce`, and
 a worker with another number of keys raises (`test_fabric_reduces_a_restarts_dict_by_its_keys`). **Given up:** a script's own loop over such a dict makes calls of one kind from one line, and no key ever reaches ringsum
 (`test_a_scripts_own_loop_over_a_restarts_dict_pairs_its_values`).
+
+**Attacked.** The first case now passes. So did one job with MetricCollections, two validation loaders, a progress bar and names that only some batches log, under two kills and two pauses, one in each run.
+**The fix broke a script that has no fault:** if `on_train_epoch_end` computes a TorchMetric that is also logged, rank 0 raises `CallMismatch`. Its progress bar's call bears the logged name, and the others' does not.
+An older bug was also found: a mean with both `rank_zero_only` and `sync_dist` is NaN on a restart that has only replayed in that epoch, and an early stop that watches it ends the job.

@@ -1,6 +1,7 @@
 """Small jobs of Lightning's, whose scores must be those of a job that met no fault."""
 
 import os
+from pathlib import Path
 
 import forked_jobs
 import lightning
@@ -71,6 +72,114 @@ def names_in_another_order():
     for where in "training", "validation", "validation's end", "epoch's end":
         right |= {f"{where} late": 30, f"{where} always": 2}
     assert notes("scores") == [pytest.approx(right)] * 6
+
+
+def a_hook_computes_a_logged_metric():
+    class Logging(Module):
+        def __init__(self):
+            super().__init__()
+            self.metric = MeanMetric()
+
+        def training_step(self, batch):
+            self.metric.update(float(self.global_rank))
+            self.log("metric", self.metric, on_step=False, on_epoch=True)
+            return super().training_step(batch)
+
+        def on_train_epoch_end(self):
+            if self.global_rank == 0:
+                _ = self.trainer.progress_bar_metrics  # As a progress bar does.
+            note("means", self.metric.compute().item())
+
+    assert run(lambda _: trainer_of(max_epochs=1).fit(Logging(), rows(6)), 3) == [0, 0, 0]
+    assert notes("means") == [1] * 3
+
+
+def an_unreduced_mean():
+    """Rank 0 restarts in an epoch's last step, so it has only replayed in that epoch."""
+
+    class Logging(Module):
+        def training_step(self, batch):
+            if (self.global_rank, self.global_step) == (0, 7) and once("killed"):
+                die()
+            self.log("own", 2.0, on_step=False, on_epoch=True, rank_zero_only=True, sync_dist=True)
+            return super().training_step(batch)
+
+        def on_train_epoch_end(self):
+            note("means", self.trainer.callback_metrics["own"].item())
+
+    def work(_):
+        trainer_of(max_epochs=3).fit(Logging(), rows(12))
+
+    assert run(work, 3, restarts=True, min_workers=3) == [0, 0, 0]
+    assert {*notes("means")} == {2}
+
+
+def hooks_whose_state_goes_together(kind):
+    """Each keeps an attribute in step with weights, a file or a large array."""
+
+    class Noting(lightning.Callback):
+        kept = None
+
+        def on_validation_start(self, trainer, module):
+            if self.kept is None:
+                self.kept = module.weight.detach().clone()
+                module.weight.data.fill_(-5)
+
+        def on_train_epoch_end(self, trainer, module):
+            module.weight.data.copy_(self.kept)
+            self.kept = None
+
+    class Rotating(lightning.Callback):
+        last = None
+
+        def on_validation_end(self, trainer, module):
+            if self.last:
+                self.last.unlink()
+            self.last = Path(f"best-{trainer.global_rank}-{trainer.current_epoch}")
+            self.last.touch()
+
+    class Filling(lightning.Callback):
+        def on_validation_epoch_start(self, trainer, module):
+            module.frozen.copy_(module.weight)
+            self.outputs = [torch.ones(1)]
+
+        def on_validation_epoch_end(self, trainer, module):
+            torch.cat(self.outputs)
+            self.outputs.clear()
+
+    class Summing(lightning.Callback):
+        def __init__(self):
+            self.total, self.count = torch.zeros(2**17), 0
+
+        def on_validation_end(self, trainer, module):
+            self.total += 1
+            self.count += 1
+            assert self.total[0] == self.count
+
+    class Counting(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.weight = torch.nn.Parameter(torch.zeros(1))
+            self.frozen = torch.nn.Parameter(torch.zeros(1), requires_grad=False)
+
+        def training_step(self, batch):
+            return -self.weight.sum()
+
+        def configure_optimizers(self):
+            return torch.optim.SGD([self.weight], 1.0)
+
+        def validation_step(self, batch):
+            if (self.global_rank, self.current_epoch) == (2, 1):
+                die()
+
+    def work(_):
+        hooks = {"note": Noting, "file": Rotating, "copy": Filling, "sum": Summing}[kind]()
+        trainer = trainer_of(hooks, max_epochs=2, num_sanity_val_steps=0)
+        trainer.fit(module := Counting(), rows(6), rows(6))
+        note("weights", module.weight.item())
+
+    assert run(work, 3, min_workers=2, bits=32) == [0, 0, -9]
+    assert notes("weights") == [4] * 2
 
 
 def an_average_in_a_lost_validation():

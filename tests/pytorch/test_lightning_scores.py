@@ -13,6 +13,19 @@ def test_a_restart_reduces_each_logged_value_with_its_own_kind(tmp_path):
     job(tmp_path, "names_in_another_order")
 
 
+def test_a_hook_may_compute_a_metric_that_a_progress_bar_also_computes(tmp_path):
+    job(tmp_path, "a_hook_computes_a_logged_metric")
+
+
+def test_a_mean_that_is_not_reduced_is_a_number_after_a_restart(tmp_path):
+    job(tmp_path, "an_unreduced_mean")
+
+
+@pytest.mark.parametrize("kind", ["note", "file", "copy", "sum"])
+def test_a_lost_validation_leaves_a_hooks_attributes_true_to_what_they_describe(tmp_path, kind):
+    job(tmp_path, "hooks_whose_state_goes_together", kind)
+
+
 def test_a_lost_validation_leaves_no_average_in_place_of_the_weights(tmp_path):
     job(tmp_path, "an_average_in_a_lost_validation")
 

@@ -30,7 +30,7 @@ from ringsum.integrations.lightning_evaluation import (
     ignore_partial_scores,
     share_among_the_living,
 )
-from ringsum.integrations.lightning_logs import reduce_by_name
+from ringsum.integrations.lightning_logs import is_reduced, reduce_by_name
 from ringsum.integrations.lightning_names import fabric, pl
 from ringsum.integrations.shares import whole_ones
 from ringsum.torch import DataParallel, Unsupported
@@ -393,7 +393,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         Lightning would leave one that was reset out of the epoch's collectives."""
         self._before_idling = {}
         for each in self._trainer().fit_loop.epoch_loop._results.values():
-            if each.is_tensor and not each.meta.sync.should:
+            if each.is_tensor and not is_reduced(each):
                 each.reset()
 
     def _metrics(self) -> list[Metric]:
@@ -401,7 +401,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         trainer = self._trainer()
         logged = trainer.fit_loop.epoch_loop._results.values()
         own = [each for each in trainer.lightning_module.modules() if isinstance(each, Metric)]
-        return [*own, *(each for each in logged if each.meta.on_epoch and each.meta.sync.should)]
+        return [*own, *(each for each in logged if each.meta.on_epoch and is_reduced(each))]
 
     def _should_validate(self, usual: Callable[[Any], bool], fetcher: Any) -> bool:
         """A validation waits for its step's end, since nothing can resume from inside a step."""

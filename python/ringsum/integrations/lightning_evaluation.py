@@ -17,7 +17,7 @@ from ringsum.integrations import shares
 from ringsum.integrations.fabric import KNOWN_ORDERS, wrapped_order
 from ringsum.integrations.job import Job, overriding
 from ringsum.integrations.lightning_names import fabric, pl
-from ringsum.integrations.lightning_undoing import Snapshot
+from ringsum.integrations.lightning_undoing import Passes
 from ringsum.torch.reading import is_stream
 
 logger = logging.getLogger("ringsum")
@@ -90,13 +90,14 @@ def _check_own_share(job: Job, stopping: Any, trainer: pl.Trainer) -> None:
 def _evaluate(job: Job, loop: Any) -> Any:
     if loop.trainer.sanity_checking:
         return type(loop).run(loop)
+    passes = Passes(loop.trainer)
     while True:
-        with _Evaluation(job, loop) as attempt:
+        with _Evaluation(job, loop, passes) as attempt:
             outputs = type(loop).run(loop)
         if not attempt.lost:
             loop._evaluators = attempt._ranks
             return outputs
-        attempt.snapshot.restore()
+        passes.restore_metrics()
         logger.warning("ranks %s went during an evaluation, so it starts again", attempt.lost)
 
 
@@ -219,14 +220,12 @@ class _Pass(ExitStack):
 
 class _Evaluation(_Pass):
     """One that has lost a worker ends as a sanity check does. So the script's hooks clear what
-    they have collected, and no logger, checkpoint or early stop takes notice of it. What it still
-    leaves behind is taken back by `snapshot`."""
+    they have collected, and no logger, checkpoint or early stop takes notice of it."""
 
-    def __init__(self, job: Job, loop: Any) -> None:
+    def __init__(self, job: Job, loop: Any, passes: Passes) -> None:
         super().__init__(job, loop)
         self.lost: list[int] = []
-        self.snapshot: Snapshot
-        self._wrap(loop, "on_run_start", self._begin)
+        self._wrap(loop, "on_run_start", passes.start)
         self._wrap(loop, "on_run_end", self._check)
         # By then the last reduction has been made.
         self._wrap(loop.trainer._logger_connector, "log_eval_end_metrics", self._judge)
@@ -245,10 +244,6 @@ class _Evaluation(_Pass):
             self._covered, self._readable = shares.stand_ins(
                 self._job.gather, self._uncut, self._ranks
             )
-
-    def _begin(self, usual: Callable[[], None]) -> None:
-        self.snapshot = Snapshot(self._loop.trainer)
-        usual()
 
     def _gone(self) -> list[int]:
         return sorted({*range(dist.get_world_size())} - {*self._ranks})
@@ -301,7 +296,6 @@ class _Evaluation(_Pass):
         if not self.lost:
             self.lost = sorted({*self._ranks} - {*self._job.present("evaluators at the end")})
             if self.lost:
-                self.snapshot.note_weights()
                 self.enter_context(overriding(type(self._loop.trainer), sanity_checking=True))
                 self.enter_context(overriding(self._loop, verbose=False))
         return usual(*args)

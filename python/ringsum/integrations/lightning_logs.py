@@ -33,12 +33,13 @@ def _update(results: Any, key: str, *args: Any) -> None:
 
 
 def _compute(job: Job, logged: Any, on_step: bool) -> Any:
-    """The calls bear the value's name, so that any that are still out of order raise."""
+    """A tensor's calls bear its name, so that any that are still out of order raise. Those of a
+    TorchMetric cannot, since one worker may compute it here, and another in the script's hook."""
 
     def gather(usual: Callable[..., Any], own: Any, what: str) -> Any:
         return usual(own, f"{what} of {logged.meta.name}")
 
-    if on_step or logged._computed is not None:
+    if on_step or not logged.is_tensor or logged._computed is not None:
         return _result._ResultCollection._get_cache(logged, on_step)
     with overriding(job, gather_tensors=partial(gather, job.gather_tensors)):
         return _result._ResultCollection._get_cache(logged, on_step)
@@ -67,11 +68,15 @@ def _agree(job: Job, trainer: pl.Trainer) -> None:
         results[place] = logged
 
 
+def is_reduced(logged: Any) -> bool:
+    return bool(logged.meta.sync.should and not logged.meta.sync.rank_zero_only)
+
+
 def _is_due(logged: Any) -> bool:
     if not logged.meta.on_epoch or logged._computed is not None:
         return False
     if logged.is_tensor:
-        return bool(logged.meta.sync.should and not logged.meta.sync.rank_zero_only)
+        return is_reduced(logged)
     return bool(logged.value.sync_on_compute)
 
 

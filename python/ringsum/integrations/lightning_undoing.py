@@ -1,147 +1,93 @@
-"""Takes back what a lost pass of an evaluation has left in the script's module and callbacks."""
+"""Keeps a lost pass of an evaluation out of the script's TorchMetrics and its trained weights.
 
-import math
-from collections import deque
-from collections.abc import Callable
+Nothing else is taken back. A script's attributes go with its files, weights and large arrays, and
+putting back only some of them is worse than putting back none.
+"""
+
+import copy
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from typing import Any
 
-import numpy as np
 import torch
 from torchmetrics import Metric
 
+from ringsum.integrations.job import overriding
 from ringsum.integrations.lightning_names import pl
 from ringsum.torch.packing import checksum
 
-_LARGEST = 2**16
-"""A longer array, or what a longer list holds, is taken for weights or data, and not a total."""
-_ROOM = 2**24
-"""For the values of all arrays, besides the states of TorchMetrics."""
-_PASSED_OVER = (str, int, float, type, pl.Trainer, pl.loggers.Logger, torch.utils.data.Dataset)
-_STATEFUL = (
-    torch.nn.Module,
-    torch.optim.lr_scheduler.LRScheduler,
-    torch.optim.lr_scheduler.ReduceLROnPlateau,
-)
 
-
-class Snapshot:
-    """Of attributes, and of what is in their containers, arrays, modules, schedulers and objects
-    of the script's own classes. All is put back in place, so other references to it hold."""
+class Passes:
+    """Of one evaluation, which is made until a pass loses no worker."""
 
     def __init__(self, trainer: pl.Trainer) -> None:
-        self._trainer, self._should_stop = trainer, trainer.should_stop
-        callbacks = [
-            each
+        self._trainer = trainer
+        self._states: list[tuple[Metric, dict[str, Any]]] = []
+        self._put_in: set[tuple[str, tuple[int, ...]]] = set()
+        """Each hook that has changed the weights, with the checksums of those that it left."""
+
+    def start(self, run_hooks: Callable[[], None]) -> None:
+        """Lightning tells only its profiler which hook it is calling."""
+        profiler = self._trainer.profiler
+        with overriding(profiler, profile=partial(self._pair_up, profiler.profile, self._hooks())):
+            run_hooks()
+        with torch.inference_mode(False):  # Training may yet change a copy in place.
+            self._states = [(metric, _state(metric)) for metric in self._metrics()]
+
+    def restore_metrics(self) -> None:
+        for metric, state in self._states:
+            for name, value in state.items():
+                setattr(metric, name, value)
+
+    @contextmanager
+    def _pair_up(self, profile: Callable[[str], Any], hooks: set[str], name: str) -> Iterator[Any]:
+        """A lost pass ends as a sanity check, so an average that a hook put in may still be there.
+        That hook then starts the next pass as one too, or it would keep the average for the trained
+        weights. A pair of hooks that ignores sanity checks thus sees one start and one end."""
+        with profile(name) as action:
+            if name not in hooks:
+                yield action
+            elif (name, before := self._weights()) in self._put_in:
+                with overriding(type(self._trainer), sanity_checking=True):
+                    yield action
+            else:
+                yield action
+                if (after := self._weights()) != before:
+                    self._put_in.add((name, after))
+
+    def _hooks(self) -> set[str]:
+        """The script's own for the start, by the profiler's names."""
+        trainer, module = self._trainer, self._trainer.lightning_module
+        owners = [(f"[LightningModule]{type(module).__name__}", module, pl.LightningModule)] + [
+            (f"[Callback]{each.state_key}", each, pl.Callback)
             for each in trainer.callbacks
             if not type(each).__module__.startswith(pl.__name__)
-            and not isinstance(each, pl.callbacks.ProgressBar)
         ]
-        owners = [*callbacks, trainer.lightning_module]
-        self._packages = {"__main__", _package(trainer.lightning_module)}
-        self._packages.discard(pl.__name__.partition(".")[0])
-        self._undo: list[Callable[[], object]] = []
-        self._room: float = _ROOM
-        schedulers = [each.scheduler for each in trainer.lr_scheduler_configs]
-        groups = [each.param_groups for each in trainer.optimizers]
-        self._keep(deque([*map(vars, (*owners, *schedulers)), *groups]))
         stage = "test" if trainer.testing else "validation"
-        self._pairs = [
-            partial(_call, trainer, each, f"on_{stage}_{part}end")
-            for part in ("", "epoch_")
-            for each in owners
-            if _overrides(each, f"on_{stage}_{part}start")
-        ]
-        """The hooks that may take back what one at the start has done to the weights."""
-        self._before = self._during = self._weights()
+        return {
+            f"{name}.{hook}"
+            for name, owner, base in owners
+            for hook in (f"on_{stage}_start", f"on_{stage}_epoch_start")
+            if getattr(getattr(owner, hook), "__func__", None) is not getattr(base, hook)
+        }
 
-    def note_weights(self) -> None:
-        """Before the hooks that end a lost pass."""
-        self._during = self._weights()
+    def _weights(self) -> tuple[int, ...]:
+        weights = self._trainer.lightning_module.parameters()
+        return tuple(int(checksum(each)) for each in weights if each.requires_grad and each.numel())
 
-    def restore(self) -> None:
-        """A hook that has put other weights in, such as an average, may leave them there at the
-        end of a sanity check. No copy of the weights is kept, so it is called as for a real end."""
-        for end in self._pairs if self._during != self._before else []:
-            if self._weights() == self._during:
-                end()
-        with torch.inference_mode():
-            for undo in self._undo:
-                undo()
-        self._trainer.should_stop = self._should_stop
+    def _metrics(self) -> list[Metric]:
+        held = [x for each in self._trainer.callbacks for x in vars(each).values()]
+        roots = [self._trainer.lightning_module, *held]
+        modules = (x for root in roots if isinstance(root, torch.nn.Module) for x in root.modules())
+        return [each for each in modules if isinstance(each, Metric)]
 
-    def _weights(self) -> list[int]:
-        weights = self._trainer.lightning_module.parameters() if self._pairs else []
-        return [int(checksum(each)) for each in weights if each.numel()]
 
-    def _keep(self, waiting: deque[Any]) -> None:
-        """The nearest first, in case there is not room for all."""
-        seen = dict[int, object]()
-        while waiting:
-            if id(each := waiting.popleft()) in seen or isinstance(each, _PASSED_OVER):
-                continue
-            seen[id(each)] = each
-            if isinstance(each, (torch.Tensor, np.ndarray)):
-                if (size := math.prod(each.shape) if _is_plain(each) else math.inf) <= _LARGEST:
-                    self._room -= size
-                    if self._room >= 0:
-                        self._keep_array(each)
-            elif isinstance(each, (dict, list, set, deque, tuple)):
-                held = dict(each) if isinstance(each, dict) else [*each]
-                if not isinstance(each, tuple):
-                    self._undo.append(partial(_refill, each, held))
-                if len(held) <= _LARGEST:
-                    waiting += held.values() if isinstance(held, dict) else held
-            elif isinstance(each, _STATEFUL) or _package(each) in self._packages:
-                waiting.append(getattr(each, "__dict__", ()))
-                for state in each.metric_state.values() if isinstance(each, Metric) else ():
-                    if _is_plain(state):
-                        seen[id(state)] = state
-                        self._keep_array(state)
-
-    def _keep_array(self, array: Any) -> None:
-        if isinstance(array, np.ndarray):
-            self._undo.append(partial(np.copyto, array, array.copy()))
+def _state(metric: Metric) -> dict[str, Any]:
+    state = {"_update_count": metric._update_count, "_computed": metric._computed}
+    for name, value in metric.metric_state.items():
+        if isinstance(value, torch.Tensor):
+            state[name] = value.detach().clone()
         else:
-            self._undo.append(partial(_put_back, array, array.clone()))
-
-
-def _is_plain(array: Any) -> bool:
-    if isinstance(array, np.ndarray):
-        return bool(array.flags.writeable)
-    if type(array) is not torch.Tensor or array.layout != torch.strided:
-        return False
-    return array.is_contiguous() and not (array.requires_grad or array.is_meta or array.is_nested)
-
-
-def _put_back(tensor: torch.Tensor, old: torch.Tensor) -> None:
-    if (tensor.shape, tensor.device) == (old.shape, old.device) and not tensor.equal(old):
-        tensor.copy_(old)
-
-
-def _refill(container: Any, held: Any) -> None:
-    def contents(each: Any) -> list[int]:
-        return [*map(id, (*each, *each.values()) if isinstance(each, dict) else each)]
-
-    if contents(container) != contents(held):  # Some cannot be changed at all.
-        container.clear()
-        (container.update if isinstance(container, (dict, set)) else container.extend)(held)
-
-
-def _package(value: object) -> str:
-    return str(type(value).__module__).partition(".")[0]
-
-
-def _overrides(owner: object, hook: str) -> bool:
-    usual = pl.Callback if isinstance(owner, pl.Callback) else pl.LightningModule
-    return getattr(getattr(owner, hook), "__func__", None) is not getattr(usual, hook)
-
-
-def _call(trainer: pl.Trainer, owner: object, hook: str) -> None:
-    """What it logs is dropped."""
-    module = trainer.lightning_module
-    module._current_fx_name = hook
-    with torch.no_grad():
-        getattr(owner, hook)(*(() if owner is module else (trainer, module)))
-    module._current_fx_name = None
-    trainer._logger_connector.reset_results()
+            state[name] = copy.copy(value)
+    return state

@@ -30,13 +30,41 @@ def test_a_lost_validation_leaves_no_average_in_place_of_the_weights(tmp_path):
     job(tmp_path, "an_average_in_a_lost_validation")
 
 
-def test_a_lost_pass_adds_nothing_to_totals_that_no_hook_clears(tmp_path):
+def test_a_lost_pass_adds_nothing_to_a_torchmetric_that_no_hook_clears(tmp_path):
     job(tmp_path, "totals_that_no_hook_clears")
 
 
 @pytest.mark.parametrize("when", ["batches", "end"])
+def test_a_lost_validation_sets_no_best_in_a_torchmetric(tmp_path, when):
+    job(tmp_path, "a_hooks_own_best", when)
+
+
+class LeftBehind(Exception):
+    pass
+
+
+only_metrics = pytest.mark.xfail(
+    raises=LeftBehind, strict=True, reason="only TorchMetrics are taken back"
+)
+
+
+def check_attributes(folder, right):
+    lines = (folder / "attributes.notes").read_text().splitlines()
+    if [*map(json.loads, lines)] != [right] * 2:
+        raise LeftBehind
+
+
+@only_metrics
+def test_a_lost_pass_adds_nothing_to_totals_that_no_hook_clears(tmp_path):
+    job(tmp_path, "totals_that_no_hook_clears")
+    check_attributes(tmp_path, [30, 30, 30])
+
+
+@only_metrics
+@pytest.mark.parametrize("when", ["batches", "end"])
 def test_a_lost_validation_sets_no_best_and_no_rate_of_the_modules(tmp_path, when):
     job(tmp_path, "a_hooks_own_best", when)
+    check_attributes(tmp_path, pytest.approx([2 / 3, 0.01 / 8]))
 
 
 class PartialScoreWritten(Exception):

@@ -17,4 +17,5 @@ a worker with another number of keys raises (`test_fabric_reduces_a_restarts_dic
 
 **Attacked.** The first case now passes. So did one job with MetricCollections, two validation loaders, a progress bar and names that only some batches log, under two kills and two pauses, one in each run.
 **The fix broke a script that has no fault:** if `on_train_epoch_end` computes a TorchMetric that is also logged, rank 0 raises `CallMismatch`. Its progress bar's call bears the logged name, and the others' does not.
-An older bug was also found: a mean with both `rank_zero_only` and `sync_dist` is NaN on a restart that has only replayed in that epoch, and an early stop that watches it ends the job.
+Now only a tensor's calls bear its name (`test_a_hook_may_compute_a_metric_that_a_progress_bar_also_computes`). So TorchMetrics that the hooks at an epoch's end log in different orders do not raise.
+The attack also found [an older bug](lightning-unreduced-mean-is-nan-after-a-restart.md).

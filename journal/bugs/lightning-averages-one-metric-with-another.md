@@ -5,11 +5,11 @@
 **Cause.** Lightning reduces at an epoch's end in the order in which that process first logged the names, and all our reductions were of one kind.
 
 **Fix.** `lightning_logs.py`. When an epoch's batches end, the workers gather the names that are due, and take one order. One that lacks a name adds an empty value. What the hooks log after
-that is in this epoch's order, and each call bears its name. Sorting, or one gather of all the values, would not do: rank 0's progress bar reduces some before the hooks, and the other ranks after them.
+that is in this epoch's order, and each call for a tensor bears its name. Sorting, or one gather of all the values, would not do: rank 0's progress bar reduces some before the hooks, and the other ranks after them.
 
 **Test.** `test_a_restart_reduces_each_logged_value_with_its_own_kind` in `tests/pytorch/test_lightning_scores.py`. It failed without the fix.
 
-**Cost.** One small gather for each epoch and evaluation loader that has values to reduce. Hooks that log different names on different workers raise. As before, so does a restart that has missed every batch that logs such a value.
+**Cost.** One small gather for each epoch and evaluation loader that has values to reduce. Hooks that log tensors of different names on different workers raise. As before, so does a restart that has missed every batch that logs such a value.
 
 **The other frameworks.** By reading, Trainer and SpeechBrain reduce fixed values in a fixed order. Fabric's `all_reduce` of a dict paired by position, and its developer reproduced the bug there. `keyed.py` now sorts the keys for that, for Fabric's `all_gather` and for Accelerate's `reduce`, and
 a worker with another number of keys raises (`test_fabric_reduces_a_restarts_dict_by_its_keys`). **Given up:** a script's own loop over such a dict makes calls of one kind from one line, and no key ever reaches ringsum

@@ -84,7 +84,7 @@ class Passes:
 
 
 def _state(metric: Metric) -> dict[str, Any]:
-    state = {"_update_count": metric._update_count, "_computed": metric._computed}
+    state: dict[str, Any] = {"_update_count": metric._update_count, "_computed": metric._computed}
     for name, value in metric.metric_state.items():
         if isinstance(value, torch.Tensor):
             state[name] = value.detach().clone()

@@ -118,3 +118,33 @@ def test_a_restart_does_not_enter_a_second_job_that_only_its_environment_tells_a
     train(job, [*map(launch, range(3))])
     rings = train(job, [*map(launch, range(3))], finishes=False)
     assert rejoin(job, rings, launch(2)) is not None
+
+
+def test_nor_does_a_worker_that_is_added(job: Job, launch: Launch) -> None:
+    train(job, processes := [*map(launch, range(3))])
+    rings = train(job, processes, finishes=False)
+    assert "give each job a name" in str(rejoin(job, rings, launch(3)))
+
+
+def test_a_relaunch_is_admitted_though_the_store_missed_its_start(
+    job: Job, launch: Launch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for line in "train.py a", "train.py b":
+        train(job, [launch(rank, line) for rank in range(3)])
+    monkeypatch.setattr(career.Career, "_write", lambda *_: None)
+    train(job, [launch(rank, "train.py a") for rank in range(3)])
+
+
+def test_a_restart_may_take_the_line_that_an_earlier_launch_resumed_by(
+    job: Job, launch: Launch
+) -> None:
+    for line in "fresh.py", "resume.py":
+        train(job, [launch(rank, line) for rank in range(3)])
+    rings = train(job, [launch(rank, "fresh.py") for rank in range(3)], finishes=False)
+    assert rejoin(job, rings, launch(2, "resume.py")) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like one in the first turn")
+def test_a_restart_may_skip_the_finished_turns_of_a_loop_of_jobs(job: Job, launch: Launch) -> None:
+    train(job, processes := [*map(launch, range(3))])
+    assert rejoin(job, train(job, processes, finishes=False), launch(2)) is None

@@ -1,5 +1,6 @@
 """`ringsum run` keeps its job alive, and lets it save, whatever happens to the launcher's world."""
 
+import os
 import signal
 import subprocess
 import sys
@@ -223,3 +224,12 @@ def test_a_schedulers_warning_reaches_the_script_that_handles_it_and_kills_nothi
         launcher.send_signal(getattr(signal, f"SIG{name}"))
         assert launcher.wait(120) == 0
     assert (tmp_path / "saved").exists() and (tmp_path / "done").exists()
+
+
+def test_a_data_loader_that_outlives_its_script_does_not_hold_the_launcher(tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    loader = "printf pt_data_worker > /proc/$$/comm; : > ready; read never < pipe"
+    with launch(tmp_path, f"sh -c '{loader}' & exec sleep 600", "-n1", "--grace=600") as launcher:
+        wait_for(tmp_path / "ready", launcher)
+        launcher.terminate()
+        assert launcher.wait(120) == 128 + signal.SIGTERM

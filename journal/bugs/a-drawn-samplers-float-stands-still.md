@@ -27,4 +27,5 @@ A sampler whose passes share few samples is [not seen to be in step](sampler-cou
 **Attacked.** The twelve tests of a refusal fail on the code before. Of 27 samplers in usual styles, 20 passed the check. Three that only shuffle in place, and used to run, were refused under Accelerate:
 a list of objects with `__slots__`, a NumPy array of objects, and a record array. The check also refuses an `array.array`, a list made in the first pass, and a list of samplers of which one has its own generator. It raises on a helper whose `__dict__` has a key that is no string.
 
-That is fixed, and the tester's script is OK: `test_a_shuffle_in_place_is_seen_whatever_holds_the_items`.
+The three, the `array.array` and the odd key are fixed, and the tester's script is OK: `test_a_shuffle_in_place_is_seen_whatever_holds_the_items`.
+The other two are still refused: `test_a_sampler_may_make_its_list_in_its_first_pass` is expected to fail.

@@ -10,4 +10,5 @@
 
 **Test.** `test_a_preemption_spares_a_data_loaders_processes_while_their_script_saves`. The finder's script is OK.
 
-**Cost.** If the script dies of the signal, the launcher waits up to 5 s for those processes to notice.
+**A tester of this fix found** that the launcher then waited out its whole grace for a loader whose script had died, and whose pipe was full. It no longer waits for loaders
+(`test_a_data_loader_that_outlives_its_script_does_not_hold_the_launcher`).

@@ -14,9 +14,13 @@ know, as after an edit, is admitted.
 
 **Test.** `tests/test_jobs_in_a_row.py`.
 
-**Cost.** Such a restart fails, and the job goes on without it. So does one that skips the finished turns of a loop, unless each job has its
+**Cost.** Such a restart fails, and the job goes on without it, though a next one waits for all its workers. So does one that skips the finished turns of a loop, unless each job has its
 own name. About eight calls to the store for each `join`, and up to 8 s if it is silent.
 
 **Open.** Two processes with one command line, told apart by a variable or a file, are one job to ringsum. The environment differs from one
 restart to the next, so it cannot count. Members do not put these keys back in a store that has lost them, and a store that is down refuses
 nobody. The first has a test that is expected to fail.
+
+**A tester of this fix found** three faults, now fixed with a test each. A whole relaunch was refused if the store had missed its start, by records that were stale. A worker with no record of its own,
+as one that is added, still entered the second job. And a restart that resumes by another line was refused for an earlier launch's sake, so a job that is entered anew now forgets those that followed it.
+A restart that skips finished turns makes the very calls of one that does not, so `test_a_restart_may_skip_the_finished_turns_of_a_loop_of_jobs` is expected to fail.

@@ -14,6 +14,7 @@ import zlib
 from collections import Counter
 from contextlib import suppress
 from dataclasses import asdict, dataclass, field
+from itertools import takewhile
 
 from ringsum import _core
 from ringsum.errors import JoinError
@@ -40,6 +41,15 @@ class _Record:
     runs: dict[str, int] = field(default_factory=dict)
     """The last run of each job, oldest first."""
     finished: list[int] = field(default_factory=list)
+
+    def is_stale(self, run: int) -> bool:
+        """It is still in another run. The store was silent when its worker started again."""
+        return self.runs.get(self.job, run) not in (run, *self.finished)
+
+    def has_left_behind(self, job: str, run: int) -> bool:
+        """Whether it has finished `job`, and `run` is a later one of the same command."""
+        is_later = self.job != job and self.job.split()[:1] == job.split()[:1]
+        return is_later and self.runs.get(self.job) == run and self.runs.get(job) in self.finished
 
     def has_gone_on_from(self, other: "_Record") -> bool:
         """Whether it has finished the run that was `other`'s job, and now wants a later job.
@@ -74,27 +84,34 @@ class Career:
                 ours, run = self._own_record(), core.run()
                 self._check(ours, core)
                 if run not in ours.runs.values():
-                    ours.runs.pop(self._job, None)
+                    # What followed this job in an earlier launch is yet to come in this one.
+                    ours.runs = dict(takewhile(lambda it: it[0] != self._job, ours.runs.items()))
                     ours.runs[self._job] = run
                 self._write(ours)
         _joins[self._key] += 1
 
     def _check(self, ours: _Record, core: _core.Ring) -> None:
         run, members = core.run(), core.members()
-        if (earlier := ours.runs.get(self._job, run)) != run:
-            others = [name for name in members if name != self._name][:_WITNESSES]
-            is_over = earlier in ours.finished and run in ours.runs.values()
-            if is_over or any(self._read(name).has_gone_on_from(ours) for name in others):
-                raise JoinError(
-                    f"{self._name} has come to a job of its script that has finished, and the "
-                    f"others have gone on to a later one, also named '{self._settings.job}'. "
-                    f"{_ADVICE}"
-                )
+        others = [name for name in members if name != self._name][:_WITNESSES]
+        witnesses = (each for each in map(self._read, others) if not each.is_stale(run))
+        if (earlier := ours.runs.get(self._job)) is None:  # As for a worker that is added.
+            is_late = core.collective_place()[1] is not None
+            is_over = is_late and any(each.has_left_behind(self._job, run) for each in witnesses)
+        else:
+            is_over = earlier != run and (
+                (earlier in ours.finished and run in ours.runs.values())
+                or any(each.has_gone_on_from(ours) for each in witnesses)
+            )
+        if is_over:
+            raise JoinError(
+                f"{self._name} has come to a job of its script that has finished, and the others "
+                f"have gone on to a later one, also named '{self._settings.job}'. {_ADVICE}"
+            )
         is_founder = core.collective_place()[1] is None
         if ours.finished and is_founder and self._settings.same_start:
             # One that has been refused may no longer be a member.
             first = members[0] if rank_in(self._name) is None else "w0"
-            if ours.has_gone_on_from(self._read(first)):
+            if not (its := self._read(first)).is_stale(run) and ours.has_gone_on_from(its):
                 raise JoinError(
                     f"{self._name} would start from the state of {first}, which has restarted in "
                     f"an earlier job, also named '{self._settings.job}'. {_ADVICE}"

@@ -197,3 +197,19 @@ def test_a_shuffle_in_place_is_seen_whatever_holds_the_items(kind):
     rows = np.array(rows, object) if kind == "objects" else rows
     sampler = Sampler(lambda own: shuffle(own.rows) or own.rows, rows=rows)
     assert shards.in_a_child(lambda: remembering.remembered(sampler, digest_of)) is None
+
+
+def test_a_helper_may_have_attributes_that_are_not_named_by_strings():
+    vars(helper := SimpleNamespace())[1] = 2
+    sampler = Sampler(in_place, rows=[*ROWS], helper=helper)
+    assert shards.in_a_child(lambda: remembering.remembered(sampler, digest_of)) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no list was there to be put back")
+def test_a_sampler_may_make_its_list_in_its_first_pass():
+    def draw(own):
+        own.rows = own.rows or [*ROWS]
+        return in_place(own)
+
+    sampler = Sampler(draw, rows=None)
+    assert shards.in_a_child(lambda: remembering.remembered(sampler, digest_of)) is None

@@ -276,14 +276,14 @@ def _pair_by_key(usual: Callable[..., Any]) -> Callable[..., Any]:
     """A strategy is given one tensor at a time."""
 
     @wraps(usual)
-    def combine(launcher: Any, data: Any, *args: Any, **kwargs: Any) -> Any:
+    def reduce_by_key(launcher: Any, data: Any, *args: Any, **kwargs: Any) -> Any:
         if not isinstance(launcher.strategy, RingsumStrategy):
             return usual(launcher, data, *args, **kwargs)
         launcher._validate_launched()
         calls = launcher.strategy._job.collectives
         return by_key(calls, lambda values: usual(launcher, values, *args, **kwargs), data)
 
-    return combine
+    return reduce_by_key  # By its name, `sites` knows it for a collective of the script's.
 
 
 _Fabric: Any = fabric.Fabric

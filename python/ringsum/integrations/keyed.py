@@ -6,6 +6,7 @@ another order if a key first came in a later epoch.
 
 import copy
 from collections.abc import Callable
+from enum import Enum
 from typing import Any
 
 from ringsum.collectives import Collectives
@@ -19,7 +20,8 @@ def by_key(calls: Collectives, combine: Callable[[Any], Any], values: Any) -> An
     def in_order(each: Any) -> Any:
         if isinstance(each, dict):
             counts.append(len(each))
-            return _refilled(each, [(key, in_order(each[key])) for key in sorted(each, key=repr)])
+            keys = sorted(each, key=repr) if all(map(_reads_alike, each)) else each
+            return _refilled(each, [(key, in_order(each[key])) for key in keys])
         return type(each)(map(in_order, each)) if type(each) in (list, tuple) else each
 
     def gather(data: bytes, kind: str, *timeout: Any) -> dict[str, bytes]:
@@ -30,6 +32,13 @@ def by_key(calls: Collectives, combine: Callable[[Any], Any], values: Any) -> An
         return combine(values)
     with overriding(calls, gather_bytes=gather):
         return _like(values, combine(ordered))
+
+
+def _reads_alike(key: object) -> bool:
+    """In every process. An object's `repr` may hold its address."""
+    if isinstance(key, tuple):
+        return all(map(_reads_alike, key))
+    return key is None or isinstance(key, str | int | float | Enum)
 
 
 def _like(given: Any, result: Any) -> Any:

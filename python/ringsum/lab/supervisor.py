@@ -183,12 +183,15 @@ class Supervisor:
 
 
 def _watch_a_member(group: int) -> int | None:
-    """A descriptor that is readable once some live process of the group has ended."""
+    """A descriptor that is readable once some live process of the group has ended.
+
+    A DataLoader's do not count. Without their script they may never end.
+    """
     for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
         with suppress(OSError):
             if os.getpgid(pid) == group:
-                state = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2]
-                if not state.startswith(b"Z"):
+                name, _, state = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")
+                if not (state.startswith(b"Z") or name.endswith(_LOADER.encode())):
                     return os.pidfd_open(pid)
     return None
 

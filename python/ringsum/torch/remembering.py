@@ -138,7 +138,7 @@ def _places(sampler: Any) -> Iterator[Place]:
 
 def _variables(holder: Any) -> list[Place]:
     if not isinstance(holder, FunctionType):
-        names = [*getattr(holder, "__dict__", ())]
+        names = [x for x in getattr(holder, "__dict__", ()) if isinstance(x, str)]
         return [(holder, x) for x in names if x in ("__iter__", "__next__") or x[:2] != "__"]
     codes, scope = [holder.__code__], holder.__globals__
     for code in codes:

@@ -492,8 +492,8 @@ def test_several_passes_in_a_loop_with_no_known_top_are_warned_of(wrap, kind, ca
 
 @pytest.mark.parametrize("kind", [Accumulating, TakingTurns, AccumulatingOverTurns])
 def test_steps_counts_turns_as_range_does_and_flushes_at_their_end(wrap, kind, monkeypatch):
-    # The critic's passes are thrown away on the generator, which would make every step a flush.
-    monkeypatch.setattr("ringsum.torch.discards._RECENT_STEPS", 0)
+    if kind is TakingTurns:  # It throws the generator's gradients away, so every step would flush.
+        monkeypatch.setattr("ringsum.torch.discards._RECENT_STEPS", 0)
     script, flushed = kind(wrap, 0, 1), []
     script.model.flush_every(8)
     script.run(16, lambda _: script.model.last_step.flushed and flushed.append(script.model.step))

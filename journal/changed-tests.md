@@ -215,3 +215,5 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | The check of saves gives its script with files of its own `RINGSUM_START_OVER=always`, where it gave `1` | That is [the new name](bugs/a-restart-inherits-leave-to-start-over.md) of what it had: leave that outlasts a requeue. Checked by another: as strict, since `always` does just what `1` did, and no rule changed. A run with 4 requeues broke none. |
 | 9be2189, 1361039: `pause_lightning` and its pause | Checked by another: as strict. They add a collective to each batch, and make sure that the copy comes before the forward pass. |
 | `test_a_copy_inside_a_step_follows_a_checkpoint_that_found_no_better_score` loses its xfail mark, and its excuse for a `CallMismatch` | It passes now. A new xfail shows what is left. | Checked by another: stricter. It has the same workload, with a score that is always zero, and all three workers must now exit 0. Only the new case has the excuse. |
+| e214865: `test_a_restarted_worker_may_differ_in_its_barriers_and_in_no_other_call` says that its script was edited | [The rule has changed](bugs/a-restart-is-given-another-lines-answer.md). Its restart calls `sum` from other lines, and expects the first workers' answer. Checked by another: the old test was wrong, since without an edit that expectation is the bug, and it fails with just that `CallMismatch`. As strict for an edited script: no assertion has changed. The unedited case must now raise, and has tests of its own. The edit is a patched checksum, so this test does not show that a real one is noticed. |
+| 6eb433b: `test_steps_counts_turns_as_range_does_and_flushes_at_their_end` turns off the flushes for gradients that are thrown away | Its `TakingTurns` does clear a gradient that the critic never applies, so nearly every step is now a flush, by design. Checked by another: the old test was right when it was written, and is wrong now. It fails for that case alone, with flushes from step 2 on. Both equalities stay, so it is as strict about `flush_every`, where a looser comparison would have shown nothing. It is laxer in one way: the other two cases pass without the patch, and with it no longer show that accumulation is not taken for a discard. The patch should be for `TakingTurns` only. |

@@ -18,3 +18,5 @@ That tester also found that the deletion still happened if the restart had put t
 
 **Cost.** A restart dies if its set-up copies or unpacks a checkpoint into a folder with a fixed name, and then removes it. No hook hears when such a write ends, so that file cannot be told from one that
 the job has written since. `test_a_restart_may_clear_a_checkpoint_that_it_has_unpacked_under_a_fixed_name` is expected to fail.
+
+**Attacked.** Knowing a restart's checkpoint by its file was read by a second tester, who reran the first one's cases and found nothing. An inode that is used again does not pass, since the time of the write counts too.

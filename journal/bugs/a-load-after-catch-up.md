@@ -12,3 +12,5 @@ A load inside the loop over `catch_up()` is still a rollback.
 **Test.** `test_a_restart_that_resumes_after_catch_up_is_given_the_jobs_state`.
 
 **Cost.** More checksums for a restart. A real rollback in just that place costs it a copy.
+
+**Attacked.** By reading only, which found nothing. A load after a single `next(ring.catch_up())` that gave a step is inside the loop, and so a rollback.

@@ -11,3 +11,6 @@
 **Test.** `test_a_preemption_spares_a_data_loaders_processes_while_their_script_saves`. The finder's script is OK.
 
 **Cost.** If the script dies of the signal, the launcher waits up to 5 s for those processes to notice.
+
+**Attacked.** **The tester found** that they do not always end with their script. If it dies of the signal, and its batches are large NumPy arrays, the launcher waits out its whole `--grace`, 2 times of 2. Before the fix it
+ended in under a second. Not tried: a loader's own children, such as a decoder, which are still signalled.

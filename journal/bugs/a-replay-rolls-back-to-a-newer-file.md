@@ -15,3 +15,6 @@ the load would not do, since a worker that has just woken does not know.
 **Cost.** A copy in place of a replay, also for a worker that is only skipped in that step.
 
 **Not seen.** Weights from a file with an older ring's state that was kept elsewhere, and a worker with no `state`.
+
+**Attacked.** A worker that was paused across the rollback ended right, with `catch_up()`, `allreduce` alone or `begin`, and with a collective in each turn. One more cost showed: if the others have made their last step
+when it wakes, it gets no copy, and raises that the job has finished without it. It used to replay. The others' result is right.

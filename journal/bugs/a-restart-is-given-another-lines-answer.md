@@ -16,3 +16,7 @@ the same calls. An entry that the job has repeated never goes to other lines of 
 **Cost.** A restart that makes the first workers' call from another branch used to get the right answer, and now raises. The job goes on without it.
 
 **Still by order.** Calls that a framework makes for itself, whose lines differ on a resume; calls from another thread than the one that joined; and all calls after an edit.
+
+**Attacked.** Restarts that branch on a checkpoint still return: under Lightning's `fit(ckpt_path=)` and Trainer's `train(resume_from_checkpoint=)`, with collectives in hooks, and with a `main()` that wraps.
+One that wraps first, and then calls `train()` from either branch, raises, which is the cost above. **The tester found** that `fabric.all_reduce` was still given the other branch's answer, 2 times of 2:
+the wrapper that pairs a dict's keys has a name that passes for a framework's own call.

@@ -14,3 +14,6 @@ sits its step out, so the script goes on where the copy was made. Donors may als
 **Cost.** Three copies for such a restart. With `catch_up()` it cannot return, even if its change would do no harm twice, as when it sets a rate from the step.
 
 **Not seen.** A change between `begin` and `finish`, and one to a state that gives other bytes each time. The documents forbid the first.
+
+**Attacked.** Four loops with `t += 1` at the top, by `allreduce` or `begin`, with and without a collective, ended equal after random kills and pauses. **The tester found** the cost wider than it is stated:
+a `catch_up()` loop whose `save_state` holds the generator of its batches used to return, and now raises. So does a first worker of that script that is only paused for longer than history lasts.

@@ -14,3 +14,6 @@ that is in this epoch's order, and each call bears its name. Sorting, or one gat
 **The other frameworks.** By reading, Trainer and SpeechBrain reduce fixed values in a fixed order. Fabric's `all_reduce` of a dict paired by position, and its developer reproduced the bug there. `keyed.py` now sorts the keys for that, for Fabric's `all_gather` and for Accelerate's `reduce`, and
 a worker with another number of keys raises (`test_fabric_reduces_a_restarts_dict_by_its_keys`). **Given up:** a script's own loop over such a dict makes calls of one kind from one line, and no key ever reaches ringsum
 (`test_a_scripts_own_loop_over_a_restarts_dict_pairs_its_values`).
+
+**Attacked.** Of the pairing by key, under Accelerate: dicts in two orders, an empty one and a `ModelOutput` come out right. **The tester found** that sorting by `repr` mixes a dict whose keys are objects,
+since that holds their addresses. It needs no fault, and was right before. A `UserDict`, a dict in a named tuple, and as many keys with other names are still paired by position.

@@ -15,3 +15,5 @@ a paused rank 0 and the leader both write, so that the mark is the leader's. Tha
 **Cost.** The mark's name has changed. Within one round, a stalled writer is not fenced by a save under another name that leads to the same folder.
 
 **Test.** `test_save_model_writes_where_a_model_that_was_saved_twice_was_moved` and `test_a_successor_takes_no_mark_that_came_with_a_copied_folder_for_its_writers`. The tester's two scripts are OK.
+
+**Attacked.** The order by the folder's name was read by a second tester, who reran the first one's two scripts and found nothing. No new case was run.

@@ -12,3 +12,7 @@
 
 **A tester of this fix found** that the launcher then waited out its whole grace for a loader whose script had died, and whose pipe was full. It no longer waits for loaders
 (`test_a_data_loader_that_outlives_its_script_does_not_hold_the_launcher`).
+**Cost.** If the script dies of the signal, the launcher waits up to 5 s for those processes to notice.
+
+**Attacked.** **The tester found** that they do not always end with their script. If it dies of the signal, and its batches are large NumPy arrays, the launcher waits out its whole `--grace`, 2 times of 2. Before the fix it
+ended in under a second. Not tried: a loader's own children, such as a decoder, which are still signalled.

@@ -17,3 +17,5 @@ a worker with another number of keys raises (`test_fabric_reduces_a_restarts_dic
 
 **A tester of `keyed.py` found** that it mixed the values of a dict whose keys are objects, with no fault, since their `repr` holds an address. Only names, numbers and enums are now sorted (`tests/pytorch/test_keyed.py`).
 Its wrapper also hid Fabric's calls from the check of a restart's lines, and has been renamed. A mapping that is no `dict`, and as many keys that are other keys, are still paired by position.
+**Attacked.** Of the pairing by key, under Accelerate: dicts in two orders, an empty one and a `ModelOutput` come out right. **The tester found** that sorting by `repr` mixes a dict whose keys are objects,
+since that holds their addresses. It needs no fault, and was right before. A `UserDict`, a dict in a named tuple, and as many keys with other names are still paired by position.

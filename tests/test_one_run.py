@@ -189,6 +189,46 @@ def test_a_run_from_step_0_does_not_follow_an_unfinished_one_that_had_a_checkpoi
     step(job, rings)
 
 
+def assert_must_resume(job: Job, rings: list[ringsum.Ring]) -> None:
+    for error in job.errors(rings, lambda ring: ring.allreduce(ONES)):
+        assert "RINGSUM_START_OVER" in str(error)
+
+
+@pytest.mark.parametrize(
+    "sign",
+    [
+        "SLURM_RESTART_COUNT",
+        pytest.param("NO_SIGN", marks=pytest.mark.xfail(strict=True, reason="as a new launch")),
+    ],
+)
+def test_a_requeue_must_resume_a_run_that_saved_and_ended_cleanly_at_its_preemption(
+    job: Job, monkeypatch: pytest.MonkeyPatch, sign: str
+) -> None:
+    step(job, rings := job.found(2, SHAPES))
+    saved = rings[0].state_dict()
+    job.each(rings, ringsum.Ring.close)
+    monkeypatch.setenv(sign, "1")
+    assert_must_resume(job, rings := job.found(2, SHAPES))
+    job.each(rings, lambda ring: ring.load_state_dict(saved))
+    step(job, rings)
+    job.each(rings, ringsum.Ring.close)
+    step(job, job.found(2, SHAPES))  # The script's next job.
+
+
+def test_a_replaced_run_does_not_erase_word_of_the_next_ones_checkpoint(
+    job: Job, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    step(job, old := job.found(2, SHAPES))
+    monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
+    step(job, new := job.found(2, SHAPES))
+    new[0].state_dict()
+    job.each(new, crash)
+    with contextlib.suppress(ringsum.Error):
+        old[0].state_dict()
+    monkeypatch.setenv("SLURM_RESTART_COUNT", "2")
+    assert_must_resume(job, job.found(2, SHAPES))
+
+
 UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a new launch")
 
 

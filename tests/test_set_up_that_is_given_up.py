@@ -51,6 +51,24 @@ def test_a_latecomer_to_a_set_up_that_dies_joins_the_next_one(job: Job) -> None:
         restart.exception()
 
 
+@pytest.mark.xfail(strict=True, raises=ringsum.JoinError, reason="they wait at two rendezvous")
+def test_a_latecomer_that_has_read_all_of_a_dead_set_up_meets_the_others_restarts(job: Job) -> None:
+    def start(name: str, **settings: float) -> ringsum.Collectives:
+        return ringsum.Collectives(timeout=30, **settings_of(job, name), **settings)
+
+    first, other = job.each(["w0", "w1"], start)
+    job.each([first, other], ringsum.Collectives.barrier)
+    first._set_up.ring._detach()
+    with closing(start("w0")) as again:
+        again.barrier()
+        other._set_up.ring._detach()
+        joining = job.start(job.join, "w0", {"w": (1,)}, workers=2, job="job", join_timeout=4)
+        try:
+            start("w1", join_timeout=4).close()
+        finally:
+            joining.exception()
+
+
 def restart_before_the_first_barrier(job: Job) -> tuple[set_up.SetUp, ringsum.Ring]:
     """Returns w0's restart, which has found no log, and w1's small ring."""
     lost, other = job.each(

@@ -60,6 +60,30 @@ def last_steps_state(start):
         return [train(model, batch) or loader.state_dict() for batch in loader][-1]
 
 
+@pytest.mark.parametrize("kind", ["plain", "own", "stream"])
+def test_an_older_releases_state_of_an_epochs_end_loads_once_the_script_says_where_it_saved(
+    start, kind
+):
+    def run(state=None):
+        with start(1) as (model,):
+            (loader, _), events = make(model, kind), []
+            if state:
+                loader.load_state_dict(state)
+            for epoch in loader.epochs(2):
+                events += [(epoch, train(model, x) or loader.state_dict()) for x in loader]
+                events.append(("end", None))
+        return [what for what, _ in events], [state for _, state in events]
+
+    whole, states = run()
+    new_keys = ("is_ending", "ending_order", "rate_hold", "last_order")
+    inside, last = ({k: v for k, v in each.items() if k not in new_keys} for each in states[:2])
+    with pytest.raises(Unsupported, match="is_ending"):
+        run(last)
+    assert run({"is_ending": True} | last)[0] == whole[2:]
+    assert run({"is_ending": False} | last)[0] == whole[3:]
+    assert run(inside)[0] == run({"is_ending": True} | inside)[0] == whole[1:]
+
+
 def test_a_look_and_a_dry_run_come_before_any_refusal(start):
     state = last_steps_state(start)
     with start(1) as (model,):

@@ -112,7 +112,7 @@ impl Registry {
         let note = postcard::from_bytes::<RunNote>(&note).unwrap_or_default();
         // The members of a large ring do not all get to note their close.
         let open = Vec::from_iter(note.open(&view).map(|member| member.address));
-        let must_resume = note.must_be_resumed(&view);
+        let must_resume = note.must_be_resumed(&view, self.launch);
         let has_ended = self.launch.follows(view.launch)
             || (open.len() < view.members.len()
                 && !must_resume
@@ -217,7 +217,7 @@ impl Registry {
         Ok(self.read_note().await?.1.unwrap_or_default())
     }
 
-    /// Returns false if another worker wrote first.
+    /// Returns false if another worker wrote first. It is denied to a run that has been replaced.
     pub async fn amend_note(
         &self,
         run: u64,
@@ -225,8 +225,17 @@ impl Registry {
     ) -> Result<bool, StoreError> {
         let key = &self.keys.note;
         let (version, old) = self.read_note().await?;
-        let old =
-            old.filter(|note| note.run == run).unwrap_or(RunNote { run, ..RunNote::default() });
+        let old = match old {
+            Some(note) if note.run == run => note,
+            other => {
+                // A run stores its view before its note, so one that comes later fails our swap.
+                let view = self.inspect_view().await?.view;
+                if view.map_or(other.is_some(), |view| view.run != run) {
+                    return Err(StoreError::Denied(format!("{key} is another run's")));
+                }
+                RunNote { run, ..RunNote::default() }
+            }
+        };
         let mut new = old.clone();
         amend(&mut new);
         Ok(new == old || self.store.swap(key, version, &encode(&new)).await?)

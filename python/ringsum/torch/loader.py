@@ -39,6 +39,11 @@ _UNCLEAR = (
     "and the script's own count of epochs may resume at {0} or at {1}. Write `for epoch in "
     "loader.epochs(n)` in place of the loop over epochs, or give set_epoch() that count"
 )
+_OLD_END = (
+    "an older ringsum saved this loader's state at the end of epoch {}, and did not record whether "
+    "the lines after the loop over batches, such as a scheduler's step, had run. If it was saved "
+    "inside that loop, load `{{'is_ending': True}} | state`, and otherwise the same with False"
+)
 _LEFT_OPEN = (
     "the script took the loader's state after an epoch's last batch, and then left its iterator "
     "unfinished, so a resume from that state would run the epoch's last lines again. Write `for "
@@ -317,6 +322,9 @@ class Loader:
             return
         if ("layout" in state) != (self._reader is not None):
             raise ValueError("the state is of another kind of loader; call resume_at() instead")
+        # A framework keeps its own place, and a sampler's state has its `ended_order`.
+        if type(self) is Loader and state.keys().isdisjoint(("rate_hold", "ended_order")):
+            state = _upgraded(state)
         state = {**state, "repeated_calls": self._dealer.repeated_calls}  # They are this run's.
         if isinstance(self._dealer, Lanes):
             assert self._reader is not None
@@ -835,6 +843,15 @@ def _check_length(dataset: Any, rules: Rules) -> None:
             f"the dataset had {rules.samples} samples, and now has {len(dataset)}. A Loader "
             "deals out a fixed number: run a job for each size, or use a plain loop"
         )
+
+
+def _upgraded(state: Mapping[str, Any]) -> Mapping[str, Any]:
+    """An older release's state, to which the script may have added `is_ending`."""
+    if state["position"] or not state["epoch"]:
+        return {**state, "is_ending": False}
+    if "is_ending" not in state:
+        raise Unsupported(_OLD_END.format(state["epoch"] - 1))
+    return state
 
 
 def _rules(

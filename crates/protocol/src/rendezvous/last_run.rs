@@ -96,8 +96,10 @@ impl RunNote {
     }
 
     /// Whether the run leaves a checkpoint that a run from step 0 would overwrite.
-    pub fn must_be_resumed(&self, view: &View) -> bool {
-        let is_finished = self.is_closing(view) && self.round > 0 && !self.has_error;
+    pub fn must_be_resumed(&self, view: &View, next: Launch) -> bool {
+        // A script that is preempted may save and end as cleanly as one that has finished.
+        let is_cut_short = self.has_error || next.follows(view.launch);
+        let is_finished = self.is_closing(view) && self.round > 0 && !is_cut_short;
         let has_checkpoint = self.run == view.run && self.checkpoint.is_some();
         !is_finished && (has_checkpoint || view.must_resume)
     }
@@ -270,8 +272,8 @@ impl LastRun {
         self.note.has_finished_without(&self.view, name)
     }
 
-    pub fn must_be_resumed(&self) -> bool {
-        self.note.must_be_resumed(&self.view)
+    pub fn must_be_resumed(&self, next: Launch) -> bool {
+        self.note.must_be_resumed(&self.view, next)
     }
 
     /// Why it has not ended.

@@ -256,7 +256,7 @@ impl Rendezvous {
         self.run = self.run.wrapping_add(1);
         let Orders { launch, starts_over, .. } = self.orders;
         let (is_unfinished, is_requeue) = match &self.last_run {
-            Some(last) => (last.must_be_resumed(), launch.follows(last.view.launch)),
+            Some(last) => (last.must_be_resumed(launch), launch.follows(last.view.launch)),
             None => (self.follows_unreadable_run, true),
         };
         let must_resume = match starts_over {

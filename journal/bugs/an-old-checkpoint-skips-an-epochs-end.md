@@ -1,0 +1,14 @@
+# An older release's checkpoint skipped its epoch's last lines
+
+**Fixed**, by an error.
+
+**How it showed.** The tester of the operator's tools resumed checkpoints of 84b0d38. After one from an epoch's last step, that epoch's scheduler step was never made.
+
+**Cause.** That release saved the same state in the last step as after the epoch's last lines. A state without `is_ending` was taken for the latter.
+
+**Fix.** `Loader.load_state_dict` refuses such a state, and says how to add the key. Old states from inside an epoch load as before, with or without it.
+The integrations' loaders, and a state that is loaded through the sampler, are as before, and were not tried with old checkpoints.
+
+**Test.** `test_an_older_releases_state_of_an_epochs_end_loads_once_the_script_says_where_it_saved`.
+
+**Cost.** A script that saved after each epoch, and resumed rightly, must change a line to resume from an old checkpoint.

@@ -20,3 +20,9 @@ own name. About eight calls to the store for each `join`, and up to 8 s if it is
 **Open.** Two processes with one command line, told apart by a variable or a file, are one job to ringsum. The environment differs from one
 restart to the next, so it cannot count. Members do not put these keys back in a store that has lost them, and a store that is down refuses
 nobody. The first has a test that is expected to fail.
+
+**Attacked.** The first cases now end in a refusal, in one script, in two commands and under Trainer. But a worker whose name has no record, as one
+that is added or replaces a lost host, still enters the second job with the first one's data, in silence. Three things that worked before are refused:
+a whole relaunch of an earlier command, if the store is silent while it starts, since stale records pass for workers that have gone on; the restart of a
+single job that joins from another line when it resumes, once a resumed launch has finished on that store; and the restart of a loop that skips its
+finished jobs, after which the others fail too, since the next job waits for it.

@@ -16,3 +16,6 @@ A gather by every worker was tried first. It changed how a fresh run's first pas
 
 **Open.** A worker that loads after a dry run, or restarts before the first step, is judged only by that step, as before. So are those
 that a `straggler_wait` leaves out of the gather. After a dry run, a majority that loads nothing still goes on without one that did. Workers that load only weights, and set no step, are not compared.
+
+**Attacked.** Nothing broke. The first case now saves 100. Resumes under Trainer, Accelerate, Lightning, Fabric and SpeechBrain came through a kill, a pause and
+a slow worker in the first pass, with the right weights. So did plain scripts, and replicas of two processes, of which one was killed or had loaded nothing.

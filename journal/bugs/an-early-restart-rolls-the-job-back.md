@@ -21,3 +21,8 @@ not do: the others' scripts keep what else they read.
 **Open.** Nothing is seen if no worker of the first step has read the later checkpoint. The store could note the last saved step, but a run
 that goes back on purpose, as to its best checkpoint, looks the same; that was not built. A load after wrapping is compared only in the first pass,
 and a save may come before that. Both have tests that are expected to fail. The NumPy interface knows no step at `join`, and is unchanged.
+
+**Attacked.** The first cases now raise on all workers, and the checkpoint stays. One form is left. Weights are loaded before wrapping and the step is set
+after it, and rank 0 finds no checkpoint and also dies before its first gradient. If the store shows no unfinished run, the others go on from step 40
+with its fresh weights, overwrite the checkpoint, and exit 0. If it shows one, the check ends a correct resume too: rank 0 alone loads the weights, and is
+paused for 10 s before its first pass. That worked before. A kill or a pause while the first model spreads did no harm.

@@ -44,3 +44,6 @@ With the store frozen to the job's end, `write_offs` never listed the drop. Four
 - A spike that is skipped by `zero_grad()` before `step()`, as in a hook of Lightning's, still came back.
 
 Those three are fixed, and the tester's scripts are OK: `test_what_an_optimizer_has_applied_is_not_written_off`, and the case "cleared before the step".
+
+**Attacked again. The last fix has a new fault.** If some parameters are in no optimizer, and so keep their `.grad`, a skipped spike is not written off, and moved the trained weights by 2,100 steps. It was 1 before.
+A spike that is skipped by `zero_grad(set_to_none=False)` and `step()` comes back, as it did before.

@@ -28,3 +28,5 @@ A sampler whose passes share few samples is [not seen to be in step](sampler-cou
 a list of objects with `__slots__`, a NumPy array of objects, and a record array. The check also refuses an `array.array`, a list made in the first pass, and a list of samplers of which one has its own generator. It raises on a helper whose `__dict__` has a key that is no string.
 
 That is fixed, and the tester's script is OK: `test_a_shuffle_in_place_is_seen_whatever_holds_the_items`.
+
+**Attacked again.** A list of objects with slots that is shuffled in place is now accepted. A list of `pathlib.Path` is still refused, as it was before.

@@ -17,3 +17,5 @@ Two of four that stalled together, and saved by their clocks, did the same.
 `is_leader` earlier in that step, since a replica remembers its first answer about a round. Without that question it raised.
 
 The replica's case is fixed, by asking the ring afresh, and the tester's script is OK: `test_a_worker_that_was_once_found_current_replaces_no_later_save`.
+
+**Attacked again**, by reading, and by the case of the late replica, whose save now raised. Nothing was found.

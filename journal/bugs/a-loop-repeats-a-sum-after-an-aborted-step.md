@@ -13,3 +13,8 @@
 The first case now gives 40 on all, also with a save and a barrier at the top.
 
 **Cost.** A loop that goes on with a new batch, and sums something of it before the step, raises. Outside the wrappers a collective walks the stack up to twice more, and keeps a digest until the next step.
+
+**Attacked**, with three workers, `min_workers=3` and one killed. **The fix has two new faults**, and each script works without it.
+
+- After the place has gone back, a new save lands on an earlier one. To the same path it returns and writes nothing, and to another it raises `CallMismatch`. A second save in the handler of `StepAborted` is not written either.
+- A flag to stop, agreed by `max` at the top of the loop, raises `CallMismatch` once a signal has set it. So a job that lacks workers and is then preempted makes no last save.

@@ -11,3 +11,5 @@
 **Test.** `test_a_join_that_is_retried_starts_no_run_from_half_a_copy`. The first case now raises.
 
 **Cost.** Such an interrupt takes one pass over the state to come out. A script that sets a part of its state anew is trusted to have set it all.
+
+**Attacked**, by reading, and by running the first case again, which raised. Nothing was found.

@@ -22,3 +22,6 @@ says only whether a link was followed. There it also raises if the save was move
 with the launch's own path. A later launch in another folder, with the same link, takes the whole folder for another's. On the same file system it replaces the link in silence, and the store keeps the old model. On another it raises.
 
 That is fixed. A file counts as the link's own if it was saved through a link of the same name. The tester's script is OK: `test_each_launch_may_have_its_own_link_to_one_volume`.
+
+**Attacked again. That fix has a new fault.** A run saves the file `first/ckpt/model`, and another saves a folder at `second/ckpt`, which links to `first/ckpt`.
+If the paths go through any linked parent, or `first` has been renamed, the checkpoint of the first run is overwritten. Before, it was kept. A checkpoint that was saved as a whole folder is still kept.

@@ -11,3 +11,5 @@
 **Test.** `test_a_worker_that_missed_a_failed_save_of_the_result_does_not_vouch_for_it`. The first case now fails on all three.
 
 **Cost.** One more field in the workers' last message. Two saves between the same two steps are not told apart.
+
+**Attacked.** Jobs that saved their result twice, with rank 0 killed or paused in between and another worker killed afterwards, still succeeded with the later file. Nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `test_trainer_refuses_fsdp_on_a_cpu_too`.
 
 **Cost.** None, but for such a script.
+
+**Attacked**, by reading and by its test. The default of the argument is not refused. Nothing was found.

@@ -29,3 +29,7 @@ a list of objects with `__slots__`, a NumPy array of objects, and a record array
 
 The three, the `array.array` and the odd key are fixed, and the tester's script is OK: `test_a_shuffle_in_place_is_seen_whatever_holds_the_items`.
 The other two are still refused: `test_a_sampler_may_make_its_list_in_its_first_pass` is expected to fail.
+
+That is fixed, and the tester's script is OK: `test_a_shuffle_in_place_is_seen_whatever_holds_the_items`.
+
+**Attacked again.** A list of objects with slots that is shuffled in place is now accepted. A list of `pathlib.Path` is still refused, as it was before.

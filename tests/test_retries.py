@@ -5,7 +5,7 @@ import pytest
 import ringsum
 from ringsum.state import Access
 from support import Interrupt
-from test_saving import start
+from test_saving import file_of, start
 from threaded_job import crash, gradient
 
 
@@ -85,3 +85,19 @@ def test_a_join_that_is_retried_starts_no_run_from_half_a_copy(job, monkeypatch,
     else:
         with pytest.raises(ringsum.JoinError, match="half overwritten"):
             job.join("w1", {}, workers=1, state=[ours], job="next")
+
+
+def test_a_job_whose_steps_abort_can_agree_to_stop_and_save_anew(job, tmp_path):
+    rings, groups = start(job)
+
+    def train(rank):
+        for turn in range(3):
+            if groups[rank].max(turn == 2 and rank == 1):
+                return turn
+            groups[rank].sum(1)
+            Aborting(rings[rank])
+            with pytest.raises(ringsum.StepAborted):
+                rings[rank].allreduce(gradient(rings[rank].shapes, 0))
+            groups[rank].save(file_of(str(turn)), tmp_path / "last")
+
+    assert job.each(range(3), train) == [2] * 3 and (tmp_path / "last").read_text() == "1"

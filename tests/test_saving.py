@@ -456,3 +456,16 @@ def test_each_launch_may_have_its_own_link_to_one_volume(job, out, tmp_path):
         group.save(folder_of(model=text, extra=""), link)
         group.save(file_of(text), link / "extra")
         assert link.is_symlink() and contents(volume) == {"model": text, "extra": text}
+
+
+@pytest.mark.parametrize("how", ["renamed", "under a link"])
+def test_a_link_to_another_runs_folder_of_the_same_name_is_not_followed(job, out, tmp_path, how):
+    _, (group,) = start(job, 1)
+    (scratch := tmp_path / "scratch").symlink_to(out)
+    first = (out if how == "renamed" else scratch) / "first"
+    group.save(file_of("1"), first / "ckpt" / "model")
+    first = first.rename(out / "baseline") if how == "renamed" else first
+    (out / "second").mkdir()
+    (out / "second" / "ckpt").symlink_to(first / "ckpt")
+    group.save(folder_of(model="2"), out / "second" / "ckpt")
+    assert contents(first) == {"ckpt": {"model": "1"}}

@@ -33,3 +33,5 @@ The other two are still refused: `test_a_sampler_may_make_its_list_in_its_first_
 That is fixed, and the tester's script is OK: `test_a_shuffle_in_place_is_seen_whatever_holds_the_items`.
 
 **Attacked again.** A list of objects with slots that is shuffled in place is now accepted. A list of `pathlib.Path` is still refused, as it was before.
+
+Paths are fixed: `test_a_sampler_may_shuffle_paths_in_place`.

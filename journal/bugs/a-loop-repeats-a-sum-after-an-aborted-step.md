@@ -18,3 +18,6 @@ The first case now gives 40 on all, also with a save and a barrier at the top.
 
 - After the place has gone back, a new save lands on an earlier one. To the same path it returns and writes nothing, and to another it raises `CallMismatch`. A second save in the handler of `StepAborted` is not written either.
 - A flag to stop, agreed by `max` at the top of the loop, raises `CallMismatch` once a signal has set it. So a job that lacks workers and is then preempted makes no last save.
+
+**That fix is replaced.** Nothing goes back to an earlier place now. `retries.py` keeps up to 16 MB of a turn's answers, and gives them again without a call. A save, a barrier and a `max` are always made anew, as before,
+so a `max` that is repeated may still lack a frozen worker's part. Both of the tester's scripts are OK: `test_a_job_whose_steps_abort_can_agree_to_stop_and_save_anew`.

@@ -25,3 +25,5 @@ That is fixed. A file counts as the link's own if it was saved through a link of
 
 **Attacked again. That fix has a new fault.** A run saves the file `first/ckpt/model`, and another saves a folder at `second/ckpt`, which links to `first/ckpt`.
 If the paths go through any linked parent, or `first` has been renamed, the checkpoint of the first run is overwritten. Before, it was kept. A checkpoint that was saved as a whole folder is still kept.
+
+That is fixed too. A mark now says which folders on its path were links when it was saved, so nothing is guessed later: `test_a_link_to_another_runs_folder_of_the_same_name_is_not_followed`.

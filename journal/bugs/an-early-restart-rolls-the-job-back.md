@@ -26,3 +26,6 @@ and a save may come before that. Both have tests that are expected to fail. The 
 after it, and rank 0 finds no checkpoint and also dies before its first gradient. If the store shows no unfinished run, the others go on from step 40
 with its fresh weights, overwrite the checkpoint, and exit 0. If it shows one, the check ends a correct resume too: rank 0 alone loads the weights, and is
 paused for 10 s before its first pass. That worked before. A kill or a pause while the first model spreads did no harm.
+
+The silent gap is fixed, and the tester's script is OK: the first worker must be in the first step whenever others hold its weights at a step that did not come with them
+(`test_nor_do_they_train_its_fresh_weights_if_it_dies_before_the_first_step`). **Cost:** such a start, as when rank 0 alone loads the weights, now ends if rank 0 is lost or paused just then.

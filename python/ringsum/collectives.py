@@ -13,7 +13,7 @@ import pickle
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
@@ -32,6 +32,7 @@ from ringsum.errors import (
 )
 from ringsum.exchanges import Answer, Call, Wait, by_number, some_of
 from ringsum.keeping import keeper
+from ringsum.retries import Turn
 from ringsum.ring import Ring
 from ringsum.saving import PathLike, Saved
 from ringsum.set_up import BARRIER, SetUp
@@ -93,18 +94,6 @@ class _Place:
     """Whether the script is still in that validation."""
 
 
-@dataclass
-class _Turn:
-    """The calls since the last step, which the script makes again if it gives the next one up."""
-
-    round: int = -1
-    tries: int = 0
-    """The ring's count of attempts at a step, as of those calls."""
-    places: dict[int, _Place] = field(default_factory=dict)
-    """Of the first call from each site."""
-    given: dict[tuple[int, int], tuple[str, bytes]] = field(default_factory=dict)
-
-
 def _repeatable(
     method: "Callable[Concatenate[Collectives, P], T]",
 ) -> "Callable[Concatenate[Collectives, P], T]":
@@ -130,7 +119,6 @@ def _repeatable(
             )
         is_save = method.__name__ == "save"
         self._end_interrupted_save((args[1:] or [kwargs.get("path")])[0] if is_save else None)
-        self._follow_a_retry()
         before = self._locate(), self._set_up.cursor
         try:
             return method(self, *args, **kwargs)
@@ -199,7 +187,7 @@ class Collectives:
         self._astray: str | None = None
         self._given: dict[tuple[int, int], tuple[str, bytes]] = {}
         """The kind and a digest of its latest contributions, by round and index."""
-        self._turn = _Turn()
+        self._turn: Turn | None = None
         self._interrupted: tuple[int, str, Callable[[], None]] | None = None
         """A save's round and path, and what makes the rest of its calls."""
         self._known: set[str] = set()
@@ -540,6 +528,11 @@ class Collectives:
         """The contributions by name. A caller whose `kind` is not that of most others raises."""
         timeout = self.timeout if timeout is None else timeout
         wait = Wait(not self._is_over_present, timeout, self.quorum_timeout)
+        if turn := self._turn_of(kind):
+            call = sites.site(sites.lines(sites.stack())), kind
+            if (parts := turn.again(self.name, call, data)) is not None:
+                self.members = tuple(parts)
+                return parts
         self._note_values(data, kind)
         answer = self._call(data, kind, wait.for_behind, timeout)
         if not self._is_recalling():
@@ -563,24 +556,19 @@ class Collectives:
                 "its sums, and validate again",
                 lost,
             )
+        if turn:
+            turn.keep(call, data, answer.parts)
         return answer.parts
 
-    def _follow_a_retry(self) -> None:
-        """After a step that raised, a call from the lines of an earlier one is that call again.
-
-        Other workers may not have seen the step raise, and then make no second call.
-        """
+    def _turn_of(self, kind: str) -> Turn | None:
+        """A `max` is asked anew, or a job whose steps abort could never agree to stop."""
         place, ring = self._locate(), self._set_up.ring
-        if self._is_pinned or not isinstance(ring, Ring) or place.is_copy or place.index is None:
-            return
-        if self._turn.round != place.round:
-            self._turn = _Turn(place.round, ring._tries)
-        turn, site = self._turn, sites.site(sites.lines(sites.stack()))
-        if turn.tries == ring._tries or ring._is_in_call:
-            turn.places.setdefault(site, place)
-        elif (first := turn.places.get(site)) is not None:
-            self._place = replace(place, index=first.index, since_top=first.since_top)
-            self._given, turn.tries = dict(turn.given), ring._tries
+        if self._is_pinned or not isinstance(ring, Ring) or place.is_copy or ring._is_in_call:
+            return None
+        if self._turn is None or self._turn.round != place.round:
+            self._turn = Turn(place.round)
+        self._turn.note_tries(ring._tries)
+        return None if kind == BARRIER or kind.startswith("max ") else self._turn
 
     def _note_values(self, data: bytes, kind: str) -> None:
         """The first contribution in a place stands, even if an exception then ends its call."""
@@ -590,13 +578,10 @@ class Collectives:
         key, ours = (place.round - place.back, place.index), (kind, hashlib.sha256(data).digest())
         self._given = {later: given for later, given in self._given.items() if later >= key}
         first = self._given.setdefault(key, ours)
-        if self._turn.round == place.round:
-            self._turn.given[key] = first
         if first[0] == kind and first != ours:
             raise CallMismatch(
                 f"{self.name} called a {kind} in place of one that an exception ended, and would "
-                "be given that one's answer. Make the same call again, with the same values. If a "
-                "step raised, call that again, and not the collectives before it"
+                "be given that one's answer. Make the same call again, with the same values"
             )
 
     def _check_holders(self, kind: str, answer: Answer) -> None:
@@ -759,7 +744,7 @@ class Collectives:
         return [work()]
 
     def _start(self) -> None:
-        self._place, self._given, self._turn = _Place(), {}, _Turn()
+        self._place, self._given, self._turn = _Place(), {}, None
         self._locate()
         if self._set_up.ring is not None:
             self._known.update(self._set_up.ring.members)

@@ -85,7 +85,7 @@ class Draft:
         for folder, _, files in os.walk(self.new.parent, onerror=_raise):
             for each in (*(Path(folder, name) for name in files), Path(folder)):
                 if not each.is_symlink():
-                    _mark(each, os.path.abspath(self.path) if mark is None else mark)
+                    _mark(each, _spelled(self.path) if mark is None else mark)
                     _sync(each)
 
     def seal(self) -> None:
@@ -242,7 +242,14 @@ def led_to(path: str) -> str:
 
 def mark_for(name: str) -> str:
     """Of a save that follows `name`, should that be a link."""
-    return Path(name).name if _is_scripts_link(Path(name)) else os.path.abspath(name)
+    return Path(name).name if _is_scripts_link(Path(name)) else _spelled(Path(name))
+
+
+def _spelled(path: Path) -> str:
+    """Absolute, and with two slashes after each folder on the way that is a link."""
+    path = Path(os.path.abspath(path))
+    folders = (each.name + "/" * (1 + each.is_symlink()) for each in reversed(path.parents))
+    return "".join(folders) + path.name
 
 
 def _is_scripts_link(path: Path) -> bool:
@@ -255,10 +262,8 @@ def _is_anothers(path: Path, link: Path) -> bool:
     for file in (path, *inside):
         name = _saved_as(file)
         is_ours = not name or name == link.name or Path(name).is_relative_to(os.path.abspath(link))
-        # A link of that name in another launch's folder, or in one that has since been renamed.
-        through = os.path.join(os.sep, link.name, os.path.relpath(file, path))
-        if not is_ours and name and name.endswith(through):
-            is_ours = os.path.realpath(name) != name or not os.path.lexists(name)
+        # Or below a link of that name, as in an earlier launch's folder.
+        is_ours |= f"/{link.name}//" in (name or "")
         if not is_ours:
             return True
     return False

@@ -12,19 +12,24 @@ from torch import nn
 WIDTH = 128
 
 
-@pytest.mark.parametrize("way", ["no step", "cleared before the step", "lasts"])
+@pytest.mark.parametrize(
+    "way", ["no step", "cleared before the step", "lasts", "a part is trained"]
+)
 def test_a_spike_that_the_script_skips_does_not_come_back(job, wrap, way):  # noqa: F811
     spike = range(20, 23 if way == "lasts" else 21)
 
     def train(rank):
         module, random = nn.Linear(WIDTH, WIDTH), torch.Generator().manual_seed(rank)
-        optimizer = torch.optim.SGD(module.parameters(), 0.01)
+        if way == "a part is trained":
+            module = nn.Sequential(nn.Linear(WIDTH, WIDTH), module)
+        head = module[1] if way == "a part is trained" else module
+        optimizer = torch.optim.SGD(head.parameters(), 0.01)
         model, norms = wrap(module, optimizer, rank, 3, min_workers=3), []
         for step in model.steps(30):
             loss = model(torch.randn(64, WIDTH, generator=random)).square().mean()
             (loss * (1e4 if step in spike and rank == 1 else 1)).backward()
             if step not in spike:
-                norms.append(module.weight.grad.norm().item())
+                norms.append(head.weight.grad.norm().item())
                 optimizer.step()
             elif way == "cleared before the step":
                 optimizer.zero_grad()

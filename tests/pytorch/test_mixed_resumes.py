@@ -36,6 +36,9 @@ def start(job, counted):
         settings = {"name": f"w{rank}", "workers": 3, "straggler_wait": "inf", "bits": 32}
         settings["quorum_timeout"] = 20
         models.append(model := DataParallel(net, optimizer, **place, **settings))
+        if "first dies" in how and rank == 0:
+            crash(model.ring)
+            return None
         if "dry run" in how:
             model(torch.ones(1, 1)).sum().backward()
             optimizer.zero_grad()
@@ -128,3 +131,7 @@ def test_a_worker_that_loads_an_older_checkpoint_after_wrapping_comes_to_no_save
 def test_a_run_does_not_go_back_if_only_an_older_checkpoint_is_read(start):
     start((40, 40, 40), "before")
     assert (10, 10.0) not in start((10, None, None), "before")
+
+
+def test_nor_do_they_train_its_fresh_weights_if_it_dies_before_the_first_step(start):
+    assert start((None, 40, 40), "before, weights, told, first dies") == [None, Diverged, Diverged]

@@ -6,6 +6,7 @@ import random
 import time
 from collections import deque
 from itertools import count, cycle
+from pathlib import Path
 from random import shuffle
 from types import SimpleNamespace
 
@@ -202,6 +203,15 @@ def test_a_shuffle_in_place_is_seen_whatever_holds_the_items(kind):
 def test_a_helper_may_have_attributes_that_are_not_named_by_strings():
     vars(helper := SimpleNamespace())[1] = 2
     sampler = Sampler(in_place, rows=[*ROWS], helper=helper)
+    assert shards.in_a_child(lambda: remembering.remembered(sampler, digest_of)) is None
+
+
+def test_a_sampler_may_shuffle_paths_in_place():
+    def draw(own):
+        shuffle(own.rows)
+        return [str(each) for each in own.rows]
+
+    sampler = Sampler(draw, rows=[Path(str(each)) for each in ROWS])
     assert shards.in_a_child(lambda: remembering.remembered(sampler, digest_of)) is None
 
 

@@ -48,10 +48,10 @@ class Discards:
         applied = {p for each in self._optimizers if each not in idle for p in _parameters(each)}
         unapplied = {*filled} - applied - {leaf}
         parts = ([p for p in _parameters(each) if p in unapplied] for each in idle)
-        if any(part and not any(map(_is_kept, part)) for part in parts):
+        if any(are_gone := [not any(map(_is_kept, part)) for part in parts if part]):
             self._earlier, self._latest = self._latest, self._step
             # A chunk's residual is dropped whole, so none of it may be wanted.
-            if applied.isdisjoint(filled) and not any(map(_is_kept, unapplied)):
+            if applied.isdisjoint(filled) and all(are_gone):
                 ring._note_unwanted(self._step, self._step <= self._earlier + _RECENT_STEPS)
 
     def request_flush(self, ring: Ring) -> None:

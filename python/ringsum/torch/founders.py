@@ -36,7 +36,7 @@ class Start:
         self._given: tuple[int, int] | None = None
         """The step and digest of the state that has replaced this worker's own."""
         self._needed: str | None = None
-        """Whose that was, in a run that it cannot enter unless it has loaded a checkpoint."""
+        """Whose that was. Only its part in the first step shows that it is at the same step."""
         self._first: int | None = None
         """The step that the first workers were all given, until this one's first pass."""
 
@@ -45,10 +45,9 @@ class Start:
         if not collectives._set_up._is_founder():
             return
         step, was_replaced = self._progress.step, self._replica.was_replaced
-        must_resume = getattr(getattr(ring, "_real", ring), "_must_resume", False)
-        ours = self._loaded_step, ring._rank == 0 and was_replaced, must_resume
+        ours = self._loaded_step, ring._rank == 0 and was_replaced
         parts = collectives.gather_bytes(json.dumps(ours).encode(), START)
-        steps, are_lost, must_resumes = zip(*map(json.loads, parts.values()), strict=True)
+        steps, are_lost = zip(*map(json.loads, parts.values()), strict=True)
         if any(are_lost):
             raise Unsupported(
                 "all start from the model of the first worker by name, and rank 0's is another. "
@@ -62,7 +61,7 @@ class Start:
         self._first = step if len(parts) > 2 else None  # Of two, neither outvotes the other.
         if was_replaced:
             self._given = step, self._digest()
-            self._needed = next(iter(parts)) if any(must_resumes) else None
+            self._needed = next(iter(parts))
 
     def before_pass(self, ring: Ring, collectives: Collectives) -> None:
         """A step would count a gradient of older weights, or keep out a later load unseen.

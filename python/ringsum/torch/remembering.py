@@ -19,6 +19,7 @@ from contextlib import suppress
 from functools import partial
 from itertools import count, islice
 from numbers import Number
+from pathlib import PurePath
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
@@ -184,6 +185,8 @@ def _content(thing: Any) -> int:
 def _values(thing: Any, depth: int = _DEPTH) -> Iterator[Any]:
     if isinstance(thing, _PLAIN):
         yield thing
+    elif isinstance(thing, PurePath):  # Its slots are caches.
+        yield str(thing)
     elif _is_array(thing):
         yield len(flat := thing.reshape(-1))
         for at in range(0, len(flat), _MOST_VALUES):

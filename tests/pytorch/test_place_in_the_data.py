@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 import test_right_data
+import torch
 from ringsum.torch import Loader, Unsupported
 from ringsum.torch.lanes import Lanes
 from ringsum.torch.loader import EndlessLoader
@@ -163,3 +164,27 @@ def test_a_restart_whose_sampler_has_another_order_counts_that_or_is_refused(kin
     lanes.cut_epoch_short()
     restarted.look(lanes, lanes.plan[0], 1)
     assert not restarted.is_anew
+
+
+@pytest.mark.parametrize("accumulation", [1, 2])
+@pytest.mark.parametrize("is_wrapped", [False, True], ids=["bare", "DataLoader"])
+def test_a_stream_may_refill_one_tensor(job, start, is_wrapped, accumulation):
+    class Refilling(IterableDataset):
+        def __init__(self, rank):
+            self.rank, self.buffer = rank, torch.zeros(2, dtype=torch.int64)
+
+        def __iter__(self):
+            return map(self.buffer.copy_, torch.arange(24).view(6, 2, 2)[:, self.rank])
+
+    def work(rank):
+        model, stream, seen = models[rank], Refilling(rank), []
+        plain = DataLoader(stream, None) if is_wrapped else stream
+        for at, batch in enumerate(Loader(model, plain, accumulation=accumulation), 1):
+            seen += batch.tolist()
+            model.require_backward_grad_sync = is_last = at % accumulation == 0
+            train(model, batch) if is_last else model(batch).backward()
+        return seen
+
+    with start(2) as models:
+        first, second = job.each(range(2), work)
+    assert sorted(first + second) == [*range(24)]

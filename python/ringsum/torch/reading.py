@@ -420,6 +420,8 @@ class Reader:
         # Some count an epoch only at its end, which a worker that lags may never reach.
         self._counted_to = None if self._counters and not lanes._limit else epoch + 1
         rest = self._again(lanes) if task.next and is_unsure else chain(self._loader)
+        if not (isinstance(self._loader, data.DataLoader) and self._loader.num_workers):
+            rest = map(copy.deepcopy, rest)  # It is read ahead, and may refill what it has yielded.
         rest = self._watched = _Watched(rest, _mark)
         marked, mark = task.marked, task.mark
         for at, batch in enumerate(islice(rest, task.next)):

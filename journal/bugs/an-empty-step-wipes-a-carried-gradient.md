@@ -22,4 +22,18 @@ before it adds to a shard, and a joiner would need each process's copy. `test_a_
 cleared just afterwards, and the void step applied it, which was not so before this fix. And with two optimizers, of which only one accumulates, that one's gradient was still wiped.
 
 The first is fixed: if nothing is replayed, the pass looks at `.grad` again (`test_a_void_step_revives_no_gradient_that_was_cleared_after_replay`).
-The second is open, with no fix tried: `test_a_void_step_keeps_what_one_of_two_optimizers_had_accumulated` is expected to fail.
+The second is open: `test_a_void_step_keeps_what_one_of_two_optimizers_had_accumulated` is expected to fail.
+
+**The attempt at two optimizers.** `Carrying` kept the gradients of every optimizer in `yet_to_update`, and `Guard` held back only the optimizers that had nothing kept. That test then passed, and
+so did a plain GAN. But a GAN always has a stale gradient in such an optimizer, and two that are right today went wrong in a step of no weight:
+
+- One that calls `torch.autograd.grad` on a parameter before `zero_grad()`, as for an adaptive loss weight. That runs the hook too early, and all workers silently applied the generator's last gradient twice.
+- One that clears under `if not model.replay():`. The worker that replayed applied the critic's stale gradient, which the others had cleared, and raised `Diverged`.
+
+So it was not kept. The `GAN` cases of `test_an_empty_step_revives_no_gradient_that_is_cleared_late` guard against both.
+
+**Also open: the same two habits with one optimizer,** straight after a step that the script skipped. The attempt brought them to light, and they come of the first fix above. The `skip` cases of that test
+are expected to fail. No fix has been tried, and the old bug needed no such habit, so that fix stays.
+
+**What is left to try.** Look at `.grad` again after a pass that added nothing to it. A worker that replays cannot see what the others cleared, so the step itself must say which optimizers carried
+something, even if it has no member. With both, the attempt may hold.

@@ -462,6 +462,39 @@ def a_void_step_among_other_habits(habit):
         note("untrained", weights)
 
 
+def clear_late_before_an_empty_step(habit):
+    """Step 3 leaves a gradient that the script clears in step 4, where nobody has any weight."""
+    from ringsum.torch import DataParallel
+
+    def work(rank):
+        parts = torch.nn.Sequential(*(torch.nn.Linear(1, 1, bias=False) for _ in "ab"))
+        owners = parts if "GAN" in habit else [parts]
+        optimizers = [torch.optim.SGD(each.parameters(), 0.1) for each in owners]
+        model = DataParallel(parts, optimizers)
+        for step in model.steps(8):
+            if replays and (rank, step) == (2, 2):
+                wait_until(lambda: notes("ahead"))
+            if step == 6:
+                note("ahead")
+            optimizer, before = optimizers[step % len(optimizers)], parts[0].weight.item()
+            if not (replays and model.replay()):
+                model.weigh(step != 4)
+                loss = model(torch.ones(1)).sum()
+                if not replays:
+                    torch.autograd.grad(loss, parts[0].weight, retain_graph=True)
+                optimizer.zero_grad()
+                loss.backward()
+            if step != 3 or "GAN" in habit:
+                optimizer.step()
+            if step == 4 and parts[0].weight.item() != before:
+                note("revived")
+        model.collectives.declare_result()
+
+    replays = "replay" in habit
+    settings = {"min_workers": 2, "bits": 32, "straggler_wait": 0.5 if replays else "inf"}
+    assert forked_jobs.run(work, 3, **settings) == [0, 0, 0] or notes("revived")
+
+
 def accumulate_into_a_short_step():
     """With no fault. In the second step one worker has a single batch, and so repeats it."""
     from ringsum.torch import DataParallel, Loader

@@ -188,3 +188,26 @@ def test_a_stream_may_refill_one_tensor(job, start, is_wrapped, accumulation):
     with start(2) as models:
         first, second = job.each(range(2), work)
     assert sorted(first + second) == [*range(24)]
+
+
+def test_a_batch_sampler_may_refill_one_list(job, start):
+    class Refilling:
+        def __len__(self):
+            return 12
+
+        def __iter__(self):
+            batch = []
+            for first in range(0, 24, 2):
+                batch[:] = first, first + 1
+                yield batch
+
+    def work(rank):
+        model, seen = models[rank], []
+        for batch in Loader(model, DataLoader(range(24), batch_sampler=Refilling())):
+            seen += batch.tolist()
+            train(model, batch)
+        return seen
+
+    with start(2) as models:
+        first, second = job.each(range(2), work)
+    assert sorted(first + second) == [*range(24)]

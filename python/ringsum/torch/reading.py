@@ -336,7 +336,9 @@ class Reader:
         self._seed = None if (seed := lanes.layout.seed) is None else seed + lanes.epoch
 
     def _source(self) -> Any:
-        return self.sampler if self._seed is None else drawing.drawn(self.sampler, self._seed)
+        """Names are read ahead, and a sampler may refill the list that it has yielded."""
+        names = self.sampler if self._seed is None else drawing.drawn(self.sampler, self._seed)
+        return map(lambda name: [*name] if type(name) is list else name, chain(names))
 
     def _watch(self) -> Iterator[Any]:
         self._watched = _Watched(() if self.sampler is None else self._source(), _spelled)

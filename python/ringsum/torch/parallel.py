@@ -27,7 +27,7 @@ from ringsum import ending
 from ringsum.errors import BadInput
 from ringsum.saving import PathLike, Saved
 from ringsum.step import Array, Step
-from ringsum.torch import backend, fingerprint, founders, private
+from ringsum.torch import backend, founders, private
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.carrying import Carrying
 from ringsum.torch.checkpoint import RingsumState
@@ -169,7 +169,7 @@ class DataParallel(nn.Module):
 
         metadata = {
             "(buffers)": self._buffer_sync.float_count,
-            "(fingerprint)": fingerprint.FLOAT_COUNT,
+            "(fingerprint)": self._replica.float_count,
             "(notes)": NOTE_FLOATS,
             "(own files)": 4,
             "(start)": founders.FLOAT_COUNT,

@@ -217,3 +217,5 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | `test_a_copy_inside_a_step_follows_a_checkpoint_that_found_no_better_score` loses its xfail mark, and its excuse for a `CallMismatch` | It passes now. A new xfail shows what is left. | Checked by another: stricter. It has the same workload, with a score that is always zero, and all three workers must now exit 0. Only the new case has the excuse. |
 | cdd77a4: the simulator's checker does not count a member that was out of the failing worker's last ring | It called the end at seed 5601001244 [needless](bugs/the-checker-counts-a-member-that-missed-the-retry.md). | Checked by another, who replayed the seed with both checkers: the old one was wrong, and the traces are the same up to its complaint. The retry's second member died before it voted, and the member that was admitted again had not computed it, so only one side of the tie vouched for the round. It is laxer by that excuse for ending, which still needs a real divergence. It is a little wider than the case, since it does not ask whether the round was in already. No check of a result changed. |
 | 642e2af: the tests of a folder's switch hide `sub/in/old` from `_lacking` | Their new save drops that folder, which [is now refused](bugs/a-save-drops-nested-checkpoints.md). | Checked by another: as strict. Unchanged, 11 of 15 fail, each at that refusal and none at an assertion, so they held the old behaviour. Files, deaths and assertions are the same, and only that one path is excused. The refusal has its own test, for a merge too. A switch must still drop such files, since a save that is taken over is not checked again. |
+| e214865: `test_a_restarted_worker_may_differ_in_its_barriers_and_in_no_other_call` says that its script was edited | [The rule has changed](bugs/a-restart-is-given-another-lines-answer.md). Its restart calls `sum` from other lines, and expects the first workers' answer. Checked by another: the old test was wrong, since without an edit that expectation is the bug, and it fails with just that `CallMismatch`. As strict for an edited script: no assertion has changed. The unedited case must now raise, and has tests of its own. The edit is a patched checksum, so this test does not show that a real one is noticed. |
+| 6eb433b: `test_steps_counts_turns_as_range_does_and_flushes_at_their_end` turns off the flushes for gradients that are thrown away | Its `TakingTurns` does clear a gradient that the critic never applies, so nearly every step is now a flush, by design. Checked by another: the old test was right when it was written, and is wrong now. It fails for that case alone, with flushes from step 2 on. Both equalities stay, so it is as strict about `flush_every`, where a looser comparison would have shown nothing. It is laxer in one way: the other two cases pass without the patch, and with it no longer show that accumulation is not taken for a discard. The patch should be for `TakingTurns` only. |

@@ -19,3 +19,7 @@ a worker with another number of keys raises (`test_fabric_reduces_a_restarts_dic
 **The fix broke a script that has no fault:** if `on_train_epoch_end` computes a TorchMetric that is also logged, rank 0 raises `CallMismatch`. Its progress bar's call bears the logged name, and the others' does not.
 Now only a tensor's calls bear its name (`test_a_hook_may_compute_a_metric_that_a_progress_bar_also_computes`). So TorchMetrics that the hooks at an epoch's end log in different orders do not raise.
 The attack also found [an older bug](lightning-unreduced-mean-is-nan-after-a-restart.md).
+
+**Attacked.** Of the pairing by key, under Accelerate: dicts in two orders, an empty one and a `ModelOutput` come out right. **The tester found** that sorting by `repr` mixes a dict whose keys are objects,
+since that holds their addresses. It needs no fault, and was right before. A `UserDict`, a dict in a named tuple, and as many keys with other names are still paired by position.
+Only names, numbers and enums are now sorted (`tests/pytorch/test_keyed.py`). The wrapper also hid Fabric's calls from the check of a restart's lines, and has been renamed. Both of the tester's scripts are OK.

@@ -341,7 +341,9 @@ class Reader:
         self._seed = None if (seed := lanes.layout.seed) is None else seed + lanes.epoch
 
     def _source(self) -> Any:
-        return self.sampler if self._seed is None else drawing.drawn(self.sampler, self._seed)
+        """Names are read ahead, and a sampler may refill the list that it has yielded."""
+        names = self.sampler if self._seed is None else drawing.drawn(self.sampler, self._seed)
+        return map(lambda name: [*name] if type(name) is list else name, chain(names))
 
     def _watch(self) -> Iterator[Any]:
         self._watched = _Watched(() if self.sampler is None else self._source(), _spelled)
@@ -425,6 +427,8 @@ class Reader:
         # Some count an epoch only at its end, which a worker that lags may never reach.
         self._counted_to = None if self._counters and not lanes._limit else epoch + 1
         rest = self._again(lanes) if task.next and is_unsure else chain(self._loader)
+        if not (isinstance(self._loader, data.DataLoader) and self._loader.num_workers):
+            rest = map(copy.deepcopy, rest)  # It is read ahead, and may refill what it has yielded.
         rest = self._watched = _Watched(rest, _mark)
         marked, mark = task.marked, task.mark
         for at, batch in enumerate(islice(rest, task.next)):

@@ -50,4 +50,4 @@ Those three are fixed, and the tester's scripts are OK: `test_what_an_optimizer_
 **Attacked again. The last fix has a new fault.** If some parameters are in no optimizer, and so keep their `.grad`, a skipped spike is not written off, and moved the trained weights by 2,100 steps. It was 1 before.
 A spike that is skipped by `zero_grad(set_to_none=False)` and `step()` comes back, as it did before.
 
-Parameters that no optimizer holds no longer count (the case "a part is trained"). A skip by `zero_grad(set_to_none=False)` and then `step()` is still taken for an update, since to tell would make every step wait for the device.
+Parameters that no optimizer holds no longer count (the case "a part is trained"). A skip by `zero_grad(set_to_none=False)` and then `step()` is still taken for an update, and its case is expected to fail. Left to try: look at the values before each update, which makes it wait for the device, and tell those zeros from a step of no weight.

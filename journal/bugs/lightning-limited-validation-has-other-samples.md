@@ -11,3 +11,5 @@
 **Cost.** Each worker reads more batches than the limit while one is gone.
 
 **Attacked.** The first case now passes. With `drop_last=True` each worker still drops its short last batch, so a validation that lacked a worker read 64 samples of 72. Shuffled loaders were not tried.
+
+The case with `drop_last` is fixed: `test_a_limited_validation_drops_no_last_batch_without_a_worker`.

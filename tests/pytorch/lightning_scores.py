@@ -327,7 +327,7 @@ def a_return_during_a_validation():
     assert notes("counts") == [60] * 6
 
 
-def a_limited_validation(limit):
+def a_limited_validation(limit, drops_last=False):
     """Later samples are harder."""
 
     class Scoring(Module):
@@ -343,7 +343,7 @@ def a_limited_validation(limit):
         best = ModelCheckpoint("best", "{epoch}", monitor="error")
         options = {"limit_val_batches": float(limit) if "." in limit else int(limit)}
         trainer = trainer_of(best, max_epochs=2, num_sanity_val_steps=0, **options)
-        trainer.fit(Scoring(), rows(6), DataLoader(range(120), 4))
+        trainer.fit(Scoring(), rows(6), DataLoader(range(120), 4, drop_last=bool(drops_last)))
 
     assert run(work, 3, min_workers=2) == [0, 0, -9]
     for epoch in 0, 1:

@@ -12,9 +12,11 @@ from torch import nn
 WIDTH = 128
 
 
-@pytest.mark.parametrize(
-    "way", ["no step", "cleared before the step", "lasts", "a part is trained"]
-)
+ZEROED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for an update")
+WAYS = "no step", "cleared before the step", "lasts", "a part is trained"
+
+
+@pytest.mark.parametrize("way", [*WAYS, pytest.param("zeroed before the step", marks=ZEROED)])
 def test_a_spike_that_the_script_skips_does_not_come_back(job, wrap, way):  # noqa: F811
     spike = range(20, 23 if way == "lasts" else 21)
 
@@ -31,8 +33,8 @@ def test_a_spike_that_the_script_skips_does_not_come_back(job, wrap, way):  # no
             if step not in spike:
                 norms.append(head.weight.grad.norm().item())
                 optimizer.step()
-            elif way == "cleared before the step":
-                optimizer.zero_grad()
+            elif way.endswith("before the step"):
+                optimizer.zero_grad(set_to_none=way.startswith("cleared"))
                 optimizer.step()
             optimizer.zero_grad()
         return norms, model.ring.write_offs

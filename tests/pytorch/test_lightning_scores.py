@@ -107,3 +107,7 @@ def test_a_scripts_own_loop_over_a_restarts_dict_pairs_its_values(tmp_path):
     job(tmp_path, "fabrics_dict_in_another_order", "in a loop")
     if {*(tmp_path / "always.notes").read_text().split()} != {"2.0"}:
         raise Mixed
+
+
+def test_a_limited_validation_drops_no_last_batch_without_a_worker(tmp_path):
+    job(tmp_path, "a_limited_validation", "3", "drops")

@@ -3,7 +3,7 @@
 import logging
 import math
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 from itertools import islice
 from typing import Any
@@ -428,16 +428,20 @@ def _listed(loader: Any) -> list[Any]:
     return [each for each in _index_sampler(loader)]  # `list` would ask for a length.
 
 
-def _limited(loader: Any, batches: int) -> AbstractContextManager[None]:
+@contextmanager
+def _limited(loader: Any, batches: int) -> Iterator[None]:
     """To the samples that all ranks read in so many batches each, with which the scores are ranked.
     The next few samples make the parts even."""
     sampler, outer = _sampler(loader), _index_sampler(loader)
     samples = batches * (1 if outer is sampler else outer.batch_size) * dist.get_world_size()
     own = -(-samples // sampler.num_replicas)
-    if own >= sampler.num_samples:
-        return nullcontext()
-    total = own * sampler.num_replicas
-    return overriding(sampler, num_samples=own, total_size=total, drop_last=True)
+    with ExitStack() as stack:
+        if own < sampler.num_samples:
+            cut = {"num_samples": own, "total_size": own * sampler.num_replicas, "drop_last": True}
+            stack.enter_context(overriding(sampler, **cut))
+            if outer is not sampler:  # Its short last batch has samples that all ranks would read.
+                stack.enter_context(overriding(outer, drop_last=False))
+        yield
 
 
 @contextmanager

@@ -217,3 +217,4 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | `test_a_copy_inside_a_step_follows_a_checkpoint_that_found_no_better_score` loses its xfail mark, and its excuse for a `CallMismatch` | It passes now. A new xfail shows what is left. | Checked by another: stricter. It has the same workload, with a score that is always zero, and all three workers must now exit 0. Only the new case has the excuse. |
 | cdd77a4: the simulator's checker does not count a member that was out of the failing worker's last ring | It called the end at seed 5601001244 [needless](bugs/the-checker-counts-a-member-that-missed-the-retry.md). | Checked by another, who replayed the seed with both checkers: the old one was wrong, and the traces are the same up to its complaint. The retry's second member died before it voted, and the member that was admitted again had not computed it, so only one side of the tie vouched for the round. It is laxer by that excuse for ending, which still needs a real divergence. It is a little wider than the case, since it does not ask whether the round was in already. No check of a result changed. |
 | 642e2af: the tests of a folder's switch hide `sub/in/old` from `_lacking` | Their new save drops that folder, which [is now refused](bugs/a-save-drops-nested-checkpoints.md). | Checked by another: as strict. Unchanged, 11 of 15 fail, each at that refusal and none at an assertion, so they held the old behaviour. Files, deaths and assertions are the same, and only that one path is excused. The refusal has its own test, for a merge too. A switch must still drop such files, since a save that is taken over is not checked again. |
+| 61ad8a9: the test of an unreadable file skips no worker as late, and holds back the fourth reader's restart until the sample is dropped | It [counted a death that no step shows](bugs/the-test-of-four-tries-counts-an-unseen-death.md), and failed once under load. | Checked by another. The old test was wrong, by reading: it demanded exactly four deaths, where `docs/data.md` counts none for a worker that is back before a step has gone without it. The first failure's message is lost, so that this was its cause is not shown. The assertions are as strict: it passes, and a dealer that needs five tries fails it at the fifth death. Its timing is narrower: a reader that is skipped while it dies is now left to the dealer's own tests. A drop that is not logged now hangs it until its time limit. |

@@ -19,3 +19,12 @@ workers, and is written only outside the wrapper's forward pass now raises `Dive
 **Still open.** One that changes its shape is not copied (`test_a_mask_that_is_not_persistent_is_copied_after_it_has_grown`).
 Nothing tells it from a rotary cache, whose layer keeps the length in a plain attribute that no copy has, so giving it
 another worker's could spoil it. That was reasoned, and not tried.
+
+**Attacked** by another, with real processes. These held: Wav2Vec2-BERT, GPT-Neo, GPT-J and XGLM under autocast, with a restart and
+an evaluation on one worker; complex, boolean, transposed and overlapping tables; a cache that grows; `torch.compile`. These worked before the fix, and broke:
+
+- A cache of one size, whose layer keeps the filled length in an attribute, is overwritten by the copy after a restart's first forward pass. That worker
+  silently trains on zeros, if its batch was longer than the donors' and the caches were alike until then, or `check_replicas=False`.
+- With Accelerate's `broadcast_buffers=False`, a table that differs by rank on purpose is silently replaced by the first worker's.
+- A table that is a `conj()` view raises in `bytes_of`.
+- A cache that is filled before the wrapping, and further by one worker's evaluation, raises `Diverged`, which is the cost above.

@@ -14,3 +14,8 @@ the inner DataLoader. Another batch size is refused, since `len()` and the plann
 `test_a_batch_size_that_is_changed_once_the_loader_is_made_is_refused`.
 
 **Cost.** A script that changes its batch size must resume a checkpoint to do so.
+
+**Attacked** by another, with real processes. With `shuffle` turned on, or on and off again, a new `collate_fn` in each epoch, and a restart
+at an epoch's top or inside one, every sample counted in every epoch. Two scripts that ran before, with their change ignored, now stop. With
+`sampler.seed += 1` in each epoch a restart raises `Diverged`. A new `collate_fn` that is a dataclass with a tensor in it raises torch's
+"Boolean value of Tensor", since `follow_settings` compares by `!=`. The integrations and a resume were not tried.

@@ -10,3 +10,6 @@ samples were never read.
 **Test.** `test_shards_are_refused_whatever_holds_their_rows`. pandas and Arrow are not dependencies, and were tried by hand.
 
 **Cost.** Whole datasets whose rows of these kinds differ between workers, as by a path, now need `is_whole=True`.
+
+**Attacked** by another, lightly, with real processes. A whole dataset is not refused whose slotted rows hold a hashed `Path`, a `UUID` and a
+`Fraction`, beside a short `deque` that differs by rank. pandas and Arrow were not tried.

@@ -220,3 +220,4 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | e214865: `test_a_restarted_worker_may_differ_in_its_barriers_and_in_no_other_call` says that its script was edited | [The rule has changed](bugs/a-restart-is-given-another-lines-answer.md). Its restart calls `sum` from other lines, and expects the first workers' answer. Checked by another: the old test was wrong, since without an edit that expectation is the bug, and it fails with just that `CallMismatch`. As strict for an edited script: no assertion has changed. The unedited case must now raise, and has tests of its own. The edit is a patched checksum, so this test does not show that a real one is noticed. |
 | 6eb433b: `test_steps_counts_turns_as_range_does_and_flushes_at_their_end` turns off the flushes for gradients that are thrown away | Its `TakingTurns` does clear a gradient that the critic never applies, so nearly every step is now a flush, by design. Checked by another: the old test was right when it was written, and is wrong now. It fails for that case alone, with flushes from step 2 on. Both equalities stay, so it is as strict about `flush_every`, where a looser comparison would have shown nothing. It is laxer in one way: the other two cases pass without the patch, and with it no longer show that accumulation is not taken for a discard. The patch should be for `TakingTurns` only. |
 | 7d2b384: two tests of a lost Lightning pass are expected to fail | [The snapshot that they covered was undone](bugs/lightning-lost-pass-leaves-its-state.md). Their jobs and right values are the same, and what they check of TorchMetrics must still pass, in two new tests. Not yet checked by another. |
+| 61ad8a9: the test of an unreadable file skips no worker as late, and holds back the fourth reader's restart until the sample is dropped | It [counted a death that no step shows](bugs/the-test-of-four-tries-counts-an-unseen-death.md), and failed once under load. | Checked by another. The old test was wrong, by reading: it demanded exactly four deaths, where `docs/data.md` counts none for a worker that is back before a step has gone without it. The first failure's message is lost, so that this was its cause is not shown. The assertions are as strict: it passes, and a dealer that needs five tries fails it at the fifth death. Its timing is narrower: a reader that is skipped while it dies is now left to the dealer's own tests. A drop that is not logged now hangs it until its time limit. |

@@ -458,10 +458,10 @@ def test_each_launch_may_have_its_own_link_to_one_volume(job, out, tmp_path):
         assert link.is_symlink() and contents(volume) == {"model": text, "extra": text}
 
 
-@pytest.mark.parametrize("how", ["renamed", "under a link"])
+@pytest.mark.parametrize("how", ["renamed", "scratch", "ckpt"])
 def test_a_link_to_another_runs_folder_of_the_same_name_is_not_followed(job, out, tmp_path, how):
     _, (group,) = start(job, 1)
-    (scratch := tmp_path / "scratch").symlink_to(out)
+    (scratch := tmp_path / how).symlink_to(out)
     first = (out if how == "renamed" else scratch) / "first"
     group.save(file_of("1"), first / "ckpt" / "model")
     first = first.rename(out / "baseline") if how == "renamed" else first

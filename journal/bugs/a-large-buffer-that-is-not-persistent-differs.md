@@ -28,3 +28,6 @@ an evaluation on one worker; complex, boolean, transposed and overlapping tables
 - With Accelerate's `broadcast_buffers=False`, a table that differs by rank on purpose is silently replaced by the first worker's.
 - A table that is a `conj()` view raises in `bytes_of`.
 - A cache that is filled before the wrapping, and further by one worker's evaluation, raises `Diverged`, which is the cost above.
+
+Three of those are fixed (`tests/pytorch/test_tables.py`). A copy that is loaded again leaves what the forward pass has filled, and with no checks a table that has moved is a cache.
+With `broadcast_buffers=False` each rank keeps its own. A conjugate's view is left alone. By reading, a paused worker's later copy can still wipe what it filled in a step that did not count.

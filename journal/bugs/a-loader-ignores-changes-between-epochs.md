@@ -19,3 +19,5 @@ the inner DataLoader. Another batch size is refused, since `len()` and the plann
 at an epoch's top or inside one, every sample counted in every epoch. Two scripts that ran before, with their change ignored, now stop. With
 `sampler.seed += 1` in each epoch a restart raises `Diverged`. A new `collate_fn` that is a dataclass with a tensor in it raises torch's
 "Boolean value of Tensor", since `follow_settings` compares by `!=`. The integrations and a resume were not tried.
+
+A `collate_fn` is now compared by identity: `test_a_new_collate_fn_is_followed_though_it_cannot_be_compared`.

@@ -263,7 +263,8 @@ def _is_anothers(path: Path, link: Path) -> bool:
         name = _saved_as(file)
         is_ours = not name or name == link.name or Path(name).is_relative_to(os.path.abspath(link))
         # Or below a link of that name, as in an earlier launch's folder.
-        is_ours |= f"/{link.name}//" in (name or "")
+        _, below, rest = (name or "").rpartition(f"/{link.name}//")
+        is_ours |= bool(below) and file.relative_to(path).is_relative_to(rest)
         if not is_ours:
             return True
     return False

@@ -135,3 +135,7 @@ def test_a_run_does_not_go_back_if_only_an_older_checkpoint_is_read(start):
 
 def test_nor_do_they_train_its_fresh_weights_if_it_dies_before_the_first_step(start):
     assert start((None, 40, 40), "before, weights, told, first dies") == [None, Diverged, Diverged]
+
+
+def test_a_fresh_run_that_counts_from_1_goes_on_without_its_first_worker(start):
+    assert start((None, 1, 1), "before, weights, told, first dies") == [None, (1, 0.0), (1, 0.0)]

@@ -38,6 +38,7 @@ from ringsum.torch import DataParallel, Loader, Unsupported
 from ringsum.torch.loader import is_plain
 from ringsum.torch.prefetch import loading_settings
 from ringsum.torch.reading import is_stream
+from ringsum.torch.tables import kept_apart
 
 logger = logging.getLogger("ringsum")
 
@@ -448,11 +449,13 @@ def let_save_pretrained(module: torch.nn.Module, was_told_to: Callable[[], bool]
 
 
 def check_buffers(module: torch.nn.Module, broadcasts: bool | None) -> None:
-    """Those that a `state_dict` leaves out are taken to be constants."""
+    """Those that a `state_dict` leaves out are constants, or if large, each rank's own."""
     if broadcasts is False and module.state_dict().keys() & dict(module.named_buffers()).keys():
         raise Unsupported(
             "a model's buffers are the same on every worker; leave broadcast_buffers on"
         )
+    if broadcasts is False:
+        kept_apart.update(module.modules())
 
 
 def unprepared(prepared: Any, job: Job) -> "DataLoader[Any]":

@@ -112,7 +112,8 @@ class Start:
                 f"{name} starts at step {self._progress.step}, and another of the first workers "
                 f"may have loaded a later checkpoint, which the job would overwrite. {_ADVICE}"
             )
-        is_unconfirmed = len(bits) or self._needed not in (None, *step.members)
+        is_resumed = self._progress.first_step > 1  # A fresh run may count from 1.
+        is_unconfirmed = len(bits) or (is_resumed and self._needed not in (None, *step.members))
         if is_unconfirmed and self._has_anothers_weights():
             raise Diverged(
                 f"{name} starts at step {self._progress.step} with the first worker's weights in "

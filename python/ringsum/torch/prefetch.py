@@ -105,7 +105,7 @@ class Feed:
 def follow_settings(inner: "data.DataLoader[Any]", loader: "data.DataLoader[Any]") -> bool:
     """In place, so that persistent workers keep the old ones, as the script's own would."""
     ours = loading_settings(inner)
-    changed = {key: now for key, now in loading_settings(loader).items() if now != ours[key]}
+    changed = {key: now for key, now in loading_settings(loader).items() if now is not ours[key]}
     for key, now in changed.items():
         setattr(inner, key, now)
     return bool(changed)

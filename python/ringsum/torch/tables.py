@@ -6,6 +6,7 @@ first, or only some have changed its type, or it differs and a forward pass has 
 """
 
 import logging
+import weakref
 import zlib
 from collections.abc import Iterable, Mapping
 from itertools import compress
@@ -21,15 +22,23 @@ from ringsum.torch.packing import checksum
 
 logger = logging.getLogger("ringsum")
 
+kept_apart: weakref.WeakSet[nn.Module] = weakref.WeakSet()
+"""The layers of models whose script has asked that no buffer be broadcast."""
+
 
 class Tables:
     def __init__(self, places: Mapping[str, tuple[nn.Module, str]]) -> None:
+        places = {name: place for name, place in places.items() if place[0] not in kept_apart}
         self._places = dict(sorted(places.items()))
         self._shapes = {name: _shape(getattr(*place)) for name, place in self._places.items()}
         """Of those that are not known to be caches."""
         self._types = {name: getattr(*place).dtype for name, place in self._places.items()}
         self._moved: set[str] = set()
         """Those that some member's forward pass has changed."""
+        self._loaded: Mapping[str, int] = {}
+        """The checksums of the last copy, which is loaded again after a first forward pass."""
+        self._filled: set[str] = set()
+        """Those that this worker's forward pass has changed since that copy first came."""
         self._is_watched = False
         """The script makes forward passes through the wrapper, where a cache shows itself."""
         self.float_count = len(places) * (3 + fingerprint.BITS)
@@ -37,7 +46,8 @@ class Tables:
 
     def note_forward(self, changed: Iterable[str]) -> None:
         self._is_watched = True
-        self._moved.update(changed)
+        self._moved.update(changed := [*changed])
+        self._filled.update(changed)
 
     def state_dict(self) -> dict[str, Any]:
         """The checksums go in a copy's header, so that no joiner takes parts of unlike tables."""
@@ -47,7 +57,11 @@ class Tables:
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         theirs = state["tensors"]
         self._give_up(k for k in self._places if _shape(theirs.get(k)) != self._shapes.get(k))
+        sums, before = state["checksums"], self._loaded
+        self._loaded, self._filled = sums, {k for k in self._filled if sums.get(k) == before.get(k)}
         for name, ours in self._tensors().items():
+            if name in self._filled:  # An attribute may say how far, which no copy puts back.
+                continue
             if ours.dtype != theirs[name].dtype:
                 setattr(*self._places[name], theirs[name].to(ours.device))
                 continue
@@ -56,6 +70,7 @@ class Tables:
                 ours.data.copy_(theirs[name])
 
     def vote(self, step: int, is_checked: bool) -> Array:
+        self._give_up(() if is_checked else self._moved)  # Nothing would show that they differ.
         tensors = self._tensors()
         sums = _checksums(tensors) if is_checked else {}
         hashes = [zlib.crc32(f"{step} {sums.get(name)}".encode()) for name in self._places]
@@ -97,7 +112,7 @@ class Tables:
 
 def _shape(buffer: Tensor | None) -> torch.Size | None:
     """None unless it can be written to as bytes, as one that was expanded cannot."""
-    if buffer is None or not private.is_plain(buffer):
+    if buffer is None or not private.is_plain(buffer) or buffer.is_conj() or buffer.is_neg():
         return None
     is_expanded = any(n > 1 and not by for n, by in zip(buffer.shape, buffer.stride(), strict=True))
     return None if is_expanded else buffer.shape

@@ -1,0 +1,47 @@
+"""What a copy of the model must leave alone, among large buffers that are not persistent."""
+
+import dataclasses
+
+import torch
+from ringsum.integrations.accelerate import check_buffers
+from ringsum.torch.prefetch import follow_settings
+from ringsum.torch.tables import Tables
+from torch.utils.data import DataLoader
+
+
+def tables_of(values, broadcasts=None):
+    (module := torch.nn.Module()).register_buffer("table", values, persistent=False)
+    check_buffers(module, broadcasts)
+    return module, Tables({"table": (module, "table")})
+
+
+def test_a_copy_that_is_loaded_again_keeps_what_a_forward_pass_has_filled():
+    copy = tables_of(torch.zeros(4))[1].state_dict()
+    module, tables = tables_of(torch.ones(4))
+    tables.load_state_dict(copy)
+    assert not module.table.any()
+    module.table[0] = 7
+    tables.note_forward(["table"])
+    tables.load_state_dict(copy)
+    assert module.table[0] == 7
+
+
+def test_a_ranks_own_table_stays_if_the_script_wants_no_broadcast():
+    module, tables = tables_of(torch.ones(4), broadcasts=False)
+    tables.load_state_dict(tables_of(torch.zeros(4))[1].state_dict())
+    assert module.table.all()
+
+
+def test_a_table_may_be_a_conjugates_view():
+    _, tables = tables_of(torch.ones(4, dtype=torch.complex64).conj())
+    tables.load_state_dict(tables.state_dict())
+
+
+@dataclasses.dataclass
+class Collate:
+    mean: torch.Tensor
+
+
+def test_a_new_collate_fn_is_followed_though_it_cannot_be_compared():
+    inner, loader = (DataLoader([0], collate_fn=Collate(torch.ones(2))) for _ in range(2))
+    assert follow_settings(inner, loader) and not follow_settings(inner, loader)

@@ -21,3 +21,6 @@ The first case now gives 40 on all, also with a save and a barrier at the top.
 
 **That fix is replaced.** Nothing goes back to an earlier place now. `retries.py` keeps up to 16 MB of a turn's answers, and gives them again without a call. A save, a barrier and a `max` are always made anew, as before,
 so a `max` that is repeated may still lack a frozen worker's part. Both of the tester's scripts are OK: `test_a_job_whose_steps_abort_can_agree_to_stop_and_save_anew`.
+
+**Attacked again. A stop that is agreed by `broadcast` or `sum` no longer works while steps abort.** The worker whose flag has changed raises `CallMismatch`, and the other is given the old answer and goes on.
+At 027e0adf both stopped and saved. Sums that change in each turn were right around a step with a NaN. More than 16 MB of answers was not tried.

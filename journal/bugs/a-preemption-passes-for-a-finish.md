@@ -15,3 +15,5 @@ the run then. That has not been tried: it misses scripts without PyTorch, and no
 **Test.** `test_a_requeue_must_resume_a_run_that_saved_and_ended_cleanly_at_its_preemption`, whose `NO_SIGN` is expected to fail.
 
 **Cost.** A requeue that is meant to start from step 0 after a run with a checkpoint, as between a script's two jobs of one name, is refused. It needs another name, or `RINGSUM_START_OVER=always`.
+
+**Attacked**, with separate processes and Slurm's variables. Of five requeues after clean exits, the one that found no checkpoint was refused, and the others resumed, one with no step left. A new job then began from step 0. No fault was found.

@@ -13,3 +13,5 @@ One that is denied tries again, as if the store were down, since a store that wa
 **Test.** `test_a_replaced_run_does_not_erase_word_of_the_next_ones_checkpoint`.
 
 **Cost.** One more read before a run's first note. A replaced run's first checkpoint waits 2 s.
+
+**Attacked, by reading only.** No fault was found. Seven launches in a row against one store were not held up by it, but none overlapped a live run.

@@ -30,3 +30,5 @@ finished jobs, after which the others fail too, since the next job waits for it.
 **A tester of this fix found** three faults, now fixed with a test each. A whole relaunch was refused if the store had missed its start, by records that were stale. A worker with no record of its own,
 as one that is added, still entered the second job. And a restart that resumes by another line was refused for an earlier launch's sake, so a job that is entered anew now forgets those that followed it.
 A restart that skips finished turns makes the very calls of one that does not, so `test_a_restart_may_skip_the_finished_turns_of_a_loop_of_jobs` is expected to fail.
+
+**Attacked again.** The earlier scripts were run again, and the new guard was read. The three faults are gone, for an added and for a renamed worker too. A restart that skips finished turns is still refused. No new fault was found.

@@ -27,3 +27,6 @@ That is fixed. A file counts as the link's own if it was saved through a link of
 If the paths go through any linked parent, or `first` has been renamed, the checkpoint of the first run is overwritten. Before, it was kept. A checkpoint that was saved as a whole folder is still kept.
 
 That is fixed too. A mark now says which folders on its path were links when it was saved, so nothing is guessed later: `test_a_link_to_another_runs_folder_of_the_same_name_is_not_followed`.
+
+**Attacked again. One gap is left.** If both runs lie below a link that is itself named `ckpt`, a save to `ckpt/second/ckpt`, which links to `ckpt/first/ckpt`, overwrites the first run's checkpoint, as at 027e0adf.
+The mark's test matches any folder on the path. Below a link of another name it is kept.

@@ -14,3 +14,6 @@
 **Cost.** One more copy of each batch of such a stream, also of those that a restart passes over. The script is given the copy, which is not in pinned memory. It was not timed.
 
 **Not covered.** A sampler that refills one array or tensor of indices. That has not been run.
+
+**Attacked.** No wrong batch was found. With a worker killed, a stream that refills gave the same counts as one that does not. The copy of a slice takes its whole storage, so a stream of slices of one 400 MB tensor
+now peaks at 3.0 GB in a worker, against 1.9 GB at 027e0adf. Batches that cannot be copied raised before too. The copy of a sampler's list was only read.

@@ -29,3 +29,6 @@ paused for 10 s before its first pass. That worked before. A kill or a pause whi
 
 The silent gap is fixed, and the tester's script is OK: the first worker must be in the first step whenever others hold its weights at a step that did not come with them
 (`test_nor_do_they_train_its_fresh_weights_if_it_dies_before_the_first_step`). **Cost:** such a start, as when rank 0 alone loads the weights, now ends if rank 0 is lost or paused just then.
+
+**Attacked again. The cost is wider than that.** A fresh run with no checkpoint, a seed for each rank and `model.steps(1, n)` ends with `Diverged` if rank 0 is paused for 10 s before its first pass.
+It finished at 027e0adf, and does with `steps(0, n)`. No wrong answer was found.

@@ -12,3 +12,5 @@ The integrations' loaders, and a state that is loaded through the sampler, are a
 **Test.** `test_an_older_releases_state_of_an_epochs_end_loads_once_the_script_says_where_it_saved`.
 
 **Cost.** A script that saved after each epoch, and resumed rightly, must change a line to resume from an old checkpoint.
+
+**Attacked, by reading only.** No fault was found. A state of 027e0adf has `rate_hold`, so it is not refused.

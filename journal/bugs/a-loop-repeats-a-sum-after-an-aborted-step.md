@@ -24,3 +24,5 @@ so a `max` that is repeated may still lack a frozen worker's part. Both of the t
 
 **Attacked again. A stop that is agreed by `broadcast` or `sum` no longer works while steps abort.** The worker whose flag has changed raises `CallMismatch`, and the other is given the old answer and goes on.
 At 027e0adf both stopped and saved. Sums that change in each turn were right around a step with a NaN. More than 16 MB of answers was not tried.
+
+The stop by `broadcast` or `sum` stays refused. To make those anew would bring back the wrong sum.

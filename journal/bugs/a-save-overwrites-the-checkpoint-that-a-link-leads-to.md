@@ -30,3 +30,5 @@ That is fixed too. A mark now says which folders on its path were links when it 
 
 **Attacked again. One gap is left.** If both runs lie below a link that is itself named `ckpt`, a save to `ckpt/second/ckpt`, which links to `ckpt/first/ckpt`, overwrites the first run's checkpoint, as at 027e0adf.
 The mark's test matches any folder on the path. Below a link of another name it is kept.
+
+The case of a link above both runs is fixed: the rest of the mark must be the file's path inside the target.

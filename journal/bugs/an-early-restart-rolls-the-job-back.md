@@ -32,3 +32,5 @@ The silent gap is fixed, and the tester's script is OK: the first worker must be
 
 **Attacked again. The cost is wider than that.** A fresh run with no checkpoint, a seed for each rank and `model.steps(1, n)` ends with `Diverged` if rank 0 is paused for 10 s before its first pass.
 It finished at 027e0adf, and does with `steps(0, n)`. No wrong answer was found.
+
+A fresh run that counts from 1 is no longer held to that: `test_a_fresh_run_that_counts_from_1_goes_on_without_its_first_worker`.

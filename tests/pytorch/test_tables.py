@@ -22,6 +22,7 @@ def test_a_copy_that_is_loaded_again_keeps_what_a_forward_pass_has_filled():
     assert not module.table.any()
     module.table[0] = 7
     tables.note_forward(["table"])
+    module.table.zero_()  # A copy is fetched straight into it.
     tables.load_state_dict(copy)
     assert module.table[0] == 7
 

@@ -36,9 +36,9 @@ class Tables:
         self._moved: set[str] = set()
         """Those that some member's forward pass has changed."""
         self._loaded: Mapping[str, int] = {}
-        """The checksums of the last copy, which is loaded again after a first forward pass."""
-        self._filled: set[str] = set()
-        """Those that this worker's forward pass has changed since that copy first came."""
+        """The checksums of the last copy, until a step. It may be fetched again before that."""
+        self._filled: dict[str, Tensor] = {}
+        """What this worker's forward pass has made of them meanwhile."""
         self._is_watched = False
         """The script makes forward passes through the wrapper, where a cache shows itself."""
         self.float_count = len(places) * (3 + fingerprint.BITS)
@@ -47,7 +47,8 @@ class Tables:
     def note_forward(self, changed: Iterable[str]) -> None:
         self._is_watched = True
         self._moved.update(changed := [*changed])
-        self._filled.update(changed)
+        tensors = self._tensors() if self._loaded and changed else {}
+        self._filled |= {name: tensors[name].clone() for name in tensors.keys() & changed}
 
     def state_dict(self) -> dict[str, Any]:
         """The checksums go in a copy's header, so that no joiner takes parts of unlike tables."""
@@ -57,11 +58,13 @@ class Tables:
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         theirs = state["tensors"]
         self._give_up(k for k in self._places if _shape(theirs.get(k)) != self._shapes.get(k))
-        sums, before = state["checksums"], self._loaded
-        self._loaded, self._filled = sums, {k for k in self._filled if sums.get(k) == before.get(k)}
+        before, self._loaded = self._loaded, state["checksums"]
+        # An attribute may say how far a cache is filled, and no copy puts that back.
+        self._filled = {
+            k: v for k, v in self._filled.items() if self._loaded.get(k) == before.get(k)
+        }
+        theirs = {**theirs, **self._filled}
         for name, ours in self._tensors().items():
-            if name in self._filled:  # An attribute may say how far, which no copy puts back.
-                continue
             if ours.dtype != theirs[name].dtype:
                 setattr(*self._places[name], theirs[name].to(ours.device))
                 continue
@@ -81,6 +84,7 @@ class Tables:
 
     def learn(self, ours: Array, sums: Array, members: int) -> None:
         """Which are caches, from the sum of the members' votes."""
+        self._loaded, self._filled = {}, {}
         names, cut, unlike = self._places, 3 * len(self._places), ours * members != sums
         are_caches, have_moved, _ = (ours + sums)[:cut].reshape(3, len(names))
         self._moved.update(compress(names, have_moved))

@@ -512,3 +512,48 @@ Other testers' reports of the same day name P61 to P64, P69, P75, P82 and P93, i
 **Not exercised (3):** P28, P45, P51.
 
 Nothing here tested a power cut, a real NFS, cuts under PyTorch, `ddp_hook`, a GPU, or random faults in a ring of over 20. The older plants were not run again. No rule of the earlier checkers changed.
+
+## 2027-01-06, at f6b4c02
+
+A short repeat, on the day's fixes: 51 runs, 1,044 faults and 6,591 steps in 12 minutes, with ten jobs on five busy cores. Seeds were 93619088 to 93619139.
+`saves` 93619136 was stopped when time ran out, and has no verdict.
+
+| kind | runs | faults | also |
+|---|--:|--:|---|
+| `sum` | 6 | 102 | |
+| `talk` | 5 | 135 | 6,744 answers; 100 saves |
+| `training` | 12 | 362 | |
+| `saves` | 17 | 382 | 237 just before a call on the disk, with 16 deaths of all and 16 requeues; 1,028 checkpoints read |
+| `scenes` | 11 | 63 | |
+
+No record had a wrong sum, gradient or answer, or a lost save. **One run failed**, aloud, and was not repeated:
+
+| run | what happened | what it is |
+|---|---|---|
+| `talk` 93619105 | At `min_workers=1`, a firewall had one worker evicted after step 127. The view of one that followed was killed 0.6 s later, with no step or answer on its record. All but the evicted worker restarted, and the job never went on. | P4, P37, by X5: that worker cannot rule out a later step. The known issues name this only where a collective or a save has gone on. |
+
+One more job ended aloud, as X6 allows. The known issues that showed were workers that come back too late (20 runs), own files (4), and Trainer's last epoch (1).
+The scripts of the last section's eight findings were run once each, and all say OK. For finding 5, that is because the restart now raises `CallMismatch`.
+
+### Verdicts that change
+
+They rest on these runs, those scripts, and a reading of the known issues at f6b4c02. The tests that are expected to fail were not run.
+
+| promises | were | are | why |
+|---|---|---|---|
+| P25, P31, P48 | broken | kept | findings 2 and 6 are fixed |
+| P53 | broken | kept in the part that was exercised | findings 3, 5 and 7 are fixed. A call that is taken for a repeat counts against P56. |
+| P61 | kept in part | broken | a void step wipes what one of two optimizers had accumulated |
+| P69 | kept in part | broken | a buffer that is not persistent, and changes its shape, is neither copied nor refused |
+
+These stay broken, though their findings are fixed:
+
+- P6, P7, P46, P52: untracked variables, and sums divided by `world_size`.
+- P8: a restart that deletes saves, a script's own files, and a run that goes back to an older checkpoint.
+- P34: after a dry run, one gradient of a worker with an older checkpoint counts.
+- P56: a call that is taken for the repeat of an interrupted one.
+- P78: the step of 9 samples is fixed, but one with a sample on trial may still be too small.
+- P94: a restart may enter its script's next job, if both have one name.
+
+All other verdicts stand: 34 are kept, 26 kept in part, 40 broken and 3 not exercised. Most of the day's fixes are for habits that the campaign's scripts lack, so these runs say little about them.
+The plants were not run, and no rule of a checker changed. What the last check did not cover, this one did not either.

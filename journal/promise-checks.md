@@ -75,7 +75,7 @@ The three rules that the PyTorch checker's author had loosened were left as they
 
 ## 2027-01-05, again at bc85c33
 
-After the session's last fixes: 102 runs, 1,523 faults (747 of them in saves) and 18,947 steps, besides those of the `Loader` jobs. 1,778 checkpoints were
+After that day's last fixes: 102 runs, 1,523 faults (747 of them in saves) and 18,947 steps, besides those of the `Loader` jobs. 1,778 checkpoints were
 read as they appeared. Seeds were drawn from 1541180 on. The checkers and their rules were the same, and nothing was rerun.
 
 No record had a wrong sum of gradients, a checkpoint that was lost or not what its name says, or an exit 0 without its result. **Four runs failed:**

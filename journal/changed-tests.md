@@ -219,5 +219,14 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | 642e2af: the tests of a folder's switch hide `sub/in/old` from `_lacking` | Their new save drops that folder, which [is now refused](bugs/a-save-drops-nested-checkpoints.md). | Checked by another: as strict. Unchanged, 11 of 15 fail, each at that refusal and none at an assertion, so they held the old behaviour. Files, deaths and assertions are the same, and only that one path is excused. The refusal has its own test, for a merge too. A switch must still drop such files, since a save that is taken over is not checked again. |
 | e214865: `test_a_restarted_worker_may_differ_in_its_barriers_and_in_no_other_call` says that its script was edited | [The rule has changed](bugs/a-restart-is-given-another-lines-answer.md). Its restart calls `sum` from other lines, and expects the first workers' answer. Checked by another: the old test was wrong, since without an edit that expectation is the bug, and it fails with just that `CallMismatch`. As strict for an edited script: no assertion has changed. The unedited case must now raise, and has tests of its own. The edit is a patched checksum, so this test does not show that a real one is noticed. |
 | 6eb433b: `test_steps_counts_turns_as_range_does_and_flushes_at_their_end` turns off the flushes for gradients that are thrown away | Its `TakingTurns` does clear a gradient that the critic never applies, so nearly every step is now a flush, by design. Checked by another: the old test was right when it was written, and is wrong now. It fails for that case alone, with flushes from step 2 on. Both equalities stay, so it is as strict about `flush_every`, where a looser comparison would have shown nothing. It is laxer in one way: the other two cases pass without the patch, and with it no longer show that accumulation is not taken for a discard. The patch should be for `TakingTurns` only. |
-| 7d2b384: two tests of a lost Lightning pass are expected to fail | [The snapshot that they covered was undone](bugs/lightning-lost-pass-leaves-its-state.md). Their jobs and right values are the same, and what they check of TorchMetrics must still pass, in two new tests. Not yet checked by another. |
+| 7d2b384: two tests of a lost Lightning pass are expected to fail | [The snapshot that they covered was undone](bugs/lightning-lost-pass-leaves-its-state.md). Their jobs and right values are the same, and what they check of TorchMetrics must still pass, in two new tests. Checked by another, by reading: the old tests were right, and the system no longer meets them. Jobs, deaths and values are the same. The marks are strict, and excuse only a wrong attribute, so a crash or a wrong TorchMetric still fails. That is how an undone fix should be recorded. In a commit of its own. |
 | 61ad8a9: the test of an unreadable file skips no worker as late, and holds back the fourth reader's restart until the sample is dropped | It [counted a death that no step shows](bugs/the-test-of-four-tries-counts-an-unseen-death.md), and failed once under load. | Checked by another. The old test was wrong, by reading: it demanded exactly four deaths, where `docs/data.md` counts none for a worker that is back before a step has gone without it. The first failure's message is lost, so that this was its cause is not shown. The assertions are as strict: it passes, and a dealer that needs five tries fails it at the fifth death. Its timing is narrower: a reader that is skipped while it dies is now left to the dealer's own tests. A drop that is not logged now hangs it until its time limit. |
+| 59642d9: the flushes for discards are turned off only for `TakingTurns` | The verdict on 6eb433b asked for it. | Checked by another, by reading: stricter. The other two cases are as they were before 6eb433b. In a commit of its own. |
+| 1ee333a, 26c6db5, f1aa5da: six tests lose their xfail marks | Fixes for a sampler's cursor (two), a lone save that freezes, a child's model, a linked checkpoint and Fabric's dict. | Checked by another, by reading: stricter, with the same bodies. Each mark went in its fix's commit. |
+| ee9b6fb: the test of a resized stream saves after 6 steps, and not 5, and its stream has `max_cuts` | No reason is given. The test was five minutes old. | Checked by another, by reading: **weaker, and the old test is not shown to be wrong.** After 5 batches of 2, a resume with batches of 4 on two workers skips 12 samples of the first lane, of which 10 were trained on. 6 divides evenly, and so hides that. [It is now a lead](bugs/reported-and-not-yet-reproduced.md). `max_cuts` follows a narrower rule, and leaves a bare `max_duration` untested. Not in a commit of its own. |
+| ee9b6fb: `test_a_sampler_is_refused_wherever_it_keeps_its_place` gets `random.seed(0)` | Its comment says that it takes luck to see that the ranks are in step. | Checked by another, by reading: **narrower.** The assertion is the same, for one draw where it was for any. Nothing records whether the unlucky draws gave another refusal or none, so the old test is not shown to be wrong. Not in a commit of its own. |
+| 5adf705: `counted_in` returns a counted batch's samples, and not `loader.counted` | A new test needs them from a stream. | Checked by another, by reading: as strict about what was trained on and about `lost`. It now asks of `loader.counted` only whether it is empty. Not in a commit of its own. |
+| e3a0810: a lone load after a dry run becomes an expected failure | a449ca1 had just added that case, and its fix does not cover it. | Checked by another, by reading: the old case was right, and the bug is open. The mark is strict, and the README names it. The other dry run keeps its assertion. It changes no code. |
+| 78ba748: a first worker that is behind may raise any `ringsum.Error`, and `(40, None, None)` with `ringsum_state` is no longer a case | Only workers whose step was set after wrapping now gather it. | Checked by another, by reading: **weaker twice.** Only the cases with no checkpoint had cause to lose `Diverged`, though the others' weights, and who counted, are still exact. The dropped case was right, and got no expected failure. [It is now a lead](bugs/reported-and-not-yet-reproduced.md). Not in a commit of its own. |
+| The merge f8d8bbe drops `test_a_half_loaded_model_gives_no_checkpoint_until_its_copy_is_whole` | Two branches had fixed that bug, and the other's fix was kept. | Checked by another, by reading: a test in `test_interrupts.py` demands the same refusal and recovery, and a whole save too. It interrupts a write. An interrupt inside a script's own `loaded()` is not what it checks. |
+| a449ca1, ce6913f, 8bd8351, 912cdc1, 4efa18f, bc0110d: more cases or checks for mixed resumes, a skipped spike, a limited validation, a link and a filled cache | Each came with a fix. | Checked by another, by reading: as strict or stricter. The old cases and assertions stay. The one new expected failure is strict, and in the README. |

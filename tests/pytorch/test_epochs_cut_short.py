@@ -137,14 +137,17 @@ class Batches(IterableDataset):
 @pytest.mark.parametrize(
     ("name", "workers"), [("batch_size", 1), ("batch_size", 2), ("max_duration", 1), ("other", 1)]
 )
-def test_a_resize_of_a_stream_that_cuts_its_own_batches_hides_no_loss(job, start, name, workers):
+@pytest.mark.parametrize("steps", [5, 6])
+def test_a_resize_of_a_stream_that_cuts_its_own_batches_hides_no_loss(
+    job, start, name, workers, steps
+):
     def run(workers, size, state=None):
         def work(rank):
             stream = Batches(range(rank, 48, workers), size, name)
             loader, seen = Loader(models[rank], DataLoader(stream, None)), []
             if state:
                 loader.load_state_dict(state)
-            for batch in islice(loader, None if state else 6):
+            for batch in islice(loader, None if state else steps):
                 train(models[rank], batch)
                 seen += batch.tolist() * bool(loader.counted)
             return seen, loader.state_dict(), loader.lost

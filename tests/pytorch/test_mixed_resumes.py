@@ -100,7 +100,7 @@ def test_all_go_on_from_the_first_workers_checkpoint_if_none_is_later(start, ste
 @pytest.mark.parametrize("last", [10, None])
 def test_the_others_go_on_without_a_worker_that_has_an_older_checkpoint(start, counted, how, last):
     *others, behind = start((40, 40, last), how)
-    assert others == [(40, 40.0)] * 2 and issubclass(behind, Error)
+    assert others == [(40, 40.0)] * 2 and issubclass(behind, Diverged if last else Error)
     assert counted == {"w0", "w1"}
 
 
@@ -139,3 +139,8 @@ def test_nor_do_they_train_its_fresh_weights_if_it_dies_before_the_first_step(st
 
 def test_a_fresh_run_that_counts_from_1_goes_on_without_its_first_worker(start):
     assert start((None, 1, 1), "before, weights, told, first dies") == [None, (1, 0.0), (1, 0.0)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ring keeps a lone load out")
+def test_a_lone_load_with_the_rings_state_is_not_outvoted_by_workers_that_load_nothing(start):
+    assert start((40, None, None), "after, state") == [Diverged] * 3

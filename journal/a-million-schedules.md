@@ -101,3 +101,5 @@ version of the store, and time for an absent worker to replace one end of a cut.
 | an evicted worker answers a collective alone | Not tried. The collectives are a world of their own. |
 
 One script, of a blocked donor, never reached the state that it was named for. Only its planted bug showed that.
+
+At 027e0ad, 756,000 fresh schedules had two failures. Both were [the checker's](bugs/the-checker-counts-a-member-that-missed-the-retry.md), and pass now. No million has run since.

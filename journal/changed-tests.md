@@ -230,3 +230,4 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | 78ba748: a first worker that is behind may raise any `ringsum.Error`, and `(40, None, None)` with `ringsum_state` is no longer a case | Only workers whose step was set after wrapping now gather it. | Checked by another, by reading: **weaker twice.** Only the cases with no checkpoint had cause to lose `Diverged`, though the others' weights, and who counted, are still exact. The dropped case was right, and got no expected failure. [It is now a lead](bugs/reported-and-not-yet-reproduced.md). Not in a commit of its own. |
 | The merge f8d8bbe drops `test_a_half_loaded_model_gives_no_checkpoint_until_its_copy_is_whole` | Two branches had fixed that bug, and the other's fix was kept. | Checked by another, by reading: a test in `test_interrupts.py` demands the same refusal and recovery, and a whole save too. It interrupts a write. An interrupt inside a script's own `loaded()` is not what it checks. |
 | a449ca1, ce6913f, 8bd8351, 912cdc1, 4efa18f, bc0110d: more cases or checks for mixed resumes, a skipped spike, a limited validation, a link and a filled cache | Each came with a fix. | Checked by another, by reading: as strict or stricter. The old cases and assertions stay. The one new expected failure is strict, and in the README. |
+| The stream's resize has its case of five steps back, and the mixed resumes their dropped case and their `Diverged` | The checker of the changed tests asked for these. The first failed, and is fixed. The second is expected to fail. | Stricter, since it only adds. Not checked by another. |

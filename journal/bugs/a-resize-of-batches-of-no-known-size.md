@@ -17,3 +17,5 @@ To begin the epoch again would miss nothing, but would cost a long stream its pl
 **What it cannot see**, by reading. A stream with no such attribute whose batches change in size while the workers stay the same. `lost` then has only the rest of the epoch.
 
 **Attacked.** A stream saved on three processes with batches of 4 resumed on two with batches of 6. It trained on every sample once an epoch, where the code before missed 18 of 96. The tests fail on that code.
+
+**The checker of the changed tests found** that a save after five steps, which the test had given up for six, lost two samples unlisted: a lane's place was rounded up. It is now rounded down, so a batch may be repeated, and both cases are tested.

@@ -20,3 +20,5 @@ the same calls. An entry that the job has repeated never goes to other lines of 
 **Attacked.** Restarts that branch on a checkpoint still return: under Lightning's `fit(ckpt_path=)` and Trainer's `train(resume_from_checkpoint=)`, with collectives in hooks, and with a `main()` that wraps.
 One that wraps first, and then calls `train()` from either branch, raises, which is the cost above. **The tester found** that `fabric.all_reduce` was still given the other branch's answer, 2 times of 2:
 the wrapper that pairs a dict's keys has a name that passes for a framework's own call.
+
+CI found that a script's `run` passed for a thread's, so that a restart was refused if the first workers had joined in a thread. A library's function no longer matches the script's.

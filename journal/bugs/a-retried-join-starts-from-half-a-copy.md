@@ -13,3 +13,5 @@
 **Cost.** Such an interrupt takes one pass over the state to come out. A script that sets a part of its state anew is trusted to have set it all.
 
 **Attacked**, by reading, and by running the first case again, which raised. Nothing was found.
+
+CI found that every later `join` of the process then read its whole state. Only that worker's next one does now.

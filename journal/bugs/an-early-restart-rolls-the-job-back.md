@@ -34,3 +34,6 @@ The silent gap is fixed, and the tester's script is OK: the first worker must be
 It finished at 027e0adf, and does with `steps(0, n)`. No wrong answer was found.
 
 A fresh run that counts from 1 is no longer held to that: `test_a_fresh_run_that_counts_from_1_goes_on_without_its_first_worker`.
+
+CI found that this ended a job whose optimizer is never called, at a later loss of rank 0. One step with the first worker now settles it (`test_a_restarted_rank_0_overwrites_no_file_of_a_loop_that_is_over`).
+A lone load with `ringsum_state` is still outvoted by workers that load nothing: `test_a_lone_load_with_the_rings_state_is_not_outvoted_by_workers_that_load_nothing` is expected to fail.

@@ -38,8 +38,3 @@ Shown by testers, with no test or fix yet:
 Seen while [another bug](a-loop-repeats-a-sum-after-an-aborted-step.md) was traced, and not run by itself:
 
 - A new collective, as in the handler of `StepAborted`, may leave out a caller that had already entered that step. All callers get the same answer, and log who is missing.
-
-Cases that [a change to a test](../changed-tests.md) took out, from reading. Neither has been run since:
-
-- A stream that resumes with larger batches may miss part of a batch, and `lost` may not count it, since `Lanes._start_epoch` rounds some lanes' places up. Save after 5 steps in `test_a_resize_of_a_stream_that_cuts_its_own_batches_hides_no_loss[batch_size-2]`.
-- If one first worker loads a checkpoint with `ringsum_state` after wrapping, and a majority finds none, they may go on from step 0 without it, with no dry run. Call `start((40, None, None), "after, state")` in `tests/pytorch/test_mixed_resumes.py`.

@@ -77,7 +77,7 @@ class Notes:
     """Those of them that have had another answer."""
     run: int | None = None
     """Whose these are. None while only the set-up's small ring has formed."""
-    way_in: list[tuple[str, int]] = field(default_factory=list)
+    way_in: list[tuple[str, int, bool]] = field(default_factory=list)
     """The lines from which the first workers attached the job's ring."""
     sources: dict[str, int] = field(default_factory=dict)
     """A checksum of each module that their set-up's calls came through."""

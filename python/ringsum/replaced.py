@@ -62,7 +62,7 @@ def objection(calls: "Collectives", is_in_doubt: Callable[[], bool]) -> str | No
     ring = getattr(calls._set_up.ring, "_real", calls._set_up.ring)
     deadline, has_warned = time.monotonic() + calls.timeout / 2, False
     while (answer := ring is not None and _ask(ring)) is None and is_in_doubt():
-        why = "the store does not answer for this run, and a later one may have saved there"
+        why = "the store does not answer clearly, and a later run may have saved that name"
         if time.monotonic() > deadline:
             return f"{why}. Start the store"
         if not has_warned:

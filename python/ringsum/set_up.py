@@ -103,7 +103,7 @@ class SetUp:
         self.ring, self.notes.run, self._is_borrowed = ring, ring._run, False
         if self._is_founder():
             self.cursor = len(self._entries)
-            self.notes.way_in = sites.lines(frames := sites.stack())
+            self.notes.way_in = sites.way_in(frames := sites.stack())
             self.notes.sources |= sites.sources(frames)
         elif not self.is_complete:
             self._fetch()

@@ -66,18 +66,24 @@ def scripts_own_call(frames: Sequence[Frame]) -> Frame | None:
     return None
 
 
-def is_elsewhere(frames: Sequence[Frame], way_in: Sequence[Line], sites: Collection[int]) -> bool:
+def way_in(frames: Iterable[Frame]) -> list[tuple[str, int, bool]]:
+    return [(frame.function, frame.number, frame.is_the_scripts) for frame in frames]
+
+
+def is_elsewhere(
+    frames: Sequence[Frame], way_in: Sequence[tuple[str, int, bool]], sites: Collection[int]
+) -> bool:
     """Whether this call is known to be from other lines than those of `sites`.
 
     `way_in` is where the first workers joined. How a function that joins was reached is no part
     of its calls: `train(checkpoint)` and `train()` make the same ones.
     """
-    ours, theirs = lines(frames), [(function, number) for function, number in way_in]
+    ours, theirs = lines(frames), [(function, number) for function, number, _ in way_in]
     shared = [
         (at, there)
         for at, frame in enumerate(frames)
-        for there, (function, _) in enumerate(theirs)
-        if function == frame.function != "<lambda>"
+        for there, (function, _, is_the_scripts) in enumerate(way_in)
+        if function == frame.function != "<lambda>" and is_the_scripts == frame.is_the_scripts
     ]
     if not any(frames[at].is_the_scripts for at, _ in shared):
         return False  # They joined in another thread.

@@ -119,6 +119,8 @@ class Start:
                 f"{name} starts at step {self._progress.step} with the first worker's weights in "
                 f"place of its own, and those may be of another step. {_ADVICE}"
             )
+        if self._needed in step.members:
+            self._needed = None
 
     def _has_anothers_weights(self) -> bool:
         """And a step that did not come with them."""

@@ -328,7 +328,10 @@ class Lanes:
                 self._let_go(self._front * len(theirs.ranks), why)
             whole = theirs.in_batches_of(ours, (self.length or 0) * len(theirs.ranks))
             self.length = ours.batches or whole // len(ours.ranks) or None
-            self._start_epoch(theirs.in_batches_of(ours, self._front * len(theirs.ranks)))
+            done = theirs.in_batches_of(ours, self._front * len(theirs.ranks))
+            # A lane that is given an odd batch of another size would pass over samples.
+            is_recut = ours.kind == "stream" and theirs.batch_size != ours.batch_size
+            self._start_epoch(done - done % len(ours.ranks) if is_recut else done)
             self.position = position
             for task in self.plan:
                 task.is_inexact = True

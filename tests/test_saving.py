@@ -3,6 +3,8 @@
 import errno
 import itertools
 import os
+import subprocess
+import sys
 import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +14,7 @@ from pathlib import Path
 import pytest
 import ringsum
 from ringsum import CallMismatch, CollectiveTimeout, SaveFailed, drafts, joining, saving
-from support import until
+from support import needs_root, until
 from threaded_job import SHAPES, Job, crash, gradient
 
 
@@ -228,6 +230,35 @@ def test_a_write_that_fails_raises_on_all_and_leaves_the_old_files(job, out, mon
     assert contents(out) == {"last": "old", "older": "older"}
     job.each(groups, lambda group: save(group, file_of("new")))
     assert contents(out) == {"last": "new"}
+
+
+ON_A_SMALL_DISK = """
+import json, sys
+from pathlib import Path
+from ringsum import drafts
+
+def write(to):
+    json.dump("new" * 2000, open(Path(to, "state") if sys.argv[1] == "model" else to, "w"))
+
+Path("state").write_text('"old"')
+Path("other").write_bytes(bytes(62 * 4096))
+try:
+    if sys.argv[1] == "model":
+        from ringsum.integrations.lone_saves import Turn, write_into
+        write_into(Path.cwd(), Turn("run", 1, 2), write)
+    else:
+        drafts.save_alone(write, "state")
+except OSError as error:
+    print(error.errno, Path("state").read_text())
+"""
+
+
+@needs_root
+@pytest.mark.parametrize("kind", ["file", "model"])
+def test_a_full_disk_fails_a_save_whose_function_drops_the_error_of_its_close(out, kind):
+    mount = f'mount -t tmpfs -o size=256k small {out} && cd {out} && exec "$@"'
+    command = ["unshare", "-m", "sh", "-c", mount, "-", sys.executable, "-c", ON_A_SMALL_DISK, kind]
+    assert subprocess.check_output(command, text=True).split() == [str(errno.ENOSPC), '"old"']
 
 
 def test_a_write_in_the_background_is_waited_for(job, out):

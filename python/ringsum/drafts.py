@@ -29,6 +29,8 @@ _SAVED = "user.ringsum.saved"
 """Holds the save's path or, if that was a link which it followed, only the link's name."""
 _SAVED_NS, _LINKED_NS, _MILLISECOND_NS = 7, 8, 1_000_000
 """With no extended attributes, as on NFS 3, a save's time ends in these nanoseconds."""
+_ROOM_BYTES = 128 << 10
+"""A save must leave this much free. It is more than a file's buffer holds."""
 
 
 def new_token() -> str:
@@ -82,6 +84,7 @@ class Draft:
             )
         if _is_open(self.new):
             raise OSError(f"{self.new} is still open. Close it, or return a Future to wait for")
+        check_room(self.folder)
         for folder, _, files in os.walk(self.new.parent, onerror=_raise):
             for each in (*(Path(folder, name) for name in files), Path(folder)):
                 if not each.is_symlink():
@@ -281,6 +284,18 @@ def is_plain_file(name: str) -> bool:
     is_alone = stat.S_ISREG(found.st_mode) and found.st_nlink == 1 and not _is_open(path)
     is_ours = found.st_uid == os.geteuid() and os.access(path, os.W_OK)
     return is_alone and is_ours and found.st_size > 0  # An empty one may be `mkstemp`'s.
+
+
+def check_room(folder: Path) -> None:
+    """After a write. NumPy, and a file that is left to be collected, drop the error of their close.
+
+    If the disk or a quota is full now, such a file may lack its end, and no sync will say so.
+    """
+    probe = folder / f".{new_token()}"
+    try:
+        probe.write_bytes(secrets.token_bytes(_ROOM_BYTES))
+    finally:
+        probe.unlink(missing_ok=True)
 
 
 def save_alone(write: Callable[[str], T], path: str) -> T:

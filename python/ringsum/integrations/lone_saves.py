@@ -28,7 +28,7 @@ import torch
 from torch.optim import Optimizer
 
 from ringsum import own_saves, replaced
-from ringsum.drafts import Draft, _sync, delete, mark_for, new_token, save_alone
+from ringsum.drafts import Draft, _sync, check_room, delete, mark_for, new_token, save_alone
 from ringsum.errors import CallMismatch, CollectiveTimeout, Error, SaveFailed, Unfinished
 from ringsum.integrations.folders import alone, link_or_copy
 from ringsum.integrations.job import Job, overriding
@@ -328,6 +328,7 @@ def write_into(
             return False
         if not (entries := sorted(draft.iterdir())):
             raise Error(f"nothing was written for {folder}")
+        check_room(attempt)
         for each in draft.rglob("*"):
             if not each.is_symlink():
                 _sync(each)

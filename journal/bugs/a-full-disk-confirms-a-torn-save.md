@@ -1,0 +1,14 @@
+# A full disk confirmed a torn save, and the last good one was removed
+
+**Fixed.** The tester of the operator's tools found it.
+
+**How it showed.** The disk filled in a file's last block. `np.save`, and `json.dump(x, open(path, "w"))`, raised nothing. `save` confirmed the file and removed the one before, and the job
+exited 0 with no checkpoint that loads. `torch.save` and safetensors raise by themselves.
+
+**Cause.** Those writers drop the error of their close. The sync then succeeds, since the bytes never reached the kernel.
+
+**Fix.** After the function has written, the writer writes 128 KiB more beside the draft, and deletes it. If there is no room for that, the save fails.
+
+**Test.** `test_a_full_disk_fails_a_save_whose_function_drops_the_error_of_its_close`, on a real disk of 256 KiB.
+
+**Cost.** A save that would have fitted with less than that to spare fails.

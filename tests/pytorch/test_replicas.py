@@ -624,6 +624,21 @@ def test_a_buffer_that_is_resized_by_the_first_pass_is_refused_with_the_way_roun
         wrap(module, torch.optim.SGD(module.parameters()))(torch.ones(WIDTH)).sum().backward()
 
 
+@pytest.mark.parametrize("is_alike", [False, True])
+def test_a_buffer_that_the_first_pass_makes_is_compared(job, wrap, is_alike):
+    def train(rank):
+        module = Tables(1)
+        module.register_buffer("mean", None)
+        model = wrap(module, torch.optim.SGD(module.parameters()), rank, 2)
+        with contextlib.closing(model):
+            for _ in model.steps(2):
+                module.mean = torch.full([3], 1.0 if is_alike else 1.0 + rank)
+                model(torch.ones(WIDTH)).sum().backward()
+
+    errors = job.errors(range(2), train)
+    assert [*map(type, errors)] == [type(None) if is_alike else Diverged] * 2
+
+
 class Tables(nn.Linear):
     def __init__(self, size):
         super().__init__(WIDTH, WIDTH)

@@ -60,6 +60,8 @@ class Buffers:
         self._sizes = {name: buffers[name].nbytes for name in self._shared}
         self.float_count = 2 + -(-(len(self._sizes) + sum(self._sizes.values())) // 3)
         """The count of senders, a digest, a byte for each buffer if it is there, and the rest."""
+        layers = module.modules() if buffers else ()  # Only then does DDP look for new ones.
+        self._known = [(layer, {*private.persistent_buffers(layer)}) for layer in layers]
         self._last_counted: Sequence[str] = ()
         self._at_forward: list[torch.Tensor] | None = None
         self._is_spare = False
@@ -106,7 +108,10 @@ class Buffers:
 
     def checksums(self) -> list[torch.Tensor]:
         """Of the buffers that are not shared. These also show a write through `.data`."""
-        buffers = (b for name, b in _tensors(self._constant).items() if name not in self._caches)
+        buffers = [b for name, b in _tensors(self._constant).items() if name not in self._caches]
+        for layer, known in self._known:  # A step has no room for one that was made since.
+            now = private.persistent_buffers(layer)
+            buffers += [now[name] for name in sorted(now.keys() - known)]
         sums = [checksum(buffer) for buffer in buffers if private.is_plain(buffer)]
         devices = dict.fromkeys(each.device for each in sums)
         return [torch.stack([each for each in sums if each.device == at]) for at in devices]

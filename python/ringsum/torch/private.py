@@ -361,6 +361,12 @@ def around_sharing(block: Callable[[torch.UntypedStorage, bool], Any]) -> None:
         setattr(torch.UntypedStorage, name, wrap(usual, by_descriptor))
 
 
+def persistent_buffers(layer: torch.nn.Module) -> dict[str, Tensor]:
+    """Its own, without its children's."""
+    others = layer._non_persistent_buffers_set
+    return {k: v for k, v in layer._buffers.items() if v is not None and k not in others}
+
+
 def is_plain(tensor: Tensor) -> bool:
     """Whether its values are simply its bytes."""
     is_dense = type(tensor.data) is Tensor and tensor.layout == torch.strided

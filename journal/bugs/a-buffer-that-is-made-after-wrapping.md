@@ -1,0 +1,13 @@
+# A buffer that was made after wrapping was neither shared nor compared
+
+**Fixed**, by an error. The tester of the clients found it.
+
+**How it showed.** A running mean was registered as `None`, and filled by the first pass. With no fault, two workers' means ended at 0.96 and 1.92, and the weights were not DDP's.
+
+**Cause.** The buffers were listed once, at wrapping, and a step has room only for those. DDP looks again before each broadcast, if the model has any.
+
+**Fix.** In such a model, each step's fingerprint has the persistent buffers that have been made since. One that differs raises `Diverged`, as a large one does.
+
+**Test.** `test_a_buffer_that_the_first_pass_makes_is_compared`.
+
+**Cost.** Such a script must run one pass before it wraps. Each step looks at every layer's buffers. With `check_replicas=False` nothing is compared.

@@ -258,6 +258,17 @@ def test_a_restart_of_the_whole_job_does_not_inherit_leave_to_start_over(
     step(job, job.found(2, SHAPES))
 
 
+@pytest.mark.parametrize("value", ["0", "false", "no"])
+def test_no_other_word_gives_leave_to_start_over(
+    job: Job, monkeypatch: pytest.MonkeyPatch, value: str
+) -> None:
+    step(job, rings := job.found(2, SHAPES))
+    rings[0].state_dict()
+    job.each(rings, crash)
+    monkeypatch.setenv("RINGSUM_START_OVER", value)
+    assert_must_resume(job, job.found(2, SHAPES))
+
+
 def test_a_worker_that_is_catching_up_is_told_that_the_job_has_finished(job: Job) -> None:
     *others, late = job.found(3, SHAPES, step_timeout=1, save_state=bytes, load_state=len)
     step(job, others)

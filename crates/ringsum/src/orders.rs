@@ -26,7 +26,7 @@ pub fn from_env() -> Result<Orders, Error> {
     let is_restart = is_set("_RINGSUM_RESTARTED") || is_set("TORCHELASTIC_RESTART_COUNT");
     let starts_over = match variable("RINGSUM_START_OVER").as_deref() {
         Some("always") => StartsOver::Always,
-        Some(value) if value != "0" && !is_restart => StartsOver::UnlessRequeued,
+        Some("1") if !is_restart => StartsOver::UnlessRequeued,
         _ => StartsOver::Never,
     };
     let mut orders = Orders { launch: launch(), starts_over, ..Orders::default() };

@@ -40,3 +40,5 @@ A lone load with `ringsum_state` is still outvoted by workers that load nothing:
 
 **Attacked again. That last change has a new fault.** A dry run at step 0 settles it too. If rank 0 has found no checkpoint and dies after the dry run, the others train its fresh weights from step 40, save them, and exit 0.
 Before, they raised, as they still do with no dry run or no kill. A resume from step 1 was not tried.
+
+That is fixed: the first worker's part confirms only the first step as it was then. Test: `test_nor_does_it_if_the_first_worker_is_lost_after_a_dry_run`.

@@ -1,5 +1,7 @@
 """First workers that have read different checkpoints neither go back to the older, nor mix them."""
 
+import threading
+
 import pytest
 import torch
 from ringsum import Error
@@ -16,6 +18,8 @@ def counted():
 def start(job, counted):
     """Gives each worker's first step and weight, or what it raised. A weight counts its updates."""
     models = []
+
+    everyone = threading.Barrier(3, timeout=60)
 
     def work(rank, step, how, early):
         net = torch.nn.Linear(1, 1, bias=False)
@@ -42,6 +46,10 @@ def start(job, counted):
         if "dry run" in how:
             model(torch.ones(1, 1)).sum().backward()
             optimizer.zero_grad()
+        if "then the first is lost" in how:
+            everyone.wait()
+            if rank == 0:
+                return crash(model.ring)
         if "after" in how:
             load()
         if "state" in how and step is not None:
@@ -84,6 +92,11 @@ def test_a_later_checkpoint_is_not_outvoted(start, steps, how):
 @pytest.mark.parametrize("first", [10, None])
 def test_a_step_does_not_go_with_the_first_workers_older_weights(start, first):
     assert start((first, 40, 40), "before, weights, told") == [Diverged] * 3
+
+
+def test_nor_does_it_if_the_first_worker_is_lost_after_a_dry_run(start):
+    how = "before, weights, told, a dry run, then the first is lost"
+    assert start((None, 40, 40), how)[1:] == [Diverged] * 2
 
 
 def test_nor_does_it_if_the_first_worker_is_stopped_for_loading_nothing(start):

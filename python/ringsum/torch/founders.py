@@ -37,6 +37,8 @@ class Start:
         """The step and digest of the state that has replaced this worker's own."""
         self._needed: str | None = None
         """Whose that was. Only its part in the first step shows that it is at the same step."""
+        self._confirmed: int | None = None
+        """The first step as it was when that worker took part. A dry run may precede a load."""
         self._first: int | None = None
         """The step that the first workers were all given, until this one's first pass."""
 
@@ -113,14 +115,15 @@ class Start:
                 f"may have loaded a later checkpoint, which the job would overwrite. {_ADVICE}"
             )
         is_resumed = self._progress.first_step > 1  # A fresh run may count from 1.
-        is_unconfirmed = len(bits) or (is_resumed and self._needed not in (None, *step.members))
+        is_due = is_resumed and self._confirmed != self._progress.first_step
+        is_unconfirmed = len(bits) or (is_due and self._needed not in (None, *step.members))
         if is_unconfirmed and self._has_anothers_weights():
             raise Diverged(
                 f"{name} starts at step {self._progress.step} with the first worker's weights in "
                 f"place of its own, and those may be of another step. {_ADVICE}"
             )
-        if self._needed in step.members:
-            self._needed = None
+        if self._needed in step.members and not len(bits):
+            self._confirmed = self._progress.first_step
 
     def _has_anothers_weights(self) -> bool:
         """And a step that did not come with them."""

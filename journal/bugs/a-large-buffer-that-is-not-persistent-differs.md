@@ -37,3 +37,9 @@ With `broadcast_buffers=False` each rank keeps its own. A conjugate's view is le
 - A table that every forward pass changes alike is changed twice in the first step of a restart, and then passes for a cache. To keep what was filled through a second fetch caused that.
 - With accumulation, what a second micro-batch adds to a cache is still wiped, since only the first change is noted.
 - With `check_replicas=False`, a restart lacks a mask that a forward pass has set. It had it before such tables were taken for caches.
+
+The first two are fixed, as the tester proposed. A copy says which tables its step has written, and those are taken from it. Each pass notes all that is being kept.
+Tests: `test_a_change_that_the_copy_has_of_this_step_is_not_made_twice` and `test_it_keeps_what_a_second_pass_has_filled_too`.
+
+**Given up: the third.** Both forms have been built and run. With no comparison, a mask that a pass has set and a cache that it has filled look the same. To copy both overwrote a worker's own cache, which is
+the commoner. `test_a_mask_that_a_forward_pass_has_set_is_copied_though_replicas_are_not_checked` is expected to fail.

@@ -2,6 +2,7 @@
 
 import dataclasses
 
+import pytest
 import torch
 from ringsum.integrations.accelerate import check_buffers
 from ringsum.torch.prefetch import follow_settings
@@ -25,6 +26,40 @@ def test_a_copy_that_is_loaded_again_keeps_what_a_forward_pass_has_filled():
     module.table.zero_()  # A copy is fetched straight into it.
     tables.load_state_dict(copy)
     assert module.table[0] == 7
+
+
+def test_it_keeps_what_a_second_pass_has_filled_too():
+    copy = tables_of(torch.zeros(4))[1].state_dict()
+    module, tables = tables_of(torch.ones(4))
+    tables.load_state_dict(copy)
+    for at, changed in enumerate([["table"], []]):  # A change is reported only once.
+        module.table[at] = 7
+        tables.note_forward(changed)
+    tables.load_state_dict(copy)
+    assert module.table.tolist() == [7, 7, 0, 0]
+
+
+def test_a_change_that_the_copy_has_of_this_step_is_not_made_twice():
+    giver, given = tables_of(torch.ones(4))
+    given.learn(vote := given.vote(0, is_checked=True), vote, 1)
+    giver.table.mul_(2)
+    module, tables = tables_of(torch.ones(4))
+    tables.load_state_dict(copy := given.state_dict())
+    module.table.mul_(2)
+    tables.note_forward(["table"])
+    tables.load_state_dict(copy)
+    assert module.table.eq(2).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that it is no cache")
+def test_a_mask_that_a_forward_pass_has_set_is_copied_though_replicas_are_not_checked():
+    giver, given = tables_of(torch.ones(4))
+    giver.table[0] = 0
+    given.note_forward(["table"])
+    given.vote(0, is_checked=False)
+    module, tables = tables_of(torch.ones(4))
+    tables.load_state_dict(given.state_dict())
+    assert module.table.equal(giver.table)
 
 
 def test_a_ranks_own_table_stays_if_the_script_wants_no_broadcast():

@@ -39,6 +39,9 @@ class Tables:
         """The checksums of the last copy, until a step. It may be fetched again before that."""
         self._filled: dict[str, Tensor] = {}
         """What this worker's forward pass has made of them meanwhile."""
+        self._voted: Mapping[str, int] = {}
+        self._settled: Mapping[str, int] = {}
+        """The checksums in the last vote, and in that of the last step that was delivered."""
         self._is_watched = False
         """The script makes forward passes through the wrapper, where a cache shows itself."""
         self.float_count = len(places) * (3 + fingerprint.BITS)
@@ -47,13 +50,16 @@ class Tables:
     def note_forward(self, changed: Iterable[str]) -> None:
         self._is_watched = True
         self._moved.update(changed := [*changed])
+        changed += self._filled  # Each is reported only once, and a later pass may fill more.
         tensors = self._tensors() if self._loaded and changed else {}
         self._filled |= {name: tensors[name].clone() for name in tensors.keys() & changed}
 
     def state_dict(self) -> dict[str, Any]:
         """The checksums go in a copy's header, so that no joiner takes parts of unlike tables."""
         tensors = self._tensors()
-        return {"tensors": tensors, "checksums": _checksums(tensors)}
+        sums = _checksums(tensors)
+        written = [name for name, now in sums.items() if self._settled.get(name, now) != now]
+        return {"tensors": tensors, "checksums": sums, "written": written}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         theirs = state["tensors"]
@@ -63,7 +69,8 @@ class Tables:
         self._filled = {
             k: v for k, v in self._filled.items() if self._loaded.get(k) == before.get(k)
         }
-        theirs = {**theirs, **self._filled}
+        # One that this step has written to already has what our own pass would add.
+        theirs = {**theirs, **{k: v for k, v in self._filled.items() if k not in state["written"]}}
         for name, ours in self._tensors().items():
             if ours.dtype != theirs[name].dtype:
                 setattr(*self._places[name], theirs[name].to(ours.device))
@@ -75,7 +82,7 @@ class Tables:
     def vote(self, step: int, is_checked: bool) -> Array:
         self._give_up(() if is_checked else self._moved)  # Nothing would show that they differ.
         tensors = self._tensors()
-        sums = _checksums(tensors) if is_checked else {}
+        sums = self._voted = _checksums(tensors) if is_checked else {}
         hashes = [zlib.crc32(f"{step} {sums.get(name)}".encode()) for name in self._places]
         flags = [name not in tensors for name in self._places]
         flags += [name in self._moved for name in self._places]
@@ -84,7 +91,7 @@ class Tables:
 
     def learn(self, ours: Array, sums: Array, members: int) -> None:
         """Which are caches, from the sum of the members' votes."""
-        self._loaded, self._filled = {}, {}
+        self._loaded, self._filled, self._settled = {}, {}, self._voted
         names, cut, unlike = self._places, 3 * len(self._places), ours * members != sums
         are_caches, have_moved, _ = (ours + sums)[:cut].reshape(3, len(names))
         self._moved.update(compress(names, have_moved))

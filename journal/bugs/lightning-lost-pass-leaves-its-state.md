@@ -35,3 +35,9 @@ By reasoning, a TorchMetric that is divided by a plain count, where no hook clea
 - A `MinMaxMetric` keeps the partial score, since its extremes are not among its states. Exit 0.
 
 Under both fixes, a TorchMetric in a plain dict ends the job once a worker is gone, by `WorkerMissing` where that was looked at.
+
+The first, second and fourth are fixed, as the tester proposed: weights are known by their names too, each result is noted for every hook that is in so far, and a `MinMaxMetric`'s extremes are taken back.
+Test: `test_a_lost_validation_leaves_nothing_of_other_hooks_behind`.
+
+**Given up: the third.** One hook cannot be half run. To run it again kept the average for the trained weights, which is worse than a wrong score.
+`test_a_lost_pass_adds_nothing_to_a_total_whose_hook_also_swaps_weights` is expected to fail.

@@ -12,7 +12,7 @@ from forked_jobs import die, freeze, note, notes, once, run, wake
 from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint
 from lightning_faults import Module, rows, trainer_of
 from torch.utils.data import DataLoader
-from torchmetrics import MaxMetric, MeanMetric, SumMetric
+from torchmetrics import MaxMetric, MeanMetric, MinMaxMetric, SumMetric
 
 
 class Restarting(Module):
@@ -228,6 +228,86 @@ def an_average_in_a_lost_validation():
     data = rows(12), rows(12)
     assert run(work, 4, min_workers=2, bits=32) == [0, 0, -9, -9]
     assert notes("weights") == [[6, 6]] * 2
+
+
+def other_hooks_in_a_lost_validation(kind):
+    """Two change the weights in turn, one swaps modules, or one keeps a `MinMaxMetric`."""
+
+    class Lowering(lightning.Callback):
+        def on_validation_start(self, trainer, module):
+            if kind == "stacked" and not trainer.sanity_checking:
+                self.kept = module.net.weight.detach().clone()
+                module.net.weight.data.sub_(1)
+
+        def on_validation_end(self, trainer, module):
+            if kind == "stacked" and not trainer.sanity_checking:
+                module.net.weight.data.copy_(self.kept)
+
+    class Counting(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.net, self.frozen = (torch.nn.Linear(1, 1, bias=False) for _ in range(2))
+            self.net.weight.data.zero_()
+            self.frozen.requires_grad_(False)
+            self.count = MinMaxMetric(SumMetric())
+
+        def training_step(self, batch):
+            return -self.net.weight.sum()
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.net.parameters(), 1.0)
+
+        def change(self, factor):
+            if kind == "stacked" and not self.trainer.sanity_checking:
+                self.net.weight.data.mul_(factor)
+            if kind == "modules" and not self.trainer.sanity_checking:
+                self.net, self.frozen = self.frozen, self.net
+
+        def on_validation_epoch_start(self):
+            self.change(0.5)
+
+        def validation_step(self, batch):
+            if (self.global_rank, self.current_epoch) == (2, 0):
+                die()
+            self.count.update(len(batch))
+
+        def on_validation_epoch_end(self):
+            self.change(2)
+            self.least = self.count.compute()["min"].item() if kind == "least" else 60
+            self.count._base_metric.reset()
+
+    def work(_):
+        trainer = trainer_of(Lowering(), max_epochs=2, num_sanity_val_steps=0)
+        trainer.fit(module := Counting(), rows(12), DataLoader(range(60), 5))
+        note("ends", [module.net.weight.item() - trainer.global_step, module.least])
+
+    assert run(work, 3, min_workers=2, bits=32) == [0, 0, -9]
+    assert notes("ends") == [[0, 60]] * 2
+
+
+def a_total_that_is_cleared_by_a_hook_that_swaps_weights():
+    class Counting(Module):
+        def on_validation_epoch_start(self):
+            if not self.trainer.sanity_checking:
+                self.seen = torch.zeros(())
+                next(self.parameters()).data.mul_(0.5)
+
+        def validation_step(self, batch, index):
+            if (self.global_rank, index) == (2, 2):
+                die()
+            self.seen += len(batch)
+
+        def on_validation_epoch_end(self):
+            if not self.trainer.sanity_checking:
+                next(self.parameters()).data.mul_(2)
+                dist.all_reduce(self.seen)
+                note("attributes", self.seen.item())
+
+    def work(_):
+        trainer = trainer_of(max_epochs=1, num_sanity_val_steps=0)
+        trainer.fit(Counting(), rows(6), DataLoader(range(60), 5))
+
+    assert run(work, 3, min_workers=2) == [0, 0, -9]
 
 
 def totals_that_no_hook_clears():

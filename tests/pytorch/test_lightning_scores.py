@@ -30,6 +30,11 @@ def test_a_lost_validation_leaves_no_average_in_place_of_the_weights(tmp_path):
     job(tmp_path, "an_average_in_a_lost_validation")
 
 
+@pytest.mark.parametrize("kind", ["stacked", "modules", "least"])
+def test_a_lost_validation_leaves_nothing_of_other_hooks_behind(tmp_path, kind):
+    job(tmp_path, "other_hooks_in_a_lost_validation", kind)
+
+
 def test_a_lost_pass_adds_nothing_to_a_torchmetric_that_no_hook_clears(tmp_path):
     job(tmp_path, "totals_that_no_hook_clears")
 
@@ -65,6 +70,12 @@ def test_a_lost_pass_adds_nothing_to_totals_that_no_hook_clears(tmp_path):
 def test_a_lost_validation_sets_no_best_and_no_rate_of_the_modules(tmp_path, when):
     job(tmp_path, "a_hooks_own_best", when)
     check_attributes(tmp_path, pytest.approx([2 / 3, 0.01 / 8]))
+
+
+@only_metrics
+def test_a_lost_pass_adds_nothing_to_a_total_whose_hook_also_swaps_weights(tmp_path):
+    job(tmp_path, "a_total_that_is_cleared_by_a_hook_that_swaps_weights")
+    check_attributes(tmp_path, 60)
 
 
 class PartialScoreWritten(Exception):

@@ -24,12 +24,12 @@ class Passes:
     def __init__(self, trainer: pl.Trainer) -> None:
         self._trainer = trainer
         self._states: list[tuple[Metric, dict[str, Any]]] = []
-        self._put_in: set[tuple[str, tuple[int, ...]]] = set()
+        self._put_in: set[tuple[str, tuple[object, ...]]] = set()
         """Each hook that has changed the weights, with the checksums of those that it left."""
 
     def start(self, run_hooks: Callable[[], None]) -> None:
         """Lightning tells only its profiler which hook it is calling."""
-        profiler = self._trainer.profiler
+        profiler, self._in = self._trainer.profiler, set[str]()
         with overriding(profiler, profile=partial(self._pair_up, profiler.profile, self._hooks())):
             run_hooks()
         with torch.inference_mode(False):  # Training may yet change a copy in place.
@@ -49,12 +49,14 @@ class Passes:
             if name not in hooks:
                 yield action
             elif (name, before := self._weights()) in self._put_in:
+                self._in.add(name)
                 with overriding(type(self._trainer), sanity_checking=True):
                     yield action
             else:
                 yield action
                 if (after := self._weights()) != before:
-                    self._put_in.add((name, after))
+                    self._in.add(name)
+                    self._put_in |= {(each, after) for each in self._in}
 
     def _hooks(self) -> set[str]:
         """The script's own for the start, by the profiler's names."""
@@ -72,9 +74,9 @@ class Passes:
             if getattr(getattr(owner, hook), "__func__", None) is not getattr(base, hook)
         }
 
-    def _weights(self) -> tuple[int, ...]:
-        weights = self._trainer.lightning_module.parameters()
-        return tuple(int(checksum(each)) for each in weights if each.requires_grad and each.numel())
+    def _weights(self) -> tuple[object, ...]:
+        weights = self._trainer.lightning_module.named_parameters()
+        return tuple((k, int(checksum(v))) for k, v in weights if v.requires_grad and v.numel())
 
     def _metrics(self) -> list[Metric]:
         held = [x for each in self._trainer.callbacks for x in vars(each).values()]
@@ -85,7 +87,9 @@ class Passes:
 
 def _state(metric: Metric) -> dict[str, Any]:
     state: dict[str, Any] = {"_update_count": metric._update_count, "_computed": metric._computed}
-    for name, value in metric.metric_state.items():
+    # `MinMaxMetric` keeps these outside its states.
+    bests = {name: x for name, x in vars(metric).items() if name in ("min_val", "max_val")}
+    for name, value in (metric.metric_state | bests).items():
         if isinstance(value, torch.Tensor):
             state[name] = value.detach().clone()
         else:

@@ -23,9 +23,11 @@ build: toolchain
 demo: build
 	$(PYTHON) examples/demo.py
 
+# Thousands of processes import the package, and some may not write bytecode.
 test: everything
 	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES) chromium etcd-client openssl
 	cargo test --workspace
+	$(PYTHON) -m compileall -q python
 	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -ra
 
 lint: everything

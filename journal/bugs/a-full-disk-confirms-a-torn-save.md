@@ -9,6 +9,7 @@ exited 0 with no checkpoint that loads. `torch.save` and safetensors raise by th
 
 **Fix.** After the function has written, the writer writes 128 KiB more beside the draft, and deletes it. If there is no room for that, the save fails.
 
-**Test.** `test_a_full_disk_fails_a_save_whose_function_drops_the_error_of_its_close`, on a real disk of 256 KiB.
+**Test.** `test_a_full_disk_fails_a_save_whose_function_drops_the_error_of_its_close`, on a real disk of 256 KiB. The tester's own disk is smaller than the probe, so its first
+save is now refused too. With each file 128 KiB longer and the disk to match, both of its cases lose the checkpoint without the fix, and keep it with it.
 
 **Cost.** A save that would have fitted with less than that to spare fails.

@@ -361,6 +361,61 @@ def speechbrains_mean_loss():
     assert any(notes("spare"))
 
 
+def speechbrains_mean_loss_after_a_resume():
+    from ringsum.integrations.speechbrain import Brain
+    from speechbrain.utils.checkpoints import Checkpointer
+    from speechbrain.utils.epoch_loop import EpochCounter
+
+    class Recipe(Brain):
+        def compute_forward(self, batch, stage):
+            if self.optimizer_step == 5 and once("killed"):
+                die()
+            return self.modules.layer(batch)
+
+        def compute_objectives(self, outputs, batch, stage):
+            return 0 * outputs.sum() + batch.sum()
+
+        def on_stage_end(self, stage, loss, epoch):
+            note("means", [round(loss, 4), self.step])
+
+    def work(_):
+        modules, epochs = {"layer": torch.nn.Linear(1, 1)}, EpochCounter(2)
+        options = {"device": "cpu", "noprogressbar": True, "ckpt_interval_steps": 4}
+        saver = Checkpointer("saves", modules | {"epochs": epochs})
+        recipe = Recipe(modules, torch.optim.SGD, {}, options, saver)
+        recipe.fit(epochs, torch.arange(7.0)[:, None], train_loader_kwargs={"batch_size": 1})
+
+    assert [forked_jobs.run(work, 1) for _ in range(2)] == [[-9], [0]]
+    assert notes("means") == [[3, 7]] * 2, notes("means")
+
+
+def restart_trainer_whose_best_score_is_numpys():
+    import numpy as np
+    from ringsum.integrations.transformers import Trainer
+    from transformers import TrainingArguments
+
+    os.environ.update(MASTER_ADDR="127.0.0.1", MASTER_PORT="1")  # Only Accelerate looks at them.
+
+    class Scoring(Trainer):
+        def evaluate(self, *_, **__):
+            return {"eval_f1": np.float64(1 / self.state.global_step)}
+
+    def work(rank):
+        class Net(torch.nn.Linear):
+            def forward(self, x):
+                if (rank, trainer.state.global_step) == (1, 3) and once("killed"):
+                    die()
+                return {"loss": super().forward(x).sum()}
+
+        torch.distributed.init_process_group("ringsum")
+        steps = {"max_steps": 5, "eval_strategy": "steps", "eval_steps": 2, "save_steps": 2}
+        args = TrainingArguments("out", use_cpu=True, metric_for_best_model="f1", **steps)
+        data = [{"x": torch.ones(1)}] * 96
+        (trainer := Scoring(Net(1, 1), args, train_dataset=data, eval_dataset=data)).train()
+
+    assert forked_jobs.run(work, 3, restarts=True, min_workers=3) == [0, 0, 0]
+
+
 def speechbrains_statistics():
     """Every batch has the same mean and variance, and rank 2 dies after a step's first sum."""
     from ringsum.integrations.speechbrain import Brain

@@ -53,6 +53,14 @@ def test_speechbrains_mean_loss_leaves_spare_batches_out(tmp_path):
     check("framework_state.py", tmp_path, "speechbrains_mean_loss")
 
 
+def test_speechbrains_mean_loss_is_of_the_whole_epoch_after_a_resume(tmp_path):
+    check("framework_state.py", tmp_path, "speechbrains_mean_loss_after_a_resume")
+
+
+def test_a_worker_can_restart_while_trainers_best_score_is_numpys(tmp_path):
+    check("framework_state.py", tmp_path, "restart_trainer_whose_best_score_is_numpys")
+
+
 def test_a_death_does_not_skew_speechbrains_statistics_of_features(tmp_path):
     check("framework_state.py", tmp_path, "speechbrains_statistics")
 

@@ -130,6 +130,7 @@ class Brain(sb.Brain):
             lengths=self._lengths,
         )
         self._loader._distributed = self._loader.sampler  # SpeechBrain tells it the epoch.
+        self._resumed_batches = 0
         self._saved = Registered(self._recoverables if self.checkpointer else dict)
         if self.checkpointer is not None:
             self._loader.flush_epochs = self._loader.has_length
@@ -141,6 +142,8 @@ class Brain(sb.Brain):
                 # A checkpoint of DDP's tells only the epoch.
                 model.step = self.optimizer_step
                 self._loader._resume_in(self._epochs.current)
+            elif is_resumed:
+                self._resumed_batches = self.step - self.step % self.grad_accumulation_factor
         model.track(self._saved)
         model.track(_Recipe(self))
         if any(isinstance(each, _BatchNorm) for each in self.modules.modules()):
@@ -195,7 +198,8 @@ class Brain(sb.Brain):
     def _fit_train(self, train_set: Any, epoch: int, enable: bool) -> None:
         batches: Iterable[Any] = self._loader
         while True:
-            self.step = 0  # The loader goes on from a step's first batch, and not a checkpoint's.
+            # The loader goes on from a step's first batch, and not a checkpoint's.
+            self.step, self._resumed_batches = self._resumed_batches, 0
             try:
                 mean = functools.partial(self._mean_of_real_batches, self.update_average, set())
                 with overriding(self, update_average=mean):

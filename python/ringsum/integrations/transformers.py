@@ -751,9 +751,9 @@ class _Follower(transformers.TrainerCallback):
         if state.is_world_process_zero and self._trainer._saved_step == state.global_step:
             self._trainer._job.declare_at_end()
 
-    def fingerprint(self) -> bytes:
-        """Of what decides when training stops. A script may log on one worker alone."""
-        return repr(self._steering()).encode()
+    def fingerprint(self) -> dict[str, Any]:
+        """What decides when training stops. A script may log on one worker alone."""
+        return self._steering()
 
     def state_dict(self) -> dict[str, Any]:
         history = json.dumps(self._trainer.state.log_history, default=str)

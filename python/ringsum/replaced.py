@@ -13,6 +13,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from ringsum import _core
+
 if TYPE_CHECKING:
     from ringsum.collectives import Collectives
 
@@ -61,7 +63,9 @@ def objection(calls: "Collectives", is_in_doubt: Callable[[], bool]) -> str | No
     """Why this worker may change no file of the job's."""
     ring = getattr(calls._set_up.ring, "_real", calls._set_up.ring)
     deadline, has_warned = time.monotonic() + calls.timeout / 2, False
-    while (answer := ring is not None and _ask(ring)) is None and is_in_doubt():
+    # A child cannot tell its siblings' files from another run's, so it would wait at every one.
+    may_wait = os.getpid() == calls._pid
+    while (answer := ring is not None and _ask(ring)) is None and may_wait and is_in_doubt():
         why = "the store does not answer clearly, and a later run may have saved that name"
         if time.monotonic() > deadline:
             return f"{why}. Start the store"
@@ -73,7 +77,13 @@ def objection(calls: "Collectives", is_in_doubt: Callable[[], bool]) -> str | No
 
 
 def _ask(ring: Any) -> bool | None:
-    return ring._core.is_replaced()  # type: ignore[no-any-return]
+    if os.getpid() == ring._pid:
+        return ring._core.is_replaced()  # type: ignore[no-any-return]
+    with suppress(OSError, ValueError):
+        run = _core.Observer(*ring._store).stored_run()
+        # Its parent may since have closed this run, and rightly gone on to the next.
+        return run not in (None, ring._run) and not ring._has_finished[0]
+    return None
 
 
 def _identity(path: Path | str) -> tuple[int, int] | None:

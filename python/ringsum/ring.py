@@ -6,6 +6,7 @@ A signal handler may raise at the start of any function, and after any call. So 
 
 import atexit
 import logging
+import mmap
 import os
 import sys
 import threading
@@ -113,6 +114,9 @@ class Ring:
         self._growth = GrowthWatch(self.name)
         self._outliers = OutlierWatch(self.name)
         self._is_closed = False
+        self._has_finished = mmap.mmap(-1, 1)
+        """It was closed with no error. Forked children share this byte."""
+        self._store = settings.coordinator, settings.job, settings.secret
         self._wasted_gradients = self._tries = 0
         self._pending: object | None = None
         self._calling, self._detaching = threading.Lock(), threading.RLock()
@@ -354,8 +358,9 @@ class Ring:
         If the job goes on, it writes the residual off. Any thread may call this, more than once.
         """
         if os.getpid() == self._pid:
-            self._is_closed = True
-            self._core.close(_is_no_failure(sys.exc_info()[1]))
+            self._is_closed, is_clean = True, _is_no_failure(sys.exc_info()[1])
+            self._has_finished[0] |= is_clean
+            self._core.close(is_clean)
 
     def __enter__(self) -> "Ring":
         return self

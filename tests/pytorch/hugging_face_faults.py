@@ -623,6 +623,42 @@ def a_replaced_runs_child_saves():
     run(work, 1)
 
 
+def a_child_saves_once_the_next_run_has(call, parent):
+    """The store is real. The parent has been killed, or has finished."""
+
+    def save(accelerator, model):
+        wait_for("next")
+        try:
+            with suppress(ringsum.Error):
+                if call == "save":
+                    accelerator.save(1, "out/model.safetensors")
+                else:
+                    accelerator.save_model(model, "out")
+        finally:
+            Path("ended").touch()
+            os._exit(0)
+
+    def work():
+        accelerator, model, steps = accelerated()
+        next(steps)
+        if not os.fork():
+            save(accelerator, model)
+        if parent == "killed":
+            fail_once("parent")
+
+    def next_run():
+        ringsum.join({"a": (1,)})
+        Path("out/model.safetensors").write_text("100")
+        Path("next").touch()
+        wait_for("ended")
+
+    os.mkdir("out")
+    run(work, 1)
+    run.jobs -= 1
+    run(next_run, 1, replace_after=0)
+    assert (Path("out/model.safetensors").read_bytes() == b"100") == (parent == "killed")
+
+
 def a_lone_save_freezes_after_the_stores_answer():
     """The next run begins just then, and saves step 100."""
 

@@ -172,11 +172,16 @@ def test_accelerate_saves_in_a_forked_process(run):
     run("accelerate_saves_in_a_child")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it cannot ask the store")
 def test_a_replaced_runs_forked_child_spoils_no_file_of_the_next(run, tmp_path):
     run("a_replaced_runs_child_saves")
     if (tmp_path / "last").read_bytes() != b"100":
         pytest.fail("the child has replaced the next run's file")
+
+
+@pytest.mark.parametrize("parent", ["killed", "finished"])
+@pytest.mark.parametrize("call", ["save", "save_model"])
+def test_a_child_that_outlives_its_run_saves_only_if_that_has_finished(run, call, parent):
+    run("a_child_saves_once_the_next_run_has", call, parent)
 
 
 def test_save_pretrained_removes_its_old_shards_and_no_others(run):

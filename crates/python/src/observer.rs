@@ -60,6 +60,10 @@ impl Observer {
         py.detach(|| self.runtime.block_on(self.observer.closed_run())).map_err(to_python)
     }
 
+    fn stored_run(&self, py: Python<'_>) -> PyResult<Option<u64>> {
+        py.detach(|| self.runtime.block_on(self.observer.stored_run())).map_err(to_python)
+    }
+
     fn career(&self, py: Python<'_>, name: &str) -> PyResult<Vec<u8>> {
         py.detach(|| self.runtime.block_on(self.observer.career(name))).map_err(to_python)
     }

@@ -64,6 +64,12 @@ impl Observer {
         Ok((note.round > 0 && !note.closed.is_empty()).then_some(note.run))
     }
 
+    /// The run that the store holds, unless it may have come back with an earlier one.
+    pub async fn stored_run(&self) -> Result<Option<u64>, StoreError> {
+        let Stored { view, may_be_rolled_back, .. } = self.registry.inspect_view().await?;
+        Ok(view.filter(|_| !may_be_rolled_back).map(|view| view.run))
+    }
+
     /// What [`Observer::write_career`] last wrote for this name, if anything.
     pub async fn career(&self, name: &str) -> Result<Vec<u8>, StoreError> {
         Ok(self.registry.career(name).await?.1)

@@ -81,7 +81,7 @@ class Job:
     @property
     def is_open(self) -> bool:
         """After `close()` the next job may rightly have taken this one's place in the store.
-        A forked child cannot ask that."""
+        A forked child has no ring."""
         is_child = os.getpid() != self.collectives._pid
         return self.model is not None and not (is_child or self.model.ring._is_closed)
 

@@ -141,7 +141,7 @@ class LoneSaves:
         return is_written
 
     def _write_into(self, folder: str, turn: Turn, write: Callable[[str], object]) -> bool:
-        """Before `begin` each worker has a run of its own, and a child cannot ask the store."""
+        """Before `begin` each worker has a run of its own, and a child may outlive its run."""
         may_fence = self._run in _own_runs and os.getpid() == self._job.collectives._pid
         return write_into(Path(folder), turn, write, fences_other_runs=may_fence)
 
@@ -160,8 +160,7 @@ class LoneSaves:
             return any(map(replaced.may_be_anothers, foreign))
 
         write(draft)
-        is_child = os.getpid() != self._job.collectives._pid
-        if why := not is_child and replaced.objection(self._job.collectives, is_in_doubt):
+        if why := replaced.objection(self._job.collectives, is_in_doubt):
             raise Error(f"{self._job.collectives.name} may not save the model: {why}")
 
     def _before_update(self) -> None:
@@ -377,7 +376,8 @@ def save_file(job: Job, write: Callable[[str], object], name: str) -> None:
             return any(map(replaced.may_be_anothers, [path, *map(draft.folder_of, stale)]))
 
         write(str(draft.new))
-        if why := job.is_open and replaced.objection(calls, is_in_doubt):
+        may_ask = job.is_open or (job.model is not None and os.getpid() != calls._pid)
+        if why := may_ask and replaced.objection(calls, is_in_doubt):
             raise Error(f"{calls.name} may not save {name}: {why}")
         draft.sync("" if own_saves._is_hidden(name) else mark_for(name))  # As in `save_model()`.
         draft.seal()

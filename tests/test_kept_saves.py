@@ -269,7 +269,6 @@ def test_a_restart_deletes_no_save_that_only_some_members_have_heard_of(job, out
         assert "may not delete" in errors_of(job.coordinator.url, out, "os.remove('saved')")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the member has not heard of it")
 def test_a_restart_deletes_no_save_that_no_member_who_answers_has_heard_of(job, out):
     """The writer is gone, and the other has yet to come to the save."""
     rings, groups = start(job, 2, min_workers=1, straggler_wait=0.1)

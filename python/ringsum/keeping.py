@@ -69,6 +69,8 @@ class Notes:
     """The absolute path of each save, or of each entry that one has merged into a folder."""
     began: float | None = None
     """The time of day of the job's first step."""
+    founded: float | None = None
+    """That at which its ring formed. A member that is late for that step knows only this."""
     has_foreign_group: bool = False
     """The default group of `torch.distributed` is one that no restart can join."""
     repeated: list[int] = field(default_factory=list)
@@ -96,6 +98,7 @@ class Notes:
         self.repeated = sorted({*self.repeated, *other.repeated})
         self.changed = sorted({*self.changed, *other.changed})
         self.began = self.began or other.began
+        self.founded = self.founded or other.founded
         self.run = other.run if self.run is None else self.run
         self.has_foreign_group |= other.has_foreign_group
         self.way_in = self.way_in or other.way_in
@@ -215,6 +218,7 @@ class _Keeper:
         self._names: set[str] = set()
         self._saves: set[Path] = set()
         self._began: float | None = None
+        self._founded: float | None = None
         self._written: set[tuple[int, int] | None] = set()
         """The files, and not the names, that this process has made by `torch.save` or a rename."""
         self._scratch: set[Path] = set()
@@ -259,7 +263,7 @@ class _Keeper:
             sys.addaudithook(self._audit)
 
     def stop(self, is_training: bool) -> None:
-        self._pid, self._is_late, self._began = None, False, None
+        self._pid, self._is_late, self._began, self._founded = None, False, None, None
         self._names, self._saves, self._made = set(), set(), set()
         if is_training and self._is_hooked and is_worker():
             os.environ[_TRAINER] = f"{os.getpid()} {os.environ['RINGSUM_COORDINATOR']}"
@@ -357,7 +361,7 @@ class _Keeper:
         if not self._saves.isdisjoint(places) or not (draft is None or draft in self._made):
             return True
         if verb == "delete":  # A folder that holds a save is not empty, and so stays.
-            return self._is_scripts_checkpoint(entry)
+            return self._is_unlisted_save(entry)
         return entry.is_dir() and any(entry in save.parents for save in self._saves)
 
     def _may_be_news(self, verb: str, entry: Path) -> bool:
@@ -429,18 +433,22 @@ class _Keeper:
         self._answered_at, self._is_unanswered = time.time(), False
         return None
 
-    def _is_scripts_checkpoint(self, path: Path) -> bool:
-        """One that it wrote itself, once the job was training. Only its writer knew its name."""
-        if self._began is None or _identity(path) in self._written or path.is_symlink():
+    def _is_unlisted_save(self, path: Path) -> bool:
+        """One whose name only its writer knew: the script's own, or one that the rest missed."""
+        since = self._began or self._founded
+        if since is None or _identity(path) in self._written or path.is_symlink():
             return False
         if path in self._made and not self._scratch.isdisjoint(path.parents):
             return False
         with suppress(OSError):
-            return path.stat().st_mtime > self._began - _TICK_SECONDS and is_checkpoint(path)
+            if path.stat().st_mtime > since - _TICK_SECONDS:
+                is_marked = path not in self._made and drafts.is_marked(path)
+                return is_marked or (self._began is not None and is_checkpoint(path))
         return False
 
     def _take(self, notes: Notes) -> None:
         self._is_late, self._began = True, notes.began or self._began
+        self._founded = notes.founded or self._founded
         for path in {*notes.saves} - self._names:
             self._saves |= {_entry(path), Path(os.path.realpath(path))}
         self._names |= {*notes.saves}

@@ -102,7 +102,7 @@ class SetUp:
         self._check_run(ring)
         self.ring, self.notes.run, self._is_borrowed = ring, ring._run, False
         if self._is_founder():
-            self.cursor = len(self._entries)
+            self.cursor, self.notes.founded = len(self._entries), time.time()
             self.notes.way_in = sites.way_in(frames := sites.stack())
             self.notes.sources |= sites.sources(frames)
         elif not self.is_complete:

@@ -43,6 +43,10 @@ _UNFIT = (
     "only restarted workers are left to write it, whose set-up may have changed the job's state. "
     "Loop over model.steps(), or call model.collectives.begin_step() at the top of the loop"
 )
+_OLDER = (
+    "{} would write step {}, and another of the first workers has loaded step {}. Start them all "
+    "again, and see that each reads the latest checkpoint"
+)
 _OUT_OF_TURN = (
     "only restarted workers are left to write it, which cannot tell which turn of their loop the "
     "job is in. Resume from the last checkpoint. To survive this, begin the loop over epochs at "
@@ -77,6 +81,8 @@ class _Offer(NamedTuple):
     """How many saves this process has called from the same lines."""
     may_lag: bool
     """It has restarted, and may be running through the ends of past epochs."""
+    step: int
+    """What it has loaded, if the job has yet to make a step. Otherwise 0."""
 
 
 class _Report(NamedTuple):
@@ -104,7 +110,7 @@ class _Change:
         """The script has given it up. This worker only sees it through for any that have not."""
         self.is_unfit = False
         """This worker has restarted, and its set-up may have changed what it would write."""
-        self.turn, self.may_lag = 0, False
+        self.turn, self.may_lag, self.step = 0, False, 0
         """As in `_Offer`."""
 
     def prepare(self, token: str, remove: Sequence[str]) -> Any:
@@ -219,6 +225,8 @@ class _Write(_Change):
         self._write, self._path, self._merge = write, path, merge
         self.is_unfit = calls._is_unfit_to_save()
         self.turn, self.may_lag = turn, calls._is_recalling()
+        if (step := calls.loaded_step()) and calls._place.round == 0:
+            self.step = step()
 
     def prepare(self, token: str, remove: Sequence[str]) -> Any:
         inside = self._merge and self.on_first(Path(self._path).is_dir)
@@ -357,7 +365,8 @@ def _agree(change: _Change, path: str, remove: tuple[str, ...], is_doubtful: boo
         follows = calls._leader() != calls._worker
         rank = change.is_withdrawn, change.is_unfit, is_doubtful, is_new, follows
         host = socket.gethostname()
-        offer = _Offer(ours, rank, host, calls.timeout, remove, change.turn, change.may_lag)
+        place = change.turn, change.may_lag, change.step
+        offer = _Offer(ours, rank, host, calls.timeout, remove, *place)
         was_recalling = calls._is_recalling()
         parts = calls._begin_change(pickle.dumps(tuple(offer)), change.what)
         if parts is None:
@@ -371,6 +380,9 @@ def _agree(change: _Change, path: str, remove: tuple[str, ...], is_doubtful: boo
         if lags[writer] or any(offers[writer].rank[:2]):
             why = _INTERRUPTED if offers[writer].rank[0] else _UNFIT
             why = _OUT_OF_TURN if lags[writer] else why
+            raise SaveFailed(f"{calls.name}: the {change.what} failed: {why}", (writer,), None)
+        if (step := offers[writer].step) < (latest := max(each.step for each in offers.values())):
+            why = _OLDER.format(writer, step, latest)
             raise SaveFailed(f"{calls.name}: the {change.what} failed: {why}", (writer,), None)
         votes = Counter(name for each in offers if not lags[each] for name in offers[each].remove)
         remove = tuple(sorted(name for name in votes if 2 * votes[name] > len(offers)))

@@ -2,7 +2,7 @@
 
 import pytest
 import torch
-from ringsum import Error
+from ringsum import Error, SaveFailed
 from ringsum.torch import DataParallel, Diverged
 from threaded_job import crash
 
@@ -13,7 +13,7 @@ def counted():
 
 
 @pytest.fixture
-def start(job, counted):
+def start(job, counted, tmp_path):
     """Gives each worker's first step and weight, or what it raised. A weight counts its updates."""
     models = []
 
@@ -49,6 +49,8 @@ def start(job, counted):
         try:
             for first in model.steps(step or 0 if "told" in how else model.step, 100):
                 early.append(model.ringsum_state.state_dict())
+                if "saves" in how:
+                    model.save(first, tmp_path / "last.pt")
                 model(torch.ones(1, 1)).sum().backward()
                 counted.update(model.last_step.members)
                 return first, net.weight.item()
@@ -109,7 +111,6 @@ def test_nor_is_it_by_older_ones_after_a_dry_run_or_with_the_rings_state(start, 
     assert start((40, 10, 10), how) == [Diverged] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ring keeps a lone load out")
 def test_nor_is_it_by_workers_that_load_nothing_after_a_dry_run(start):
     assert (1, 0.0) not in start((40, None, None), "after a dry run")
 
@@ -144,3 +145,16 @@ def test_a_fresh_run_that_counts_from_1_goes_on_without_its_first_worker(start):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ring keeps a lone load out")
 def test_a_lone_load_with_the_rings_state_is_not_outvoted_by_workers_that_load_nothing(start):
     assert start((40, None, None), "after, state") == [Diverged] * 3
+
+
+@pytest.mark.parametrize("steps", [(10, 40, 40), (None, None, 40)], ids=str)
+def test_no_save_before_the_first_pass_is_of_an_older_checkpoint(start, tmp_path, steps):
+    torch.save(40, tmp_path / "last.pt")
+    ends = start(steps, "after, saves")
+    assert torch.load(tmp_path / "last.pt") == 40 and ends == [SaveFailed] * 3
+
+
+@pytest.mark.parametrize("last", [40, 10, None])
+def test_the_worker_with_the_latest_checkpoint_may_save_it_before_then(start, tmp_path, last):
+    assert start((40, 40, last), "after, saves")[:2] == [(40, 40.0)] * 2
+    assert torch.load(tmp_path / "last.pt") == 40

@@ -12,6 +12,7 @@ from contextlib import suppress
 import numpy as np
 from torch import Tensor
 
+from ringsum import _core
 from ringsum.collectives import Collectives
 from ringsum.errors import TooFarBehind
 from ringsum.exchanges import Answer, some_of
@@ -26,6 +27,7 @@ from ringsum.torch.support import Unsupported
 _STEP_BYTES, _CHECKSUM_BYTES = 5, 4
 FLOAT_COUNT = 8 * (_STEP_BYTES + _CHECKSUM_BYTES)
 _ADVICE = "Start them all again, and see that each reads the latest checkpoint"
+_MOST_ASKED = 16
 
 
 class Start:
@@ -39,6 +41,11 @@ class Start:
         """Whose that was. Only its part in the first step shows that it is at the same step."""
         self._first: int | None = None
         """The step that the first workers were all given, until this one's first pass."""
+        self._founders: set[str] = set()
+        self._latest: int | None = None
+        """The latest step that this worker would have started from, at any of its passes."""
+        self._asked: tuple[set[str], int | None] = set(), None
+        """The founders that a step lacked, and where this worker would then have started."""
 
     def compare(self, ring: Ring, collectives: Collectives) -> None:
         """Under DDP all start from rank 0's model, and here from the first worker's by name."""
@@ -59,15 +66,21 @@ class Start:
                 f"{some_of(ahead)} loaded a later one, up to step {max(steps)}. {_ADVICE}"
             )
         self._first = step if len(parts) > 2 else None  # Of two, neither outvotes the other.
+        self._founders = {*parts}
         if was_replaced:
             self._given = step, self._digest()
             self._needed = next(iter(parts))
+
+    def loaded_step(self) -> int:
+        """For a save that comes before the first pass has compared the workers."""
+        return self._progress.step
 
     def before_pass(self, ring: Ring, collectives: Collectives) -> None:
         """A step would count a gradient of older weights, or keep out a later load unseen.
 
         Only those whose step has been set since wrapping meet here. The others pass the call by.
         """
+        self._tell_of_load(ring, collectives)
         first, step, answer = self._first, self._progress.step, Answer("", {}, {})
         is_level = first is not None and not ring.behind and ring.last_outcome is None
         if is_level and step != first and collectives._set_up._is_founder():
@@ -90,6 +103,31 @@ class Start:
             )
         if passed and is_clear and step > first:
             ring.load_state_dict({**ring.state_dict(), "exact": True})  # It keeps them out.
+
+    def _tell_of_load(self, ring: Ring, collectives: Collectives) -> None:
+        """After a dry run the ring keeps a minority's load out of the step, and so of the vote."""
+        if (step := self._progress.first_step) is None:
+            return
+        before = step if self._latest is None else self._latest
+        self._latest = max(step, before)
+        if self._founders and step > before:
+            load = json.dumps([ring._run, ring.next_step, step]).encode()
+            collectives._on_first(lambda: _write_load(ring, load))
+
+    def check_absent(self, ring: Ring, collectives: Collectives, step: Step) -> None:
+        if (ours := self._progress.first_step) is None or not step.members:
+            return
+        absent = self._founders.difference(step.members)
+        if not absent or self._asked == (absent, ours):
+            return
+        self._asked = absent, ours
+        loads = collectives._on_first(lambda: _read_loads(ring, sorted(absent)[:_MOST_ASKED]))
+        for name, (run, number, theirs) in loads.items():
+            if run == ring._run and number <= step.number and theirs > max(ours, self._latest or 0):
+                raise Diverged(
+                    f"{ring.name} starts at step {ours}, and {name} has loaded step {theirs}, "
+                    f"which the job would overwrite. {_ADVICE}"
+                )
 
     def vote(self) -> Array:
         """The bits of the step, highest first, and of their checksum."""
@@ -130,3 +168,20 @@ class Start:
 
     def _digest(self) -> int:
         return digest(map(private.local, self._weights))
+
+
+def _write_load(ring: Ring, load: bytes) -> None:
+    with suppress(OSError, ValueError):
+        _store(ring).write_career(f"(load of {ring.name})", load)
+
+
+def _read_loads(ring: Ring, names: Sequence[str]) -> dict[str, list[int]]:
+    """Each one's run, the ring's next step at the time, and the step that it loaded."""
+    with suppress(OSError, ValueError):
+        store = _store(ring)
+        return {name: json.loads(it) for name in names if (it := store.career(f"(load of {name})"))}
+    return {}
+
+
+def _store(ring: Ring) -> _core.Observer:
+    return _core.Observer(*getattr(ring, "_real", ring)._store)

@@ -191,6 +191,7 @@ class DataParallel(nn.Module):
             self.collectives.on_top = WeakHook(self._on_top)
             self.collectives.may_hold_set_up = weakref.WeakMethod(self._may_hold_set_up)
             self.collectives.has_resumed = weakref.WeakMethod(self.ringsum_state._has_resumed)
+            self.collectives.loaded_step = weakref.WeakMethod(self._start.loaded_step)
             self._start.compare(self.ring, self.collectives)
             if self._progress.uses_leader:
                 self.collectives.note_absence("was restarted, in a script that asks who leads")
@@ -752,6 +753,7 @@ class DataParallel(nn.Module):
                     "ringsum.torch.Loader showed it to be a dry run"
                 )
             self._start.check(self.ring.name, outcome)
+            self._start.check_absent(self.ring, self.collectives, outcome)
             if is_void(outcome) or not outcome.sums["(weight)"][0]:
                 carried = self._carrying.gradients()
             gradients = self._exchange.averages(outcome, self._replica.loss_scale()) | carried

@@ -142,9 +142,13 @@ def test_a_fresh_run_that_counts_from_1_goes_on_without_its_first_worker(start):
     assert start((None, 1, 1), "before, weights, told, first dies") == [None, (1, 0.0), (1, 0.0)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ring keeps a lone load out")
-def test_a_lone_load_with_the_rings_state_is_not_outvoted_by_workers_that_load_nothing(start):
-    assert start((40, None, None), "after, state") == [Diverged] * 3
+def test_a_lone_load_with_the_rings_state_is_not_outvoted_by_workers_that_load_nothing(
+    start, counted, monkeypatch
+):
+    """The ring ends those two. With a higher `min_workers` the first waits for their restarts."""
+    monkeypatch.setenv("RINGSUM_MIN_WORKERS", "1")
+    assert start((40, None, None), "after, state") == [(40, 40.0), Error, Error]
+    assert counted == {"w0"}
 
 
 @pytest.mark.parametrize("steps", [(10, 40, 40), (None, None, 40)], ids=str)

@@ -280,6 +280,17 @@ def test_a_restart_deletes_no_save_that_no_member_who_answers_has_heard_of(job, 
     assert (out / "saved").exists()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the set-up's own file")
+def test_nor_does_it_overwrite_one(job, out):
+    rings, groups = start(job, 2, min_workers=1, straggler_wait=0.1)
+    for _ in range(2):
+        rings[0].allreduce(gradient(rings[0].shapes, 0))
+    groups[0].save(file_of("1"), out / "saved")
+    crash(rings[0])
+    errors_of(job.coordinator.url, out, "open('saved', 'w')")
+    assert contents(out) == {"saved": "1"}
+
+
 def test_a_restart_may_clear_a_checkpoint_deep_in_its_temporary_folder(job, out):
     rings, (group,) = start(job, 1)
     job.step(rings)

@@ -610,12 +610,12 @@ def accelerate_saves_a_model_in_a_child():
     run(work, 1)
 
 
-def a_replaced_runs_child_saves():
+def a_replaced_runs_child_saves(answer=True):
     def work():
         accelerator, _, steps = accelerated()
         next(steps)
         Path("last").write_text("100")
-        ringsum.replaced._ask = lambda _: True
+        ringsum.replaced._ask = lambda _: answer
         fork = multiprocessing.get_context("fork")
         (child := fork.Process(None, accelerator.save, args=(1, "last"))).start()
         child.join()

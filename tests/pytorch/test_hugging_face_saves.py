@@ -178,6 +178,13 @@ def test_a_replaced_runs_forked_child_spoils_no_file_of_the_next(run, tmp_path):
         pytest.fail("the child has replaced the next run's file")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like an outage")
+def test_nor_does_a_child_with_no_store(run, tmp_path):
+    run("a_replaced_runs_child_saves", None)
+    if (tmp_path / "last").read_bytes() != b"100":
+        pytest.fail("the child has replaced the next run's file")
+
+
 @pytest.mark.parametrize("parent", ["killed", "finished"])
 @pytest.mark.parametrize("call", ["save", "save_model"])
 def test_a_child_that_outlives_its_run_saves_only_if_that_has_finished(run, call, parent):

@@ -24,7 +24,8 @@ With no store, the old run may still remove or replace its own saves, from which
 Only the store tells such a run from one in an outage, which must go on saving. Both were tried with a wait for the store. Each rotation in a plain outage then stalled for half of the timeout and removed nothing,
 and a successor lost its first save over each file of its predecessor's. A run that has only read a checkpoint leaves nothing on the disk to go by.
 
-A forked child cannot ask the store, so only a draft that it has when the next run saves is taken from it.
+Those are `test_a_replaced_run_with_no_store_removes_nothing_that_the_next_has_resumed_from` and `test_a_replaced_successor_with_no_store_spoils_no_file_of_the_next`.
+A forked child has [a file of its own](a-replaced-runs-child-saves-over-the-next.md).
 
 ## Test
 
@@ -43,7 +44,7 @@ another's. A writer's last report now tells all what it has left (`test_with_no_
 **A tester of that fix found** that it failed a save which used to succeed. A restart heard of the set-up's save of `last`, took the job's later file for another run's, and in an outage waited and raised.
 What a worker has heard is now kept apart from what it has left, and can only end a doubt (`test_with_no_store_word_of_an_older_save_holds_up_no_writer`).
 
-A tester of the fix found that `accelerator.save()` in a forked child raised, since it could not ask the store, so that a healthy job ended well without the file. A child no longer asks, and so has no such guard
+A tester of the fix found that `accelerator.save()` in a forked child raised, since it could not ask the store, so that a healthy job ended well without the file. A child then went without that guard, until it could ask by itself
 (`test_accelerate_saves_in_a_forked_process`). A thread does. The freeze before a lone save's rename has [a file of its own](a-lone-save-freezes-before-its-rename.md).
 By reading, a first leader also waits in an outage at a checkpoint that its own script has copied there.
 

@@ -35,3 +35,6 @@ Another program that listened at a closed member's very address passed too, unti
 
 **Attack on the mark by time**, by reading. Times are only rounded up, so two saves may tie within a millisecond and never swap. A save may pass another file that was written less than a millisecond after it.
 A file system with neither attributes nor nanoseconds is that test's case `seconds`, which is expected to fail.
+
+**Given up** for that case. With no mark, a save of an unknown format is a file like the last launch's log. It was tried to take every file that is not empty for a save. A first start that opened its old log for writing then waited 7 s at an empty store,
+and raised `JoinError` if the store was not up in time, on every file system. Both take no time without that change.

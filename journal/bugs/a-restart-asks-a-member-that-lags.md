@@ -13,6 +13,10 @@
 **Cost.** Eight answers in place of one, and 1 s more for each question while one of the eight is silent. The protocol is the same.
 
 **What is left.** All who answer may lag: the rest may be silent, or not among the eight. If a tenth of a large ring lags, the second has one chance in a hundred million. Under `ringsum run` the launcher has the names too.
-`test_a_restart_deletes_no_save_that_no_member_who_answers_has_heard_of` is expected to fail.
+That is fixed for a deletion. A restart also spares any file with a save's mark that is later than the job's first step, or than its ring if the member has made no step (`test_a_restart_deletes_no_save_that_no_member_who_answers_has_heard_of`).
+**Cost:** the notes have one more field. A set-up that insists on deleting what `accelerator.save()` has written since then raises, in any format, until the line is guarded.
+
+**Given up** for an overwrite or a move of such a save. The same rule was tried for those, and passed `test_nor_does_it_overwrite_one`, which is now expected to fail. But a set-up that writes a file with `save_alone` leaves the same mark,
+as `accelerator.save()` does. Its second restart was refused at the file of its first, and so would every later one be. A file system that keeps no mark is [given up too](a-restart-after-the-end-deletes-the-result.md).
 
 **Attacked.** By reading only, which found nothing.

@@ -1,6 +1,6 @@
 # A save overwrote the checkpoint that its name led to
 
-**Fixed** for what `save` has written. **Open** for a file with no mark. Found by a tester of [the fix that caused it](a-save-replaces-a-link-to-a-volume.md).
+**Fixed** for what `save` has written. **Given up** for a file with no mark. Found by a tester of [the fix that caused it](a-save-replaces-a-link-to-a-volume.md).
 
 **How it showed.** A save to `out/best.pt -> ../steps/9.pt` overwrote step 9, which had been confirmed. A merge did so through any link.
 
@@ -15,8 +15,9 @@ A save that was moved to a volume, and linked from its old path, is still follow
 **Cost.** A job that is given a link to a volume raises at its first save if an earlier job saved there by the volume's own path, or an earlier build did. With no extended attributes the mark
 says only whether a link was followed. There it also raises if the save was moved and linked, or if the linked folder holds a file that was saved by itself.
 
-**Open.** A file with no mark is overwritten, as by `torch.save`. It looks just like the old model on a volume, which the user wants replaced
-(`test_a_save_spares_a_file_of_the_scripts_own_that_its_name_leads_to`). `accelerator.save()`, `save_model()` and `save_pretrained` follow every link, as they do under DDP.
+**Given up.** A file with no mark is overwritten, as by `torch.save`. It looks just like the old model on a volume, which the user wants replaced
+(`test_a_save_spares_a_file_of_the_scripts_own_that_its_name_leads_to`). It was tried to follow no link to a file without a mark. That test passed, but a save to `out/model -> volume/model` then replaced the link in silence, and left the old model on the volume.
+The two scripts make the same call, at the same link to the same bytes. `accelerator.save()`, `save_model()` and `save_pretrained` follow every link, as they do under DDP. No fix was tried for those.
 
 **Attacked.** Links to files and folders, on the same file system and another, were followed through resumes, plainly and under Accelerate. **The fix has a new fault.** A file that is saved below a linked folder is marked
 with the launch's own path. A later launch in another folder, with the same link, takes the whole folder for another's. On the same file system it replaces the link in silence, and the store keeps the old model. On another it raises.

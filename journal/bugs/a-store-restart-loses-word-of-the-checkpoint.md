@@ -19,5 +19,9 @@ read that after the next step, the word was lost. So the member whose write told
 (`test_so_it_is_by_the_member_that_took_it_if_no_watcher_has_learnt_of_it`).
 
 **Left.** A store that forgets once the job is dead knows nothing of it, as before. So it is if the one member that knew has died, and the store forgets
-before a watcher has read that word after the next step. That is **open**: a tester of the fix showed that the next launch starts from step 0 (`test_so_it_is_if_the_member_that_took_it_has_died`, expected to fail).
+before a watcher has read that word after the next step. A tester of the fix showed that the next launch starts from step 0 (`test_so_it_is_if_the_member_that_took_it_has_died`, expected to fail).
 A watcher does not adopt word from the round under way, since that may yet be withdrawn, and putting it back would refuse a launch that has no checkpoint.
+
+**Given up.** It was tried: the first `state_dict()` gave word that watchers adopt at once, and waited 3 s for them. That test passed. But a job that died in its first save could no longer start again, though it had nothing to load
+(`test_a_job_that_dies_in_its_first_save_starts_again_and_in_its_second_must_resume` and `test_a_first_save_must_be_resumed_from_once_it_is_in_place_and_no_sooner` failed). It was undone.
+Word that members pass to one another, and can take back, would be a new message of the protocol. That was not tried.

@@ -15,7 +15,11 @@ A gather by every worker was tried first. It changed how a fresh run's first pas
 `step_timeout`, or for `straggler_wait` if that is given, and the step's own wait follows.
 
 **Open.** A worker that loads after a dry run, or restarts before the first step, is judged only by that step, as before. So are those
-that a `straggler_wait` leaves out of the gather. After a dry run, a majority that loads nothing still goes on without one that did. Workers that load only weights, and set no step, are not compared.
+that a `straggler_wait` leaves out of the gather. Workers that load only weights, and set no step, are not compared.
 
 **Attacked.** Nothing broke. The first case now saves 100. Resumes under Trainer, Accelerate, Lightning, Fabric and SpeechBrain came through a kill, a pause and
 a slow worker in the first pass, with the right weights. So did plain scripts, and replicas of two processes, of which one was killed or had loaded nothing.
+
+**After a dry run, a majority that loaded nothing went on without one that did**, from step 0, since the ring keeps a minority's load out of the step and so out of the vote. That is fixed. A first worker that has set a later step
+since its last pass notes that in the store, before its gradient. If a step lacks some first workers, its members read their notes, and raise if one is later (`test_nor_is_it_by_workers_that_load_nothing_after_a_dry_run`).
+It costs each worker one write in such a resume, and up to 16 reads if a first step lacks a worker. With no store, or if that worker is skipped before it has come to its pass, it is as before.

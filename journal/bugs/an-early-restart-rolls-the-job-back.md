@@ -18,9 +18,17 @@ not do: the others' scripts keep what else they read.
 
 **Cost.** One more restart of all the workers, and a job whose rank 0 has only an old checkpoint does not start until that is mended. One gather at the start, and 72 floats in each step.
 
-**Open.** Nothing is seen if no worker of the first step has read the later checkpoint. The store could note the last saved step, but a run
-that goes back on purpose, as to its best checkpoint, looks the same; that was not built. A load after wrapping is compared only in the first pass,
-and a save may come before that. Both have tests that are expected to fail. The NumPy interface knows no step at `join`, and is unchanged.
+**Given up** if no worker of the first step has read the later checkpoint (`test_a_run_does_not_go_back_if_only_an_older_checkpoint_is_read`). The store could note the last saved step. That was not built, since two
+scripts look the same to it. In both, a run calls `model.save(write, path)` at steps 10 and 40 and is killed, and rank 0 of the next loads step 10. In one, `write` makes a checkpoint, and rank 0 has read a stale copy: it must be refused.
+In the other, what step 40 wrote was an export with no optimizer, or has been deleted for its spike in the loss, so step 10 is the latest checkpoint: it must resume with nobody watching. ringsum sees neither what a function writes
+nor which file is loaded. The NumPy interface knows no step at `join`, and is unchanged.
+
+**A load after wrapping** is compared only in the first pass, and a save may come before that. That is fixed for `model.save`: before the job's first step each offer has its worker's step, and all raise if the writer's is not the latest
+(`test_no_save_before_the_first_pass_is_of_an_older_checkpoint`). It costs a field in the offer, and such a start ends where the others might have gone on without that writer.
+
+**Given up** for a file of the script's own there (`test_a_worker_that_loads_an_older_checkpoint_after_wrapping_comes_to_no_save`). The gather was moved to the top of `model.steps()`, and that test passed. But workers that load nothing
+do not make it, so it met their first collective. With a barrier or a save at the top of the loop, the one worker that had step 40 raised `CallMismatch`, and the two others trained from 0 and saved that over it. Without the change all three raise, and the file stays.
+A gather by every worker [was tried earlier](a-worker-with-no-checkpoint-counts.md).
 
 **Attacked.** The first cases now raise on all workers, and the checkpoint stays. One form is left. Weights are loaded before wrapping and the step is set
 after it, and rank 0 finds no checkpoint and also dies before its first gradient. If the store shows no unfinished run, the others go on from step 40
@@ -36,4 +44,5 @@ It finished at 027e0adf, and does with `steps(0, n)`. No wrong answer was found.
 A fresh run that counts from 1 is no longer held to that: `test_a_fresh_run_that_counts_from_1_goes_on_without_its_first_worker`.
 
 CI found that this ended a job whose optimizer is never called, at a later loss of rank 0. One step with the first worker now settles it (`test_a_restarted_rank_0_overwrites_no_file_of_a_loop_that_is_over`).
-A lone load with `ringsum_state` is still outvoted by workers that load nothing: `test_a_lone_load_with_the_rings_state_is_not_outvoted_by_workers_that_load_nothing` is expected to fail.
+A lone load with `ringsum_state` was thought to be outvoted by workers that load nothing. It is not: the ring ends those, and the one that loaded waits for their restarts, or goes on if `min_workers` lets it.
+`test_a_lone_load_with_the_rings_state_is_not_outvoted_by_workers_that_load_nothing` had failed only for the type of their error, and now expects that.

@@ -10,7 +10,6 @@
 
 **Test.** `test_accelerate_saves_a_model_in_a_forked_process` and `test_a_slow_childs_model_replaces_no_later_one_though_rank_0_is_lost`.
 
-**Cost.** The workers know nothing of a child's save. Nobody takes it over, it is not the job's result, and it cannot ask the store whether its run has been replaced.
-For the last, `test_a_replaced_runs_forked_child_spoils_no_file_of_the_next` is expected to fail.
+**Cost.** The workers know nothing of a child's save. Nobody takes it over, and it is not the job's result. It [now asks the store](a-replaced-runs-child-saves-over-the-next.md) whether its run has been replaced.
 
 **Attacked.** By reading only, which found nothing.

@@ -36,3 +36,6 @@ A tester of the fix found [an export that was passed over](an-export-is-passed-o
 These held: `save_model()` in `on_save`, guarded or not, with and without a dying writer, `evaluate()` there with no fault, a slow `on_save`, and a writer or another worker that is paused at the new gather.
 An `on_save` that calls `evaluate()` cannot be repeated. So if its writer dies there the job exits 70 at its end, unless that checkpoint is rotated away, even if the callback writes nothing.
 A write by another library has `test_a_stalled_writers_export_by_another_library_spoils_no_later_model`, which is expected to fail.
+
+**Given up** for that, as for [any write of the script's own](a-stalled-writer-spoils-a-newer-checkpoint.md): the writer makes no call to ringsum, and may stall inside native code. No fix was tried for `push_to_hub=True`, or for
+the `save_pretrained` of PEFT and diffusers, each of which could be wrapped by name.

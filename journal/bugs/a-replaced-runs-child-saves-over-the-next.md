@@ -1,0 +1,16 @@
+# A replaced run's forked child saved over the next run's file
+
+**Fixed.** **Given up** for a child that also cannot reach the store.
+
+**How it showed.** In a test, left by the developer of [a child's save](save-model-raises-in-a-forked-child.md). The child of a run that had been replaced called `accelerator.save()` or `save_model()`, and replaced the next run's file.
+
+**Cause.** Only the ring could ask the store whose run it holds, and a child has no ring.
+
+**Fix.** The child asks through an `Observer` of its own, once its draft exists. It may outlive a parent that has finished, and gone on to its next job. So `close()` sets a byte that children share, and such a child saves.
+
+**Test.** `test_a_replaced_runs_forked_child_spoils_no_file_of_the_next`, and with a real store `test_a_child_that_outlives_its_run_saves_only_if_that_has_finished`.
+
+**Cost.** One read of the store for each save of a child, or its timeout. A page of memory for each ring.
+
+**Given up** if the store does not answer, refuses the old secret, or may have come back old. It was tried to let the child wait at a doubtful file, as its parent does. That passed `test_nor_does_a_child_with_no_store`, which is now expected to fail.
+But what a child has written dies with it, so the next child takes that file for another run's. In a plain outage the second of two saves to one name waited, raised in the child, and left the older file, in a job that exited 0.

@@ -115,6 +115,15 @@ def test_nor_is_it_by_workers_that_load_nothing_after_a_dry_run(start):
     assert (1, 0.0) not in start((40, None, None), "after a dry run")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the store tells them of it")
+def test_nor_is_it_then_if_the_store_is_down(start, monkeypatch):
+    def refuse(_):
+        raise ConnectionError
+
+    monkeypatch.setattr("ringsum.torch.founders._store", refuse)
+    assert (1, 0.0) not in start((40, None, None), "after a dry run")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the step compares them")
 def test_after_a_dry_run_no_gradient_of_an_older_checkpoint_counts(start, counted):
     start((40, 40, 10), "after a dry run")

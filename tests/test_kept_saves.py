@@ -269,7 +269,6 @@ def test_a_restart_deletes_no_save_that_only_some_members_have_heard_of(job, out
         assert "may not delete" in errors_of(job.coordinator.url, out, "os.remove('saved')")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the member has not heard of it")
 def test_a_restart_deletes_no_save_that_no_member_who_answers_has_heard_of(job, out):
     """The writer is gone, and the other has yet to come to the save."""
     rings, groups = start(job, 2, min_workers=1, straggler_wait=0.1)
@@ -279,6 +278,17 @@ def test_a_restart_deletes_no_save_that_no_member_who_answers_has_heard_of(job, 
     crash(rings[0])
     errors_of(job.coordinator.url, out, "os.remove('saved')")
     assert (out / "saved").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the set-up's own file")
+def test_nor_does_it_overwrite_one(job, out):
+    rings, groups = start(job, 2, min_workers=1, straggler_wait=0.1)
+    for _ in range(2):
+        rings[0].allreduce(gradient(rings[0].shapes, 0))
+    groups[0].save(file_of("1"), out / "saved")
+    crash(rings[0])
+    errors_of(job.coordinator.url, out, "open('saved', 'w')")
+    assert contents(out) == {"saved": "1"}
 
 
 def test_a_restart_may_clear_a_checkpoint_deep_in_its_temporary_folder(job, out):

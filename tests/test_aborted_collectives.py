@@ -8,7 +8,8 @@ import numpy as np
 import pytest
 import ringsum
 from ringsum import exchanges
-from threaded_job import SHAPES, crash
+from support import until
+from threaded_job import SHAPES, crash, gradient
 
 PATIENCE = 120
 NO_ANSWER = (
@@ -170,3 +171,20 @@ def test_a_large_call_that_is_interrupted_at_its_last_piece_can_be_made_again(jo
         done, interrupted = job.errors(both, lambda it: it.gather(own))
     assert done is None and isinstance(interrupted, KeyboardInterrupt)
     assert [np.array_equal(own, each) for each in both[1].gather(own).values()] == [True, True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may never see its step raise")
+def test_a_sum_in_the_handler_of_an_aborted_step_has_every_callers_part(job, caplog):
+    def late():
+        with pytest.raises(ringsum.StepAborted):
+            rings[1].allreduce(gradient(SHAPES, 1))
+        return second.sum(10)
+
+    job.step(rings := job.found(3, min_workers=3))
+    first, second = map(ringsum.Collectives, rings[:2])
+    crash(rings[2])
+    theirs = job.start(late)
+    until(lambda: "w1: step 1 cannot go on" in caplog.text)
+    sums = first.sum(1), theirs.result()
+    job.each(rings[:2], crash)
+    assert sums == (11, 11)

@@ -226,6 +226,48 @@ def test_a_schedulers_warning_reaches_the_script_that_handles_it_and_kills_nothi
     assert (tmp_path / "saved").exists() and (tmp_path / "done").exists()
 
 
+def warned(folder: Path, in_front: str = "", set_up: str = "") -> int:
+    """The launcher's exit code. The script's save takes a while."""
+    (folder / "train.py").write_text(WARNED.format(set_up))
+    line = f"exec bash -c '{in_front} {sys.executable} train.py; exit $?'"
+    with launch(folder, line, "-n1") as launcher:
+        wait_for(folder / "ready", launcher)
+        launcher.send_signal(signal.SIGUSR1)
+        return launcher.wait(120)
+
+
+WARNED = """
+import os, pathlib, signal, time
+script, heard = os.getpid(), []
+def save(*_):
+    heard.append(pathlib.Path("heard" if os.getpid() == script else "stale").touch())
+signal.signal(signal.SIGUSR1, save)
+{}
+pathlib.Path("ready").touch()
+while not heard:
+    time.sleep(0.01)
+time.sleep(0.5)
+pathlib.Path("saved").touch()
+"""
+
+
+def test_a_warned_script_may_save_though_its_shell_has_an_exit_trap(tmp_path):
+    warned(tmp_path, "trap : EXIT;")
+    assert (tmp_path / "saved").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bash then catches every signal")
+def test_a_warning_does_not_kill_a_shell_that_has_an_exit_trap(tmp_path):
+    assert warned(tmp_path, "trap : EXIT;") == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a forked child may be the trainer")
+def test_a_forked_child_does_not_run_the_scripts_handler_of_a_warning(tmp_path):
+    waits = "while not heard and os.getppid() == script: time.sleep(0.01)"
+    set_up = f"if not os.fork():\n    {waits}\n    os._exit(0)"
+    assert warned(tmp_path, set_up=set_up) == 0 and not (tmp_path / "stale").exists()
+
+
 def test_a_data_loader_that_outlives_its_script_does_not_hold_the_launcher(tmp_path):
     os.mkfifo(tmp_path / "pipe")
     loader = "printf pt_data_worker > /proc/$$/comm; : > ready; read never < pipe"

@@ -243,3 +243,19 @@ def test_a_restart_may_come_to_its_training_function_by_another_branch(job: Job)
         return run(name, False)
 
     assert restart_before_step_2(job, script).result() == 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an edit moves the lines")
+def test_an_edited_scripts_other_branch_is_not_given_the_first_ones_answer(
+    job: Job, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def script(name: str, is_restart: bool) -> object:
+        worker = join(job, name, 2)
+        if is_restart:
+            monkeypatch.setattr("ringsum.sites._checksum", lambda _: -1)
+            return worker.calls.broadcast_object(1)
+        worker.calls.broadcast_object(12345)
+        return train(worker, is_restart)
+
+    with contextlib.suppress(ringsum.CallMismatch):
+        assert restart_before_step_2(job, script).result() == 1

@@ -1,5 +1,7 @@
 """A script that tries again after an exception gets what the others got, or an error."""
 
+import contextlib
+
 import numpy as np
 import pytest
 import ringsum
@@ -101,3 +103,27 @@ def test_a_job_whose_steps_abort_can_agree_to_stop_and_save_anew(job, tmp_path):
             groups[rank].save(file_of(str(turn)), tmp_path / "last")
 
     assert job.each(range(3), train) == [2] * 3 and (tmp_path / "last").read_text() == "1"
+
+
+def maxima_around_an_abort(job, value):
+    """w1 enters the step before w0 goes back to the top, and never sees it raise."""
+    rings, groups = start(job, 2, straggler_wait=float("inf"))
+    Aborting(rings[0])
+
+    def train(rank):
+        for turn in range(2):
+            largest = int(groups[rank].max(value(rank, turn)))
+            with contextlib.suppress(ringsum.StepAborted):
+                rings[rank].allreduce(gradient(rings[rank].shapes, rank))
+                return largest
+
+    return job.each(range(2), train)
+
+
+def test_a_max_that_is_repeated_has_the_part_of_a_worker_that_saw_no_abort(job):
+    assert maxima_around_an_abort(job, lambda rank, _: 5 * rank) == [5, 5]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a flag to stop")
+def test_a_max_that_is_repeated_with_a_larger_value_is_the_same_on_all(job):
+    assert len({*maxima_around_an_abort(job, lambda _, turn: turn)}) == 1

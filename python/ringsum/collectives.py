@@ -530,7 +530,9 @@ class Collectives:
         wait = Wait(not self._is_over_present, timeout, self.quorum_timeout)
         if turn := self._turn_of(kind):
             call = sites.site(sites.lines(sites.stack())), kind
-            if (parts := turn.again(self.name, call, data)) is not None:
+            # A max is asked anew, or a job whose steps abort could never agree to stop.
+            parts = None if kind.startswith("max ") else turn.again(self.name, call, data)
+            if parts is not None:
                 self.members = tuple(parts)
                 return parts
         self._note_values(data, kind)
@@ -556,19 +558,23 @@ class Collectives:
                 "its sums, and validate again",
                 lost,
             )
+        if turn and (earlier := turn.earlier(call)):
+            # A worker that saw no step raise has made only the first max, and its part stands.
+            parts = earlier | answer.parts
+            self.members = tuple(sorted(parts, key=by_number))
+            return {name: parts[name] for name in self.members}
         if turn:
             turn.keep(call, data, answer.parts)
         return answer.parts
 
     def _turn_of(self, kind: str) -> Turn | None:
-        """A `max` is asked anew, or a job whose steps abort could never agree to stop."""
         place, ring = self._locate(), self._set_up.ring
         if self._is_pinned or not isinstance(ring, Ring) or place.is_copy or ring._is_in_call:
             return None
         if self._turn is None or self._turn.round != place.round:
             self._turn = Turn(place.round)
         self._turn.note_tries(ring._tries)
-        return None if kind == BARRIER or kind.startswith("max ") else self._turn
+        return None if kind == BARRIER else self._turn
 
     def _note_values(self, data: bytes, kind: str) -> None:
         """The first contribution in a place stands, even if an exception then ends its call."""

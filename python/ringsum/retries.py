@@ -33,6 +33,11 @@ class Turn:
         if self._room >= 0:
             self._made.setdefault(call, []).append((hashlib.sha256(own).digest(), dict(parts)))
 
+    def earlier(self, call: Call) -> Parts | None:
+        """The first answer, whatever values the call has now."""
+        due = self._due.get(call)
+        return due.pop(0)[1] if due else None
+
     def again(self, name: str, call: Call, own: bytes) -> Parts | None:
         if not (due := self._due.get(call)):
             return None

@@ -1,7 +1,11 @@
 """The order in which a dict's values are reduced is the same in every process."""
 
-from types import SimpleNamespace
+from collections import UserDict, namedtuple
+from dataclasses import make_dataclass
+from types import MappingProxyType, SimpleNamespace
 
+import pytest
+from lightning_utilities import apply_to_collection
 from ringsum.integrations.keyed import by_key
 
 
@@ -19,3 +23,18 @@ def test_names_are_sorted():
 def test_objects_keep_their_order_whatever_their_addresses():
     keys = sorted((object() for _ in range(5)), key=repr, reverse=True)
     assert reduced_in_order(dict.fromkeys(keys, 1)) == keys
+
+
+Pair, Scores = namedtuple("Pair", "first second"), make_dataclass("Scores", ["by_name"])
+
+
+@pytest.mark.parametrize("hold", [UserDict, MappingProxyType, lambda it: Pair(it, "x"), Scores])
+def test_names_are_sorted_whatever_holds_them(hold):
+    def combine(values):
+        return apply_to_collection(values, int, lambda each: seen.append(each) or 10 * each)
+
+    seen, given = [], hold({"b": 2, "a": 1})
+    result = by_key(SimpleNamespace(gather_bytes=None), combine, given)
+    assert seen == [1, 2]
+    assert type(result) is type(given)
+    assert result == hold({"b": 20, "a": 10}) and repr(given) == repr(hold({"b": 2, "a": 1}))

@@ -62,6 +62,9 @@ SAMPLERS = {
 
 
 def reader_of(rank, sampler, cut):
+    if cut == "of many":
+        wrapper = DistributedSamplerWrapper(sampler, 3, rank, shuffle=False)
+        return Reader(DataLoader(range(100 * SAMPLES), 8, sampler=wrapper), 1)
     if cut == "accelerate":
         shard = BatchSamplerShard(BatchSampler(sampler, 8, False), 3, rank)
         return Reader(DataLoader(range(SAMPLES), batch_sampler=shard), 1)
@@ -113,6 +116,31 @@ def test_a_restart_has_the_others_order_of_a_random_sampler(kind, cut):
             samples += [x for index in range(count) for x in reader.take(index)[0]]
         assert {*samples} == {*range(SAMPLES)} and max(Counter(samples).values()) <= 2
     assert epochs[0] != epochs[1]
+
+
+class Sparse:
+    """Each pass has few of many samples, by a generator that a restart begins again."""
+
+    def __init__(self):
+        self.generator = random.Random(0)
+
+    def __len__(self):
+        return SAMPLES
+
+    def __iter__(self):
+        return iter(self.generator.sample(range(100 * SAMPLES), SAMPLES))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not seen to be in step")
+def test_a_restart_does_not_repeat_the_first_pass_of_a_sampler_that_draws_few_of_many():
+    agree, passes = agreed(Sparse, "of many"), []
+    for epoch in range(2):
+        reader, layout = agree(0, is_restart=True)
+        lanes = Lanes(layout, 1, False)
+        lanes.epoch = epoch
+        reader.look(lanes, lanes.task_of("w0"), 1)
+        passes.append(reader.take(0)[0])
+    assert passes[0] != passes[1]
 
 
 def test_a_sampler_that_goes_by_a_hidden_count_is_refused():

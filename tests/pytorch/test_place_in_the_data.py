@@ -211,3 +211,39 @@ def test_a_batch_sampler_may_refill_one_list(job, start):
     with start(2) as models:
         first, second = job.each(range(2), work)
     assert sorted(first + second) == [*range(24)]
+
+
+def test_a_stream_of_slices_is_not_copied_with_all_that_they_are_cut_from(job, start):
+    class Slices(IterableDataset):
+        def __iter__(self):
+            return ({"x": [each]} for each in torch.arange(24).split(2))
+
+    with start(1) as (model,):
+        for at, batch in enumerate(Loader(model, Slices())):
+            (samples,) = batch["x"]
+            assert samples.tolist() == [2 * at, 2 * at + 1]
+            assert samples.untyped_storage().nbytes() == samples.nbytes
+            train(model, samples)
+    assert at == 11
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new seed")
+def test_a_seed_that_is_raised_in_each_epoch_is_right_after_a_load(start):
+    """A restart takes the job's place by such a load. Its order then differs, and it raises."""
+
+    def run(state=None):
+        sampler, batches, states = DistributedSampler(range(16), 1, 0), [], []
+        with start(1) as (model,):
+            loader = Loader(model, DataLoader(sampler.dataset, 4, sampler=sampler))
+            if state:
+                loader.load_state_dict(state)
+            for _ in loader.epochs(3):
+                sampler.seed += 1
+                for batch in loader:
+                    train(model, batch)
+                    batches.append(batch.tolist())
+                    states.append(loader.state_dict())
+        return batches, states
+
+    batches, states = run()
+    assert run(states[5])[0] == batches[6:]

@@ -2,6 +2,7 @@
 
 import dataclasses
 
+import pytest
 import torch
 from ringsum.integrations.accelerate import check_buffers
 from ringsum.torch.prefetch import follow_settings
@@ -46,3 +47,13 @@ class Collate:
 def test_a_new_collate_fn_is_followed_though_it_cannot_be_compared():
     inner, loader = (DataLoader([0], collate_fn=Collate(torch.ones(2))) for _ in range(2))
     assert follow_settings(inner, loader) and not follow_settings(inner, loader)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a mask that is old by now")
+def test_a_paused_workers_copy_keeps_a_cache_that_it_filled_in_a_step_that_did_not_count():
+    module, tables = tables_of(torch.zeros(4))
+    module.table[0] = 7
+    tables.note_forward(["table"])
+    tables.vote(0, is_checked=True)
+    tables.load_state_dict(tables_of(torch.zeros(4))[1].state_dict())
+    assert module.table[0] == 7

@@ -40,6 +40,8 @@ class Child:
         """Set once the process is gone and all that it wrote has been relayed."""
         self.may_linger = False
         """It lasts until its whole group has ended. A shell may die while its script saves."""
+        self.warnings: set[int] = set()
+        """The signals that `warn` has sent to the process itself."""
 
     def signal(self, number: int) -> None:
         if self.popen.returncode is None:
@@ -62,7 +64,16 @@ class Child:
             with suppress(OSError):
                 status = Path(f"/proc/{pid}/status").read_bytes()
                 if int(status.rpartition(b"SigCgt:")[2].split()[0], 16) >> (number - 1) & 1:
+                    if pid == self.popen.pid:
+                        self.warnings.add(number)
                     os.kill(pid, number)
+
+    def has_died_of_a_warning(self) -> bool:
+        """As bash does if it has an EXIT trap, for which it catches every fatal signal."""
+        if not self.warnings:
+            return False
+        end = os.waitid(os.P_PID, self.popen.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        return end is not None and end.si_code == os.CLD_KILLED and end.si_status in self.warnings
 
 
 def _names_in_group(group: int) -> dict[int, str]:
@@ -163,7 +174,8 @@ class Supervisor:
     def _reap(self, child: Child, exit_watch: int, pipes: list["_Pipe"]) -> None:
         self._selector.unregister(exit_watch)
         os.close(exit_watch)
-        if child.may_linger and (watch := _watch_a_member(child.popen.pid)) is not None:
+        may_linger = child.may_linger or child.has_died_of_a_warning()
+        if may_linger and (watch := _watch_a_member(child.popen.pid)) is not None:
             reap = partial(self._reap, child, watch, pipes)
             self._selector.register(watch, selectors.EVENT_READ, reap)
             return

@@ -17,6 +17,7 @@ from functools import cached_property, partial
 from itertools import chain, islice, takewhile, tee
 from typing import Any
 
+import torch
 from torch.utils import data
 
 from ringsum.collectives import Collectives
@@ -280,8 +281,8 @@ class Reader:
         """One of those batches, with its samples. The script may change it, so a copy is kept."""
         self._fill(0, index + 1)
         name, batch = self._names[index], self._batches[index]
-        self._batches[index] = copy.deepcopy(batch)
-        self._spare = self._spare or [copy.deepcopy(batch)]
+        self._batches[index] = _copy(batch)
+        self._spare = self._spare or [_copy(batch)]
         return [*name] if isinstance(name, Iterable) else [name], batch
 
     def spare(self, lanes: Lanes) -> Any:
@@ -297,7 +298,7 @@ class Reader:
                 self._spare = [*self._load(random.SystemRandom().sample(names, min(1, len(names))))]
         if not self._spare:
             raise Unsupported("this worker's loader has no batch. Give every worker some shards")
-        return copy.deepcopy(self._spare[0])
+        return _copy(self._spare[0])
 
     def close(self) -> None:
         self._place = None
@@ -428,13 +429,13 @@ class Reader:
         self._counted_to = None if self._counters and not lanes._limit else epoch + 1
         rest = self._again(lanes) if task.next and is_unsure else chain(self._loader)
         if not (isinstance(self._loader, data.DataLoader) and self._loader.num_workers):
-            rest = map(copy.deepcopy, rest)  # It is read ahead, and may refill what it has yielded.
+            rest = map(_copy, rest)  # It is read ahead, and may refill what it has yielded.
         rest = self._watched = _Watched(rest, _mark)
         marked, mark = task.marked, task.mark
         for at, batch in enumerate(islice(rest, task.next)):
             if mark and at == marked and _mark(batch) != mark:
                 self.is_anew = True
-            self._spare = self._spare or [copy.deepcopy(batch)]  # `spare` would open it again.
+            self._spare = self._spare or [_copy(batch)]  # `spare` would open it again.
             yield None
         yield _END
         yield from rest
@@ -627,6 +628,22 @@ def _spelled(name: Any) -> bytes:
     if isinstance(name, Iterable) and not isinstance(name, Mapping):
         return b"[" + b"".join(map(_spelled, name)) + b"]"
     return pickle.dumps(name)
+
+
+def _copy(batch: Any) -> Any:
+    """By itself, `deepcopy` would take the whole tensor that a slice was cut from."""
+    slices = [*_slices(batch)]  # Held, so that no other object is given one's id.
+    return copy.deepcopy(batch, {id(each): each.clone() for each in slices})
+
+
+def _slices(batch: Any, depth: int = 3) -> Iterator[torch.Tensor]:
+    if type(batch) is torch.Tensor:
+        is_plain = batch.layout == torch.strided and not (batch.is_nested or batch.requires_grad)
+        if is_plain and not vars(batch) and batch.nbytes < batch.untyped_storage().nbytes():
+            yield batch
+    elif depth and isinstance(batch, list | tuple | dict):
+        for each in batch.values() if isinstance(batch, dict) else batch:
+            yield from _slices(each, depth - 1)
 
 
 def _mark(batch: Any, depth: int = 3) -> int:

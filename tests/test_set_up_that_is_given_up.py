@@ -113,3 +113,16 @@ def test_a_restart_that_has_found_its_job_waits_for_no_second_set_up(
     monkeypatch.setattr(set_up.SetUp, "_has_begun", lambda _: is_waiting())
     assert set_up.SetUp(None, settings_of(job, "w1")).ring is None
     until(lambda: not is_waiting())
+
+
+@pytest.mark.xfail(strict=True, raises=ringsum.JoinError, reason="the first ring needs all")
+def test_a_job_starts_without_a_worker_that_its_set_up_has_gone_on_without(job):
+    """As Lightning's `fit()` would have to, after a `test()` that lost a worker for good."""
+    settings = {"workers": 3, "coordinator": job.coordinator.url}
+    calls = job.each(range(3), lambda at: ringsum.Collectives(name=f"w{at}", **settings))
+    calls.pop().close()
+    try:
+        assert job.each(calls, lambda each: each.sum(1)) == [2, 2]
+        job.each(["w0", "w1"], lambda name: job.join(name, workers=3, join_timeout=2))
+    finally:
+        job.each(calls, ringsum.Collectives.close)

@@ -31,3 +31,7 @@ an evaluation on one worker; complex, boolean, transposed and overlapping tables
 
 Three of those are fixed (`tests/pytorch/test_tables.py`). A copy that is loaded again leaves what the forward pass has filled, and with no checks a table that has moved is a cache.
 With `broadcast_buffers=False` each rank keeps its own. A conjugate's view is left alone. By reading, a paused worker's later copy can still wipe what it filled in a step that did not count.
+
+**Given up: the paused worker's cache.** It is real. One of three workers filled 200 more rows, was paused for 10 s and took a copy. It then made 242 passes on empty rows, and all exited 0.
+If it replays the steps instead, all is right. `test_a_paused_workers_copy_keeps_a_cache_that_it_filled_in_a_step_that_did_not_count` shows the overwriting.
+The attempt took every table that a forward pass has changed for a cache. That run then had no wrong pass, but `MaskThatAForwardPassSets` failed: such a mask must be copied. It was undone.

@@ -21,3 +21,10 @@ at an epoch's top or inside one, every sample counted in every epoch. Two script
 "Boolean value of Tensor", since `follow_settings` compares by `!=`. The integrations and a resume were not tried.
 
 A `collate_fn` is now compared by identity: `test_a_new_collate_fn_is_followed_though_it_cannot_be_compared`.
+
+**`sampler.seed += 1` was silent where the Loader reads through the sampler**, as with `drop_last=True`, or a sampler over another object than the dataset. After one restart the epochs had 46, 39 and 40 samples of 48, and all exited 0.
+A `DistributedSampler`'s seed is now compared there too, from an epoch's second step, and that restart raises `Diverged`: `test_a_seed_that_a_restart_has_not_raised_is_noticed_with_drop_last_too`, which failed without it.
+It is not compared under a framework, whose hooks may run a batch late after a copy, or for a class with its own `__iter__`, whose seed may mean anything. No fix was tried for those.
+
+**Given up: to give the restart the right seed** (`test_a_seed_that_is_raised_in_each_epoch_is_right_after_a_load`). Take `seed += 1` in each epoch, and `seed = 1 if epoch >= 2 else 0`, each loaded at the top of epoch 2.
+Both change the sampler's seed from 0 to 1. The first needs 3, and the second 1.

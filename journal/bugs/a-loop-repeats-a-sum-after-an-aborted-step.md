@@ -26,3 +26,11 @@ so a `max` that is repeated may still lack a frozen worker's part. Both of the t
 At 027e0adf both stopped and saved. Sums that change in each turn were right around a step with a NaN. More than 16 MB of answers was not tried.
 
 The stop by `broadcast` or `sum` stays refused. To make those anew would bring back the wrong sum.
+
+**The repeated `max` is fixed, if its values are the same.** One worker went back to the top while the other was in the step, and they trained with 0 and 5. The first answer's parts now stand for workers that the
+new one lacks: `test_a_max_that_is_repeated_has_the_part_of_a_worker_that_saw_no_abort`. A `max` now costs the walks of the stack and the digest that a sum does.
+
+**Given up: a `max` that has grown, and a new call in the handler.** The worker that is in the step keeps the first `max` (`test_a_max_that_is_repeated_with_a_larger_value_is_the_same_on_all`).
+With real aborts half a second apart, a handler's sum of 1 and 10 was 1 on both, with a warning (`test_a_sum_in_the_handler_of_an_aborted_step_has_every_callers_part`).
+The attempt raised `WorkerMissing` whenever a call lacks a worker that is in the step. It ended the loop that only repeats its `max`, and by the same line it would end one that agrees to stop and save.
+A flag to stop and a length to pad to are the same call, and only one may go on without that worker. Nor can the call wait for it: it may never see the step raise, and then makes no call.

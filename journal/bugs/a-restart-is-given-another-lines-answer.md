@@ -22,3 +22,7 @@ One that wraps first, and then calls `train()` from either branch, raises, which
 the wrapper that pairs a dict's keys has a name that passes for a framework's own call.
 
 CI found that a script's `run` passed for a thread's, so that a restart was refused if the first workers had joined in a thread. A library's function no longer matches the script's.
+
+**Given up: after an edit.** A restart in another branch was given 12345 for its own 1: `test_an_edited_scripts_other_branch_is_not_given_the_first_ones_answer`. The attempt compared lines whatever the checksums,
+and that test passed. But a script with one more comment at its top, which must be given the answer, and one that has taken another branch, which must not, both call from a line that the first workers did not.
+So every worker that restarts after any such edit would be refused, in a job of weeks. It was undone.

@@ -14,3 +14,11 @@
 
 **Attacked.** A script behind a plain shell heard SIGUSR1 and went on. **A shell with `trap ... EXIT` still dies of it, and its worker with it**, since bash then catches every fatal signal.
 The children of a forked `multiprocessing.Pool` inherit the handler and run it too, with the state as of the fork.
+
+**The script now outlives such a shell.** If the worker's first process has died of a warning that it was sent, the worker lasts until its whole group has ended, as after a SIGTERM:
+`test_a_warned_script_may_save_though_its_shell_has_an_exit_trap`, which failed without that. A helper that never ends then holds the worker until the launcher is stopped.
+The shell still dies, and the worker ends with 138 (`test_a_warning_does_not_kill_a_shell_that_has_an_exit_trap`). A shell with `trap ... USR1` as well catches the same signals, and must be sent it.
+No fix was tried for such a shell behind another, whose script is still killed.
+
+**Given up: forked children** (`test_a_forked_child_does_not_run_the_scripts_handler_of_a_warning`). The attempt passed over processes that have forked and made no `exec`, and that test passed.
+But a script that trains in a forked child, and sets its handler there, then heard nothing, and would make no last save. It was undone.

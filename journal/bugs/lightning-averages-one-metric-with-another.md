@@ -23,3 +23,6 @@ The attack also found [an older bug](lightning-unreduced-mean-is-nan-after-a-res
 **Attacked.** Of the pairing by key, under Accelerate: dicts in two orders, an empty one and a `ModelOutput` come out right. **The tester found** that sorting by `repr` mixes a dict whose keys are objects,
 since that holds their addresses. It needs no fault, and was right before. A `UserDict`, a dict in a named tuple, and as many keys with other names are still paired by position.
 Only names, numbers and enums are now sorted (`tests/pytorch/test_keyed.py`). The wrapper also hid Fabric's calls from the check of a restart's lines, and has been renamed. Both of the tester's scripts are OK.
+
+**Other holders are fixed.** Any mapping is now sorted, also inside a named tuple or a dataclass: `test_names_are_sorted_whatever_holds_them` failed in all four cases without that.
+One that is no `dict` is made anew from its type, as the frameworks do. As many keys with other names are still paired by position, as under DDP.

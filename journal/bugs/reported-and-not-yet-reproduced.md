@@ -17,24 +17,16 @@ Seen once each, on a machine that was far overloaded:
 Leads of the testers, from reading. None has been run:
 
 - A lone tool in a worker's environment waits and raises at a deletion if the store has lost word of the starts.
-- A paused worker's copy may wipe a cache that it filled in a step that did not count.
 - A restart that lags has no vote on a save's `remove`, but counts among the voters, so a job of two removes nothing then.
 - A loop that is retried with over 16 MB of answers makes the rest of its calls anew.
 
 Seen by testers, and not traced:
 
 - After Ctrl-C inside `backward()`, `replay()` and then a save failed once in some 120, on a crowded core. `next_missed` seems not to wait for a gradient that has already left.
-- Lightning, resized from 2 to 3 to 2 workers, made about four passes over the data where three were asked. DDP was not compared.
-- Lightning's `fit()` after a `test()` that had lost a worker for good waited to join for 100 s.
+  Some 1,000 turns with a timer's interrupt in or near `backward()`, then `replay()` and a save, on two workers, had no failure.
 - With the store frozen until the job ended, a dropped residual never appeared in `write_offs`.
-- A job with an infinite gradient in rank 0's first step exited 1.
 
-Shown by testers, with no test or fix yet:
+Traced, and no bug of ringsum's:
 
-- SIGUSR1 to `ringsum run` kills a worker whose shell has `trap ... EXIT`, and a forked `Pool`'s children run the script's handler.
-- With `sampler.seed += 1` in each epoch, a restart raises `Diverged`. The guide warns of such changes.
-- A stream of slices of one large tensor copies all of it once more for each batch: 3.0 GB for a worker, where it took 1.9.
-
-Seen while [another bug](a-loop-repeats-a-sum-after-an-aborted-step.md) was traced, and not run by itself:
-
-- A new collective, as in the handler of `StepAborted`, may leave out a caller that had already entered that step. All callers get the same answer, and log who is missing.
+- Lightning, resized from 2 to 3 to 2 workers at the ends of epochs, makes four passes where three were asked. So it does on DDP, with the same count in each epoch. Resized in mid-epoch, it made three.
+- An infinite gradient in rank 0's first step raises `BadInput` on all, and so exits 1, unless there is a scaler. `docs/pytorch.md` says so.

@@ -19,3 +19,7 @@ bug: workers that each draw a few samples of many, by themselves, were taken to 
 sketches are now twice as long, and more must be in common: none of 600 since.
 `test_samplers_that_draw_by_themselves_are_not_taken_to_split_the_data`, in `tests/pytorch/test_right_data_variants.py`.
 Samplers that are in step, and cover only a small part of the data in a pass, are now more often let through.
+
+**Given up: passes that share few samples.** With 98 of 9,800 in each pass, under Lightning's wrapper, a restart in the second epoch drew the first one's batches:
+`test_a_restart_does_not_repeat_the_first_pass_of_a_sampler_that_draws_few_of_many`. The attempt dropped the allowance for chance from `_are_in_step`. That test still failed, since such passes have
+next to nothing in common, and samplers that draw by themselves were again taken to be in step, in two cases of their test. It was undone.

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 import test_right_data
 import torch
-from ringsum.torch import Loader, Unsupported
+from ringsum.torch import Diverged, Loader, Unsupported
 from ringsum.torch.lanes import Lanes
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.reading import Reader
@@ -229,7 +229,7 @@ def test_a_stream_of_slices_is_not_copied_with_all_that_they_are_cut_from(job, s
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new seed")
 def test_a_seed_that_is_raised_in_each_epoch_is_right_after_a_load(start):
-    """A restart takes the job's place by such a load. Its order then differs, and it raises."""
+    """A restart takes the job's place by such a load. Its order then differs from the others'."""
 
     def run(state=None):
         sampler, batches, states = DistributedSampler(range(16), 1, 0), [], []
@@ -247,3 +247,18 @@ def test_a_seed_that_is_raised_in_each_epoch_is_right_after_a_load(start):
 
     batches, states = run()
     assert run(states[5])[0] == batches[6:]
+
+
+@pytest.mark.parametrize("shuffle", [True, False])
+def test_a_seed_that_a_restart_has_not_raised_is_noticed_with_drop_last_too(job, start, shuffle):
+    def run(rank):
+        sampler = DistributedSampler(range(36), 3, rank, shuffle, drop_last=True)
+        loader = Loader(models[rank], DataLoader(sampler.dataset, 3, sampler=sampler))
+        sampler.seed += rank < 2
+        for batch in islice(loader, 2):
+            train(models[rank], batch)
+
+    with start(3) as models:
+        errors = job.errors(range(3), run)
+    assert [isinstance(each, Diverged) for each in errors] == [False, False, shuffle]
+    assert errors[:2] == [None, None]

@@ -126,6 +126,8 @@ class Lanes:
         """For a restarted worker: the set-up's calls that have come again at an epoch's top."""
         self.counts_apart = False
         """The job began its first epoch without asking which that was, and so counts them."""
+        self.shuffling: Callable[[], object] = tuple
+        """What a DistributedSampler's order goes by, besides its epoch. No copy has that."""
         self._has_waited = False
         self.last_order: int | None = None
         """The `order` of the epoch before."""
@@ -339,7 +341,9 @@ class Lanes:
 
     def fingerprint(self) -> bytes:
         place = sum(task.next for task in self.plan)
-        return repr((self.steps, self.epoch, self.order, len(self.plan), place)).encode()
+        # Between epochs, a restart may have yet to run the line that sets it.
+        seed = self.shuffling() if self.position and self.layout.is_named else ()
+        return repr((self.steps, self.epoch, self.order, len(self.plan), place, seed)).encode()
 
     def state_dict(self) -> dict[str, Any]:
         """Text and numbers, a few for each worker."""

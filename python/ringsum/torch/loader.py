@@ -436,6 +436,9 @@ class Loader:
             layout = self._reader.agree(collectives, accumulation, is_whole, may_seed=may_seed)
             self._first_order = self._reader.order or 0
             self._dealer = Lanes(layout, accumulation, is_fixed=self._tail == "fixed")
+            is_torchs = getattr(type(sampler), "__iter__", None) is data.DistributedSampler.__iter__
+            if is_torchs and (usual := self._distributed) is not None:
+                self._dealer.shuffling = lambda: int(usual.seed) if usual.shuffle else None
         self.samples: list[Any] = []
         self.counted: list[Any] = []
         self._offered: list[Any] = []

@@ -249,6 +249,18 @@ while not heard:
 time.sleep(0.5)
 pathlib.Path("saved").touch()
 """
+FORKS = """
+import atexit, multiprocessing
+def wait():
+    started.set()
+    while not heard:
+        time.sleep(0.01)
+fork = multiprocessing.get_context("fork")
+started, child = fork.Event(), fork.Process(target=wait, daemon=True)
+child.start()
+started.wait()
+atexit.register(child.join, 30)
+"""
 
 
 def test_a_warned_script_may_save_though_its_shell_has_an_exit_trap(tmp_path):
@@ -263,9 +275,7 @@ def test_a_warning_does_not_kill_a_shell_that_has_an_exit_trap(tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a forked child may be the trainer")
 def test_a_forked_child_does_not_run_the_scripts_handler_of_a_warning(tmp_path):
-    waits = "while not heard and os.getppid() == script: time.sleep(0.01)"
-    set_up = f"if not os.fork():\n    {waits}\n    os._exit(0)"
-    assert warned(tmp_path, set_up=set_up) == 0 and not (tmp_path / "stale").exists()
+    assert warned(tmp_path, set_up=FORKS) == 0 and not (tmp_path / "stale").exists()
 
 
 def test_a_data_loader_that_outlives_its_script_does_not_hold_the_launcher(tmp_path):

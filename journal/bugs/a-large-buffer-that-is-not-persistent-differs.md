@@ -43,3 +43,6 @@ Tests: `test_a_change_that_the_copy_has_of_this_step_is_not_made_twice` and `tes
 
 **Given up: the third.** Both forms have been built and run. With no comparison, a mask that a pass has set and a cache that it has filled look the same. To copy both overwrote a worker's own cache, which is
 the commoner. `test_a_mask_that_a_forward_pass_has_set_is_copied_though_replicas_are_not_checked` is expected to fail.
+**Given up: the paused worker's cache.** It is real. One of three workers filled 200 more rows, was paused for 10 s and took a copy. It then made 242 passes on empty rows, and all exited 0.
+If it replays the steps instead, all is right. `test_a_paused_workers_copy_keeps_a_cache_that_it_filled_in_a_step_that_did_not_count` shows the overwriting.
+The attempt took every table that a forward pass has changed for a cache. That run then had no wrong pass, but `MaskThatAForwardPassSets` failed: such a mask must be copied. It was undone.

@@ -12,11 +12,10 @@ from torch import nn
 WIDTH = 128
 
 
-ZEROED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for an update")
 WAYS = "no step", "cleared before the step", "lasts", "a part is trained"
 
 
-@pytest.mark.parametrize("way", [*WAYS, pytest.param("zeroed before the step", marks=ZEROED)])
+@pytest.mark.parametrize("way", [*WAYS, "zeroed before the step"])
 def test_a_spike_that_the_script_skips_does_not_come_back(job, wrap, way):  # noqa: F811
     spike = range(20, 23 if way == "lasts" else 21)
 
@@ -66,6 +65,29 @@ def test_what_an_optimizer_has_applied_is_not_written_off(job, wrap, case):  # n
         return model.ring.write_offs, model.last_step.flushed
 
     assert job.each(range(3), train) == [([], False)] * 3
+
+
+@pytest.mark.parametrize("case", ["in turn", "together", "no weight"])
+def test_a_gradient_that_was_zero_anyway_is_not_taken_for_a_discarded_one(job, wrap, case):  # noqa: F811
+    """As that of a critic whose loss is multiplied by 0 while the generator warms up."""
+
+    def train(rank):
+        parts, flushes = [nn.Linear(WIDTH, WIDTH) for _ in "gd"], 0
+        optimizers = [torch.optim.SGD(each.parameters(), 0.01) for each in parts]
+        model = wrap(nn.ModuleList(parts), optimizers, rank, 2, min_workers=2)
+        for step in model.steps(12):
+            losses = [each(torch.randn(8, WIDTH)).square().mean() for each in parts]
+            model.weigh(case != "no weight" or step % 2)
+            losses[1] *= case == "no weight"
+            (losses[step % 2] if case == "in turn" else sum(losses)).backward()
+            nn.utils.clip_grad_norm_(model.parameters(), 1)
+            for optimizer in optimizers:
+                optimizer.step()
+            model.zero_grad(set_to_none=case == "in turn")
+            flushes += model.last_step.flushed
+        return model.ring.write_offs, flushes
+
+    assert job.each(range(2), train) == [([], 0)] * 2
 
 
 def critics_errors(job, wrap, is_frozen):  # noqa: F811

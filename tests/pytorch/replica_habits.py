@@ -36,6 +36,8 @@ from ringsum.torch import Unsupported
 from torch import nn
 from torch.distributed import all_reduce
 from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
 from torch.distributed.optim import ZeroRedundancyOptimizer
 
 
@@ -175,6 +177,32 @@ def a_step_of_no_weight_keeps_what_was_accumulated(layout):
             once("wiped")
 
     assert run(script, **PATIENT) == [0, 0]
+
+
+def a_restart_is_given_the_shards_that_were_accumulated():
+    """Each update follows four steps, of which the last three have no weight."""
+
+    def script(rank):
+        module = nn.Linear(WIDTH, 1, bias=False)  # The second process's shard is empty.
+        module = nn.Sequential(nn.Linear(WIDTH, WIDTH), module)
+        fully_shard(module, mesh=init_device_mesh("cpu", (2,)))
+        optimizer = torch.optim.SGD(module.parameters(), 0.01)
+        model = ringsum.replicas.DataParallel(module, optimizer, check_batches=False)
+        for step in model.steps(12):
+            if step == 6 and rank // 2 and once(f"killed {rank}"):
+                os.kill(os.getpid(), signal.SIGKILL)
+            model.weigh(step % 4 == 0)
+            if not model.replay():
+                loss = model(torch.randn(4, WIDTH)).sum()
+                if step % 4 == 0:
+                    optimizer.zero_grad()
+                loss.backward()
+            assert module[0].weight.grad.to_local().any(), step
+            if step % 4 == 3:
+                optimizer.step()
+        model.collectives.declare_result()
+
+    assert run(script, restarts=1, min_workers=2, **PATIENT) == [0, 0]
 
 
 def a_replay_drops_weights_that_were_being_gathered():

@@ -70,19 +70,11 @@ def test_a_void_step_revives_no_gradient_that_was_cleared_after_replay(tmp_path)
     check("framework_state.py", tmp_path, "a_void_step_among_other_habits", "clears late")
 
 
-class Revived(Exception):
-    pass
-
-
-TOO_EARLY = pytest.mark.xfail(strict=True, raises=Revived, reason="it is kept before zero_grad()")
-
-
 @pytest.mark.parametrize("habit", ["autograd.grad", "replay"])
-@pytest.mark.parametrize("kind", ["GAN", pytest.param("skip", marks=TOO_EARLY)])
+@pytest.mark.parametrize("kind", ["GAN", "skip"])
 def test_an_empty_step_revives_no_gradient_that_is_cleared_late(tmp_path, kind, habit):
     check("framework_state.py", tmp_path, "clear_late_before_an_empty_step", f"{kind}, {habit}")
-    if (tmp_path / "revived.notes").exists():
-        raise Revived
+    assert not (tmp_path / "revived.notes").exists()
 
 
 class Untrained(Exception):

@@ -26,6 +26,7 @@ def run():
         "a_state_is_saved_right_in_any_order",
         "each_process_has_a_name_of_its_own",
         "a_step_that_fsdp_accumulates_has_one_weight",
+        "a_restart_is_given_the_shards_that_were_accumulated",
         "a_replay_drops_weights_that_were_being_gathered",
         "a_leader_may_consolidate_zero_under_a_schedule",
         "an_overflow_reaches_a_zero_shard_that_is_all_frozen",
@@ -131,10 +132,7 @@ def test_a_restart_survives_an_unfinished_folder_that_it_loads_before_wrapping(r
     assert (tmp_path / "went on").exists()
 
 
-NO_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="shards are not copied")
-
-
-@pytest.mark.parametrize("layout", ["whole", pytest.param("sharded", marks=NO_COPY)])
+@pytest.mark.parametrize("layout", ["whole", "sharded"])
 def test_a_replicas_step_of_no_weight_keeps_what_was_accumulated(run, tmp_path, layout):
     run(tmp_path, f"a_step_of_no_weight_keeps_what_was_accumulated {layout}")
     assert not (tmp_path / "wiped").exists()

@@ -200,6 +200,7 @@ class DataParallel(parallel.DataParallel):
 
     @torch.compiler.disable
     def _on_gradient(self, leaf: Tensor) -> None:
+        self._carrying.note_gradient()
         if not self._sharded or (self._pass and self._pass.is_current()):
             super()._on_gradient(leaf)
         elif not all(map(private.reduces_gradients, self._sharded)):

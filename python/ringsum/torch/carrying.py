@@ -8,46 +8,85 @@ from collections.abc import Sequence
 from typing import Any
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
+from torch.utils._pytree import tree_leaves
 
 from ringsum.torch import private
-from ringsum.torch.progress import Progress, has_gradient
+from ringsum.torch.progress import Progress
 
 
 class Carrying:
-    def __init__(self, summed: Sequence[Tensor], progress: Progress) -> None:
+    def __init__(self, module: nn.Module, summed: Sequence[Tensor], progress: Progress) -> None:
         self._summed, self._progress = summed, progress
-        self._hooks: dict[Tensor, Any] = {}
+        self._sharded = private.sharded_modules(module)
+        self._hooks: dict[Tensor | nn.Module, Any] = {}
         self._kept: object = ()
-        self._too_early: object = ()
-        """What was kept before the script may have cleared `.grad`."""
+        self._is_added_to = False
+        """Some pass has added to `.grad` since. One of `torch.autograd.grad` does not."""
+        self._pass: int | None = None
+        """The one in which `.grad` was last looked at."""
+
+    @property
+    def is_unsettled(self) -> bool:
+        """No pass has added to what was kept, so the script may yet clear or change it."""
+        return self._progress.carried is self._kept and not self._is_added_to
 
     def watch(self) -> None:
         """Only a script that has left a step unapplied gets hooks. It may yet clear `.grad`."""
-        if self._progress.has_gradients and all(map(private.is_plain, self._summed)):
+        if not self._progress.has_gradients:
+            return
+        for layer in self._sharded:  # FSDP calls no hook of a shard's before it adds to it.
+            if layer not in self._hooks:
+                self._hooks[layer] = layer.register_forward_hook(self._watch_outputs)
+        if all(map(private.is_plain, self._summed)):
             for parameter in self._summed:
                 if parameter.requires_grad and parameter not in self._hooks:
                     self._hooks[parameter] = parameter.register_hook(self.keep)
 
     @torch.compiler.disable
     def keep(self, _: Tensor | None = None) -> None:
-        """Before anything of this step is added to `.grad`."""
-        is_due = self._progress.carried is None and self._progress.has_gradients
-        if self._hooks and (is_due or self._progress.carried is self._too_early):
-            self._kept = self._progress.carried = {
-                at: p.grad.detach().to("cpu", copy=True)
+        """Before anything of this pass is added to `.grad`."""
+        progress, last, self._pass = self._progress, self._pass, private.current_pass()
+        is_due = bool(self._hooks) and progress.carried is None and progress.has_gradients
+        is_again = progress.carried is self._kept and self._pass != last
+        if is_due or (is_again and not self._is_added_to):
+            self._is_added_to = False
+            self._kept = progress.carried = {
+                at: private.local(p.grad).detach().to("cpu", copy=True)
                 for at, p in enumerate(self._summed)
-                if p.grad is not None and has_gradient(p)
+                if _holds_any(p)
             }
+        elif is_again and not any(_holds_any(self._summed[at]) for at in progress.carried or ()):
+            self._kept = progress.carried = {}  # It was cleared between two passes of this step.
 
-    def look_again(self) -> None:
-        """No pass has begun after all."""
-        self._too_early = self._kept
+    def note_gradient(self) -> None:
+        if self._sharded and self.is_unsettled and self._pass is None:
+            self._progress.carried = {}  # No hook saw this pass begin, so the copy may be stale.
+        self._is_added_to = True
 
     def gradients(self) -> dict[Tensor, Tensor]:
         kept = ((self._summed[at], each) for at, each in (self._progress.carried or {}).items())
-        return {parameter: each.to(parameter.device, copy=True) for parameter, each in kept}
+        return {parameter: _restored(parameter, each) for parameter, each in kept}
 
     def remove(self) -> None:
         while self._hooks:
             self._hooks.popitem()[1].remove()
+
+    @torch.compiler.disable
+    def _watch_outputs(self, _layer: nn.Module, _inputs: Any, outputs: Any) -> None:
+        for output in tree_leaves(outputs):
+            if isinstance(output, Tensor) and output.grad_fn is not None:
+                output.register_hook(self.keep)
+
+
+def _holds_any(parameter: Tensor) -> bool:
+    """In this process's shard, which asks no other process."""
+    gradient = private.local(parameter.grad)
+    return gradient is not None and bool(gradient.to_dense().any())
+
+
+def _restored(parameter: Tensor, kept: Tensor) -> Tensor:
+    if private.local(parameter) is parameter:
+        return kept.to(parameter.device, copy=True)
+    private.local(gradient := torch.empty_like(parameter, dtype=kept.dtype)).copy_(kept)
+    return gradient

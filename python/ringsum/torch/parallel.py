@@ -157,7 +157,7 @@ class DataParallel(nn.Module):
         self._on_refusal: Callable[[BadInput], None] | None = None
         """It is told of a refusal here instead, where it may make a collective."""
         self._repeats = Repeats(self._summed)
-        self._carrying = Carrying(self._summed, self._progress)
+        self._carrying = Carrying(module, self._summed, self._progress)
         self._refusal: str | None = None
         """Why a Loader's batch may be looked at, and not trained on."""
         self._is_idle = False
@@ -370,12 +370,12 @@ class DataParallel(nn.Module):
         if self._missed is None:
             self._exchange.next_missed()
         if (outcome := self._missed) is not None:
+            if self._carrying.is_unsettled and _has_no_gradient(outcome):
+                return False  # Only the script's own pass shows whether it clears `.grad` first.
             self._exchange.abandon()
             self._load_again()
             self._deliver(outcome, self._replica.fingerprint())
             self._is_idle = self._listener is not None  # Until the Loader gives the next batch.
-        else:
-            self._carrying.look_again()
         return outcome is not None
 
     def close(self) -> None:
@@ -624,6 +624,7 @@ class DataParallel(nn.Module):
     @torch.compiler.disable
     def _on_gradient(self, leaf: Tensor) -> None:
         only_accumulates = not (self._forward_syncs and self.require_backward_grad_sync)
+        self._carrying.note_gradient()
         self._repeats.note_gradient(leaf, only_accumulates)
         self._discards.note_gradient(leaf, self.ring)
         if only_accumulates:
@@ -735,7 +736,7 @@ class DataParallel(nn.Module):
         self._has_jumped |= self._is_stale and self._replica.started
         gradients: dict[Tensor, Tensor] = {}
         carried: dict[Tensor, Tensor] = {}
-        scaler = self._replica.scaler
+        scaler, is_carried = self._replica.scaler, False
         if isinstance(outcome, Step):
             try:
                 if what := self._replica.check(ours, outcome):
@@ -752,8 +753,9 @@ class DataParallel(nn.Module):
                     "ringsum.torch.Loader showed it to be a dry run"
                 )
             self._start.check(self.ring.name, outcome)
-            if is_void(outcome) or not outcome.sums["(weight)"][0]:
+            if _has_no_gradient(outcome):
                 carried = self._carrying.gradients()
+                is_carried = not self._replica.on_all(not carried)
             gradients = self._exchange.averages(outcome, self._replica.loss_scale()) | carried
         elif scaler is not None:
             note_overflow(self.ring.name, outcome, scaler)
@@ -771,12 +773,12 @@ class DataParallel(nn.Module):
             self._listener(outcome)
         self.last_step = _without(outcome, self._announced) if isinstance(outcome, Step) else None
         self._guard.note_step(
-            self.last_step is not None and not (self.last_step.members or carried)
+            self.last_step is not None and not (self.last_step.members or is_carried)
         )
         if isinstance(outcome, Step):
             self._note_own_files(outcome)
             is_training = self._progress.first_step is None and not self._guard.is_empty
-            self._discards.note_step(outcome.number, gradients if is_training else ())
+            self._discards.note_step(outcome.number, gradients if is_training else {})
             if self.ring.name not in (*outcome.members, *outcome.skipped):
                 self._note_eviction()
         self._uses.forget()
@@ -809,6 +811,10 @@ class DataParallel(nn.Module):
         self.ring._reload()
         self._refetched_at = self._progress.step
         self._finish()
+
+
+def _has_no_gradient(outcome: Outcome) -> bool:
+    return isinstance(outcome, Step) and (is_void(outcome) or not outcome.sums["(weight)"][0])
 
 
 def _own_up(model: "weakref.ref[DataParallel]") -> None:

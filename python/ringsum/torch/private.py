@@ -44,6 +44,11 @@ def is_running() -> bool:
     return torch._C._current_graph_task_id() != -1
 
 
+def current_pass() -> int | None:
+    """A number that no other backward pass of this process has."""
+    return torch._C._current_graph_task_id() if is_running() else None
+
+
 class Pass:
     """A backward pass that has begun, and calls back at its end."""
 

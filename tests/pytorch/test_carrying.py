@@ -1,0 +1,29 @@
+"""A step with no gradient leaves in `.grad` what the script has carried over, and nothing else."""
+
+import pytest
+import torch
+from test_replicas import wrap  # noqa: F401
+from torch import nn
+
+LEFT = {"replay": 1, "autograd.grad": 1, "halved": 0.5, "cleared": 0, "cleared between": 0}
+
+
+@pytest.mark.parametrize("habit", LEFT)
+def test_an_empty_step_of_two_passes_leaves_what_the_script_has_carried(job, wrap, habit):  # noqa: F811
+    def train(rank):
+        module = nn.Linear(1, 1, bias=False)
+        model = wrap(module, torch.optim.SGD(module.parameters()), rank, 2, bits=32, min_workers=2)
+        model(torch.ones(1)).backward()
+        model.weigh(0)
+        with model.no_sync():
+            loss = model(torch.full([1], 5.0 + rank))
+            torch.autograd.grad(loss, module.weight, retain_graph=True)
+            module.weight.grad *= {"halved": 0.5, "cleared": 0}.get(habit, 1)
+            loss.backward()
+        assert not (habit == "replay" and model.replay())
+        if habit == "cleared between":
+            model.zero_grad()
+        model(torch.ones(1)).backward()
+        return module.weight.grad.item()
+
+    assert job.each(range(2), train) == [LEFT[habit]] * 2

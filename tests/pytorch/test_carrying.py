@@ -27,3 +27,21 @@ def test_an_empty_step_of_two_passes_leaves_what_the_script_has_carried(job, wra
         return module.weight.grad.item()
 
     assert job.each(range(2), train) == [LEFT[habit]] * 2
+
+
+def test_a_step_with_no_member_holds_back_only_an_optimizer_that_has_carried_nothing(job, wrap):  # noqa: F811
+    def train(rank):
+        parts = nn.Sequential(*(nn.Linear(1, 1, bias=False) for _ in "ab"))
+        slow, fast = (torch.optim.Adam(each.parameters()) for each in parts)
+        model = wrap(parts, [slow, fast], rank, 2, bits=32, min_workers=2)
+        model(torch.ones(1)).backward()
+        fast.step()
+        before = [each.weight.item() for each in parts]
+        model._is_idle = True
+        model(torch.ones(1)).backward()
+        assert not model.last_step.members
+        slow.step()
+        fast.step()
+        return [each.weight.item() != was for each, was in zip(parts, before, strict=True)]
+
+    assert job.each(range(2), train) == [[True, False]] * 2

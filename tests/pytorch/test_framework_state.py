@@ -77,15 +77,9 @@ def test_an_empty_step_revives_no_gradient_that_is_cleared_late(tmp_path, kind, 
     assert not (tmp_path / "revived.notes").exists()
 
 
-class Untrained(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=Untrained, reason="it is kept only if none has stepped")
 def test_a_void_step_keeps_what_one_of_two_optimizers_had_accumulated(tmp_path):
     check("framework_state.py", tmp_path, "a_void_step_among_other_habits", "two optimizers")
-    if (tmp_path / "untrained.notes").exists():
-        raise Untrained
+    assert not (tmp_path / "untrained.notes").exists()
 
 
 class Mismatch(Exception):

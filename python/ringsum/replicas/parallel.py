@@ -142,6 +142,7 @@ class DataParallel(parallel.DataParallel):
                 tensor.detach().copy_(shared)
         super().__init__(module, optimizer, layout=held, batches=self._batches, **settings)
         self._processes = processes = self._exchange.ring.processes  # type: ignore[attr-defined]
+        self._carrying.wholes = {each.optim: each for each in held.zero}
         self._replica.on_all = lambda holds: all(processes.gather("a look at the copy", holds))
         if self._replica.joined_late:
             loading.excuse_set_up(processes.name, module, self._replica)

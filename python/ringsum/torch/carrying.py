@@ -4,11 +4,12 @@ A step's average includes it, unless nobody had a gradient for that step. By the
 passes have been added to it in place, so it is copied before the first of them.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.optim import Optimizer
 from torch.utils._pytree import tree_leaves
 
 from ringsum.torch import private
@@ -21,6 +22,10 @@ class Carrying:
         self._sharded = private.sharded_modules(module)
         self._hooks: dict[Tensor | nn.Module, Any] = {}
         self._kept: object = ()
+        self._unapplied: set[Tensor] = set()
+        """Only their gradients are kept."""
+        self.wholes: dict[Optimizer, Optimizer] = {}
+        """By this process's part of each, since all of a replica's processes must keep the same."""
         self._is_added_to = False
         """Some pass has added to `.grad` since. One of `torch.autograd.grad` does not."""
         self._pass: int | None = None
@@ -32,8 +37,8 @@ class Carrying:
         return self._progress.carried is self._kept and not self._is_added_to
 
     def watch(self) -> None:
-        """Only a script that has left a step unapplied gets hooks. It may yet clear `.grad`."""
-        if not self._progress.has_gradients:
+        """Only a script that left some optimizer out gets hooks. It may yet clear `.grad`."""
+        if not self._progress.yet_to_update:
             return
         for layer in self._sharded:  # FSDP calls no hook of a shard's before it adds to it.
             if layer not in self._hooks:
@@ -47,17 +52,21 @@ class Carrying:
     def keep(self, _: Tensor | None = None) -> None:
         """Before anything of this pass is added to `.grad`."""
         progress, last, self._pass = self._progress, self._pass, private.current_pass()
-        is_due = bool(self._hooks) and progress.carried is None and progress.has_gradients
+        if is_due := bool(self._hooks and progress.carried is None and progress.yet_to_update):
+            self._unapplied = self._find_unapplied()
         is_again = progress.carried is self._kept and self._pass != last
         if is_due or (is_again and not self._is_added_to):
             self._is_added_to = False
             self._kept = progress.carried = {
                 at: private.local(p.grad).detach().to("cpu", copy=True)
                 for at, p in enumerate(self._summed)
-                if _holds_any(p)
+                if p in self._unapplied and _holds_any(p)
             }
-        elif is_again and not any(_holds_any(self._summed[at]) for at in progress.carried or ()):
-            self._kept = progress.carried = {}  # It was cleared between two passes of this step.
+        elif is_again and (kept := progress.carried):
+            # The script may have cleared it between two passes of this step.
+            left = [at for at in kept if self._summed[at].grad is not None]
+            is_zeroed = not any(_holds_any(self._summed[at]) for at in left)
+            self._kept = progress.carried = {} if is_zeroed else {at: kept[at] for at in left}
 
     def note_gradient(self) -> None:
         if self._sharded and self.is_unsettled and self._pass is None:
@@ -71,6 +80,15 @@ class Carrying:
     def remove(self) -> None:
         while self._hooks:
             self._hooks.popitem()[1].remove()
+
+    def _find_unapplied(self) -> set[Tensor]:
+        def held_by(optimizers: Iterable[Optimizer]) -> set[Tensor]:
+            groups = (group for x in optimizers for group in self.wholes.get(x, x).param_groups)
+            return {parameter for group in groups for parameter in group["params"]}
+
+        if self._progress.has_gradients:
+            return {*self._summed}
+        return held_by(self._progress.yet_to_update) - held_by(self._progress.have_updated)
 
     @torch.compiler.disable
     def _watch_outputs(self, _layer: nn.Module, _inputs: Any, outputs: Any) -> None:

@@ -50,6 +50,8 @@ class Guard:
         """Why `.grad` must not be used."""
         self.is_empty = False
         """The last step had no member, so `.grad` holds zeros that must not move the weights."""
+        self._carriers: Sequence[Optimizer] = ()
+        """But these have earlier steps' gradients to apply."""
         self._summed = set(summed)
         self._hidden: dict[torch.Tensor, torch.Tensor | None] = {}
         self._undo: _Snapshot | None = None
@@ -86,9 +88,10 @@ class Guard:
             self._undo.restore()
             self._undo = None
 
-    def note_step(self, is_empty: bool) -> None:
+    def note_step(self, is_empty: bool, carriers: Sequence[Optimizer]) -> None:
         """An update that raised has left its traces here."""
         self.is_empty, self._hidden, self._undo, self._depth = is_empty, {}, None, 0
+        self._carriers = carriers
 
     def _hold(self, optimizer: Optimizer) -> None:
         """PyTorch's own optimizers pass over a `.grad` that is None. Any other may crash on it, so
@@ -104,7 +107,7 @@ class Guard:
 
     def _check(self, optimizer: Optimizer) -> None:
         self._depth += 1
-        if self.is_empty and not self.objection:
+        if self.is_empty and not self.objection and optimizer not in self._carriers:
             self._hold(optimizer)
         if (objection := self.objection) is DRY_RUN:
             return optimizer.zero_grad()

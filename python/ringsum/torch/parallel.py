@@ -365,6 +365,7 @@ class DataParallel(nn.Module):
         self._signals.release()
         if self._replica.is_dry_run:
             return False
+        self._carrying.watch()
         self._carrying.keep()
         self._before_pass()
         if self._missed is None:
@@ -736,7 +737,8 @@ class DataParallel(nn.Module):
         self._has_jumped |= self._is_stale and self._replica.started
         gradients: dict[Tensor, Tensor] = {}
         carried: dict[Tensor, Tensor] = {}
-        scaler, is_carried = self._replica.scaler, False
+        carriers: list[Optimizer] = []
+        scaler = self._replica.scaler
         if isinstance(outcome, Step):
             try:
                 if what := self._replica.check(ours, outcome):
@@ -755,7 +757,7 @@ class DataParallel(nn.Module):
             self._start.check(self.ring.name, outcome)
             if _has_no_gradient(outcome):
                 carried = self._carrying.gradients()
-                is_carried = not self._replica.on_all(not carried)
+                carriers = self._carriers_of(carried)
             gradients = self._exchange.averages(outcome, self._replica.loss_scale()) | carried
         elif scaler is not None:
             note_overflow(self.ring.name, outcome, scaler)
@@ -772,9 +774,7 @@ class DataParallel(nn.Module):
         if self._listener is not None and self._progress.in_loop and not is_told_later:
             self._listener(outcome)
         self.last_step = _without(outcome, self._announced) if isinstance(outcome, Step) else None
-        self._guard.note_step(
-            self.last_step is not None and not (self.last_step.members or is_carried)
-        )
+        self._guard.note_step(self.last_step is not None and not self.last_step.members, carriers)
         if isinstance(outcome, Step):
             self._note_own_files(outcome)
             is_training = self._progress.first_step is None and not self._guard.is_empty
@@ -797,6 +797,14 @@ class DataParallel(nn.Module):
             self._guard.objection = None
             raise BadInput(*outcome.args)  # The ring keeps its own, which must get no traceback.
         self._guard.objection = outcome if isinstance(outcome, BadInput) else None
+
+    def _carriers_of(self, carried: dict[Tensor, Tensor]) -> list[Optimizer]:
+        """The optimizers that have some of it to apply, in any of this worker's processes."""
+
+        def has_none(optimizer: Optimizer) -> bool:
+            return not any(p in carried for each in optimizer.param_groups for p in each["params"])
+
+        return [x for x in self._replica.optimizers if not self._replica.on_all(has_none(x))]
 
     def _leads(self) -> bool:
         return self.collectives.is_leader

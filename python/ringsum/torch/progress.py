@@ -106,6 +106,10 @@ class Progress:
         return len(self.yet_to_update) == len(self._optimizers) > 0
 
     @property
+    def have_updated(self) -> list[Optimizer]:
+        return [each for each in self._optimizers if each not in self.yet_to_update]
+
+    @property
     def is_update_due(self) -> bool:
         """Not if the script has cleared the gradients instead, to skip the step."""
         return self.has_gradients and any(map(has_gradient, self.parameters()))

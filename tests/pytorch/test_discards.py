@@ -171,8 +171,10 @@ def test_a_spike_that_a_numpy_script_skips_does_not_come_back(job):
 OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a block shares its noise")
 
 
-@pytest.mark.parametrize("bits", [pytest.param(None, marks=OPEN), 32])
-@pytest.mark.parametrize("kind", ["padding", "mask"])
+@pytest.mark.parametrize(
+    ("kind", "bits"),
+    [("padding", None), ("padding", 32), pytest.param("mask", None, marks=OPEN), ("mask", 32)],
+)
 def test_a_weight_whose_gradient_is_zero_on_all_stays(job, wrap, kind, bits):  # noqa: F811
     def train(rank):
         random = torch.Generator().manual_seed(rank)
@@ -191,3 +193,20 @@ def test_a_weight_whose_gradient_is_zero_on_all_stays(job, wrap, kind, bits):  #
     is_padding, places = kind == "padding", torch.arange(50 * 96).view(50, 96)
     fixed = places < 96 if is_padding else places % 2 == 0
     assert all(job.each(range(2), train))
+
+
+def test_a_padding_row_keeps_a_gradient_that_one_worker_has_for_it(job, wrap):  # noqa: F811
+    """As through an output layer that is tied to the table."""
+
+    def train(rank):
+        module, means = nn.Embedding(50, 96, padding_idx=3), []
+        model = wrap(module, torch.optim.SGD(module.parameters(), 0), rank, 2, min_workers=2)
+        for step in model.steps(4):
+            loss = model(torch.arange(50)).square().sum()
+            (loss + (rank == step % 2 == 1) * 8 * module.weight[3].sum()).backward()
+            means.append(module.weight.grad[3].mean().item())
+            module.weight.grad = None
+        return means
+
+    first, second = job.each(range(2), train)
+    assert first == second and first[::2] == [0, 0] and first[1::2] == pytest.approx([4, 4], abs=1)

@@ -53,7 +53,9 @@ class Exchange:
         metadata_sizes: Mapping[str, int],
         quorum_timeout: float,
         settings: Mapping[str, Any],
+        originals: Mapping[str, Tensor] | None = None,
     ) -> None:
+        """`originals` are the parameters of `module`, if `parameters` only stand in for them."""
         check_parameters(parameters)
         self._parameters = parameters
         self._quorum_timeout = quorum_timeout
@@ -70,6 +72,14 @@ class Exchange:
             and layer.sparse
             and layer.weight in self._names
         }
+        rows = _padding_rows(module)
+        self._padding = {
+            self._names[parameters[name]]: rows[table]
+            for name, table in (originals or parameters).items()
+            if table in rows
+        }
+        """Such a row gets its neighbours' noise, so "(used)" also counts who has values in it."""
+        self._has_padding: dict[str, Tensor] = {}
         self._pending: Pending | None = None
         self._last_refusal = "none"
         self._written_off = -1
@@ -90,7 +100,7 @@ class Exchange:
         self._loss_scale: float | None = None
         """By which the averages are being multiplied. None while the bridge is closed."""
 
-        sizes = {"(weight)": 2, "(used)": len(parameters), **metadata_sizes}
+        sizes = {"(weight)": 2, "(used)": len(parameters) + len(self._padding), **metadata_sizes}
         # A count for each row, and a last one for the workers whose gradient was dense after all.
         sizes |= {name: len(table) + 1 for table, name in self._row_counts.items()}
         self._shapes = {name: tuple(parameter.shape) for parameter, name in self._names.items()}
@@ -157,6 +167,7 @@ class Exchange:
         """From now on this worker abstains from this step."""
         self._weight, self._lacking, self._handed_in = None, dict(self._slots), {}
         self._bucket, self._values_added, self._bucket_ends = [], 0, 0
+        self._has_padding = {}
 
     def lacking(self) -> list[Tensor]:
         """The parameters that have no gradient in this step yet."""
@@ -179,6 +190,8 @@ class Exchange:
             self._hand_in(1.0, {counts: rows})
         if gradient.is_sparse:
             gradient = gradient.detach().to_dense()
+        if (row := self._padding.get(slot.name)) is not None:
+            self._has_padding[slot.name] = gradient[row].any()  # It waits for no device.
         self._bucket.append((slot, gradient, self.bridge.mark()))
         self._values_added += slot.values
         if self._values_added >= self._bucket_ends:
@@ -202,7 +215,8 @@ class Exchange:
 
         try:
             self._send_bucket()
-            used = np.ones(len(self._slots), np.float32)
+            padded = [bool(self._has_padding.get(name)) for name in self._padding]
+            used = np.append(np.ones(len(self._slots), np.float32), np.array(padded, np.float32))
             for parameter, name, _ in self._lacking.values():
                 used[self._index[parameter]] = 0
                 if parameter.requires_grad:
@@ -246,6 +260,11 @@ class Exchange:
 
         for name in self._into.keys() - used.keys():
             self._into[name].zero_()
+        for (name, row), count in zip(
+            self._padding.items(), counts[len(self._slots) :], strict=True
+        ):
+            if name in used and not count:
+                written[name][row].zero_()
         averages = {}
         for name, parameter in used.items():
             average, rows = written[name], self._row_counts and self._row_counts.get(parameter)
@@ -359,6 +378,18 @@ class Exchange:
 def is_void(step: Step) -> bool:
     """Its members had too few samples. They saw so in its first chunk, and sent no gradient."""
     return bool(0 < step.sums["(weight)"][1] < 1)
+
+
+def _padding_rows(module: nn.Module) -> dict[Tensor, slice]:
+    """Of dense tables, since a sparse one is exact."""
+    tables = (x for x in module.modules() if isinstance(x, nn.Embedding | nn.EmbeddingBag))
+    return {
+        table: slice(row, row + 1)
+        for layer in tables
+        if (row := layer.padding_idx) is not None and not layer.sparse
+        for table in layer.parameters(recurse=False)
+        if table.ndim == 2
+    }
 
 
 def _only_rows(dense: Tensor, rows: Tensor) -> Tensor:

@@ -50,4 +50,8 @@ Those three are fixed, and the tester's scripts are OK: `test_what_an_optimizer_
 **Attacked again. The last fix has a new fault.** If some parameters are in no optimizer, and so keep their `.grad`, a skipped spike is not written off, and moved the trained weights by 2,100 steps. It was 1 before.
 A spike that is skipped by `zero_grad(set_to_none=False)` and `step()` comes back, as it did before.
 
-Parameters that no optimizer holds no longer count (the case "a part is trained"). A skip by `zero_grad(set_to_none=False)` and then `step()` is still taken for an update, and its case is expected to fail. Left to try: look at the values before each update, which makes it wait for the device, and tell those zeros from a step of no weight.
+Parameters that no optimizer holds no longer count (the case "a part is trained").
+
+**A skip by `zero_grad(set_to_none=False)` and then `step()` is fixed.** A step also counts as thrown away if it brought some value other than zero, and no update had any (the case "zeroed before the step").
+A gradient that was zero anyway does not count, or a critic's warm-up would travel as float32 (`test_a_gradient_that_was_zero_anyway_is_not_taken_for_a_discarded_one`).
+**Cost:** each step looks at its smallest gradient twice, which waits for a GPU. That was neither timed nor run on one.

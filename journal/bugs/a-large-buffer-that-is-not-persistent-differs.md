@@ -16,9 +16,10 @@ forward pass had changed, and so lost a mask that was set in Lightning's `traini
 **Cost.** A checksum and 19 floats in each step for each, and its size in a copy. A cache that keeps its shape, differs between
 workers, and is written only outside the wrapper's forward pass now raises `Diverged`, until it is named in `shared_buffers=`.
 
-**Still open.** One that changes its shape is not copied (`test_a_mask_that_is_not_persistent_is_copied_after_it_has_grown`).
-Nothing tells it from a rotary cache, whose layer keeps the length in a plain attribute that no copy has, so giving it
-another worker's could spoil it. That was reasoned, and not tried.
+**Given up.** One that changes its shape is not copied (`test_a_mask_that_is_not_persistent_is_copied_after_it_has_grown`).
+The attempt put every table that had changed its shape in the copy, and the mask then arrived. But two caches that are right today went wrong in silence, since their layers keep the length
+in a plain attribute that no copy has. One of positions from 0 to 1, which the giver had made anew for 40,000 steps, ended at 0.5 on a taker that held it to be of 20,000. One that only grows gave 30,000 rows
+to a taker that had grown its own to 40,000. So it was undone. Mask and cache are both a buffer that was replaced by a larger one, on one worker or on all, and need opposite treatment. An error would meet every rotary cache.
 
 **Attacked** by another, with real processes. These held: Wav2Vec2-BERT, GPT-Neo, GPT-J and XGLM under autocast, with a restart and
 an evaluation on one worker; complex, boolean, transposed and overlapping tables; a cache that grows; `torch.compile`. These worked before the fix, and broke:

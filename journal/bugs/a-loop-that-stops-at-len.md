@@ -1,6 +1,6 @@
 # A loop that stopped at `len(loader)` dropped samples in silence
 
-**Fixed under `epochs()`, and open outside it.** It was a tester's lead.
+**Fixed under `epochs()`, and given up outside it.** It was a tester's lead.
 
 **How it showed.** Three processes, of which one was killed, broke out of each epoch at `i + 1 == len(loader)`. Under `epochs(2)` they trained on 92 and 80 samples of 120, with `lost` at 0
 and nothing logged (P77). Under `range(2)` they trained on 92 and 28.
@@ -14,8 +14,16 @@ They are not postponed, since such a script would never catch up with them.
 
 **Cost.** Two numbers in the loader's state.
 
-**Open.** Outside `epochs()` there is only a warning, and `test_a_loop_that_stops_at_the_loaders_len_outside_epochs_loses_no_epoch` is expected to fail. Three fixes were weighed, and none was built.
-To end the epoch when the next loop begins would lose samples in `while model.step < n` and add an epoch in `while loader.epoch < n`, which are right today and look the same. An error
-would end those at their first fault. To run on into the next epoch, as under Lightning, would move the epoch's end away from the script's, on which a resume relies.
+**Given up** outside `epochs()`. There is only a warning, and `test_a_loop_that_stops_at_the_loaders_len_outside_epochs_loses_no_epoch` is expected to fail.
+The attempt ended the epoch when the next loop began, and counted its rest in `lost`. Three scripts took `islice(loader, len(loader))` of 24 samples in each turn, with two steps that did not count:
+
+| the outer loop | as it is | with the attempt |
+|---|---|---|
+| `for _ in range(2)` | each sample once, and not twice | 44 of 48, with a batch in `lost` |
+| `while model.step < 26` | each sample twice | **some never, and some three times** |
+| `while loader.epoch < 2` | each sample twice | **68 samples, in three epochs** |
+
+So it was undone. The three make the same calls up to the second loop, but for a look at `model.step` or `loader.epoch`, which the first may log too. An error there would end the other two at their first fault.
+To run on into the next epoch, as under Lightning, was not tried: it would move the epoch's end away from the script's, on which a resume relies.
 
 **Attacked.** The finder's script now has its 32 untrained samples in `lost`, as 8 batches, and logged. The test's two cases with a fault fail on the code before.

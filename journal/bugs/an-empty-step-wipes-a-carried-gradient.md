@@ -15,25 +15,31 @@ A joiner is given it with the model. It is also what is left when a short step's
 **Cost.** In each step that carries a gradient over, a copy of it in the host's memory, 4.8 GB for the reference job, and as much more in a joiner's copy. A script that has once left a step
 unapplied keeps a second hook on each parameter. Others pay nothing.
 
-**What is left.** A sharded replica is not covered. It has no `Loader`, and so no void step, but a step in which all give `weigh(0)` wipes what was carried. No fix has been tried: FSDP calls no hook
-before it adds to a shard, and a joiner would need each process's copy. `test_a_replicas_step_of_no_weight_keeps_what_was_accumulated[sharded]` is expected to fail.
-
 **Attacked.** It held through restarts, a pause and a copy. Two things broke, each when a kill made a step void. `model.replay()` kept a skipped gradient that the script
 cleared just afterwards, and the void step applied it, which was not so before this fix. And with two optimizers, of which only one accumulates, that one's gradient was still wiped.
 
-The first is fixed: if nothing is replayed, the pass looks at `.grad` again (`test_a_void_step_revives_no_gradient_that_was_cleared_after_replay`).
-The second is open: `test_a_void_step_keeps_what_one_of_two_optimizers_had_accumulated` is expected to fail.
+The first was fixed by looking at `.grad` again (`test_a_void_step_revives_no_gradient_that_was_cleared_after_replay`). A first attempt at the second was undone, since two GANs
+then applied a stale gradient. The same two habits already did that with one optimizer, straight after a step that the script had skipped:
 
-**The attempt at two optimizers.** `Carrying` kept the gradients of every optimizer in `yet_to_update`, and `Guard` held back only the optimizers that had nothing kept. That test then passed, and
-so did a plain GAN. But a GAN always has a stale gradient in such an optimizer, and two that are right today went wrong in a step of no weight:
+- `torch.autograd.grad` of a parameter before `zero_grad()` ran the hook too early, and all workers applied the skipped gradient.
+- With `zero_grad()` under `if not model.replay():`, a worker that replayed the empty step applied what the others had cleared, and raised `Diverged`.
 
-- One that calls `torch.autograd.grad` on a parameter before `zero_grad()`, as for an adaptive loss weight. That runs the hook too early, and all workers silently applied the generator's last gradient twice.
-- One that clears under `if not model.replay():`. The worker that replayed applied the critic's stale gradient, which the others had cleared, and raised `Diverged`.
+## The second fix
 
-So it was not kept. The `GAN` cases of `test_an_empty_step_revives_no_gradient_that_is_cleared_late` guard against both.
+- The copy is made again at each pass's start, until a pass has added to `.grad`. After that, what the script clears is dropped from it.
+- `replay()` does not guess what the script's pass would have cleared. It returns false for a step with no gradient, and that pass then replays it.
+- With those two, the undone attempt holds. The gradients of each optimizer that has not been called are kept, and `Guard` holds back the optimizers that have none.
+  Under ZeRO all processes keep the same ones, since a joiner's copy takes its first bytes from one of them.
+- A sharded replica lost what it had carried to a step in which all gave `weigh(0)`. FSDP calls no hook of a shard's before it adds to it, so the hook is on the outputs of each sharded layer. Each process keeps its own shard.
 
-**Also open: the same two habits with one optimizer,** straight after a step that the script skipped. The attempt brought them to light, and they come of the first fix above. The `skip` cases of that test
-are expected to fail. No fix has been tried, and the old bug needed no such habit, so that fix stays.
+**Tests.** `test_an_empty_step_revives_no_gradient_that_is_cleared_late`, `test_a_void_step_keeps_what_one_of_two_optimizers_had_accumulated` and
+`test_a_replicas_step_of_no_weight_keeps_what_was_accumulated[sharded]` were expected to fail. New are `tests/pytorch/test_carrying.py` and the case `a_restart_is_given_the_shards_that_were_accumulated`.
+Two optimizers at different rates also came through a restart under ZeRO, FSDP and `torch.compile`, by hand and on a CPU.
 
-**What is left to try.** Look at `.grad` again after a pass that added nothing to it. A worker that replays cannot see what the others cleared, so the step itself must say which optimizers carried
-something, even if it has no member. With both, the attempt may hold.
+**Cost.** A script that calls its optimizers in turn now has the second hook too. It pays for the copy while an idle optimizer's `.grad` holds anything, as in a GAN with several passes for its critic that clears only before a pass.
+Each `torch.autograd.grad` of a parameter repeats the copy. By reading, a worker that alone clears a carried gradient inside an empty step now raises `Diverged`, where it was given the gradient back.
+
+**Given up:** a script that changes a carried gradient in place between two passes of an empty step, other than by clearing it, gets it back unchanged. No fix is possible: with 1 carried and 5 added, `mul_(0.5)` and `clamp_(max=3)`
+both leave 3, and need 0.5 and 1. The case `halved between` in `test_carrying.py` is expected to fail.
+
+**Not covered,** by reading: a sharded model whose layers' outputs are all in objects that PyTorch cannot flatten. It loses what it carried to a step of no weight, as before.

@@ -22,7 +22,10 @@ A clone is known by its number of values, so it may be flat, or be `parameters_t
 A sharded clone, or a sharded second model, is known by this process's part. It used to be read in silence, and the cause was only that its size was taken for the
 whole's: `test_a_restart_that_clones_its_shards_is_refused_if_it_reads_them`.
 
-**Open:** a copy that is gathered from shards, or transposed. Either could be matched by one more sample, which has not been tried.
+A matrix is also compared in its transposed order: `test_a_restart_cannot_read_a_transposed_clone_of_the_weights_of_now`.
+
+**Given up:** a copy that is gathered from shards. The attempt matched this process's rows of any tensor of the whole's size. A restart that read a `full_tensor()` then raised, as it should. But so did one whose set-up
+only made a forward pass under `no_grad()`, or called `unshard()`, since FSDP's own gathered weights are such copies. So it was undone. No fix was tried for other permutations.
 
 **Given up:** a copy that is a part or in NumPy, and a loop whose top ringsum does not see. A search for arrays among the referents of every object was tried. It finds
 globals, but misses a function's local dict of them, and also finds what a loop that logs histograms of a bfloat16 model leaves behind. So to raise would bar that script's

@@ -6,9 +6,10 @@ from test_replicas import wrap  # noqa: F401
 from torch import nn
 
 LEFT = {"replay": 1, "autograd.grad": 1, "halved": 0.5, "cleared": 0, "cleared between": 0}
+MIXED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pass has added to it")
 
 
-@pytest.mark.parametrize("habit", LEFT)
+@pytest.mark.parametrize("habit", [*LEFT, pytest.param("halved between", marks=MIXED)])
 def test_an_empty_step_of_two_passes_leaves_what_the_script_has_carried(job, wrap, habit):  # noqa: F811
     def train(rank):
         module = nn.Linear(1, 1, bias=False)
@@ -23,10 +24,12 @@ def test_an_empty_step_of_two_passes_leaves_what_the_script_has_carried(job, wra
         assert not (habit == "replay" and model.replay())
         if habit == "cleared between":
             model.zero_grad()
+        elif habit == "halved between":
+            module.weight.grad *= 0.5
         model(torch.ones(1)).backward()
         return module.weight.grad.item()
 
-    assert job.each(range(2), train) == [LEFT[habit]] * 2
+    assert job.each(range(2), train) == [LEFT.get(habit, 0.5)] * 2
 
 
 def test_a_step_with_no_member_holds_back_only_an_optimizer_that_has_carried_nothing(job, wrap):  # noqa: F811

@@ -321,6 +321,16 @@ def test_a_restart_that_flattens_the_weights_of_now_is_refused(job, wrap, how):
             assert torch.equal(torch.as_tensor(anchor[: WIDTH**2]), START.weight.flatten())
 
 
+def test_a_restart_cannot_read_a_transposed_clone_of_the_weights_of_now(job, wrap):
+    with running(job, wrap):
+        model, optimizer = wrap(2, 2)
+        anchor = model.module.weight.detach().view(2, -1).t().contiguous()  # Not a square.
+        with contextlib.closing(model):
+            next(train(model, optimizer) for _ in model.steps(10**9))
+            with pytest.raises(Unsupported, match="before wrapping"):
+                anchor.sum()
+
+
 def test_a_restart_may_hold_the_weights_of_now_in_a_checkpoint_or_in_its_loop(job, wrap, tmp_path):
     with running(job, wrap):
         model, optimizer = wrap(2, 2)

@@ -7,7 +7,7 @@ import gc
 import weakref
 from collections.abc import Iterable
 from contextlib import suppress
-from itertools import accumulate
+from itertools import accumulate, product
 from typing import Any
 
 import torch
@@ -137,8 +137,9 @@ class Copies:
         # FSDP keeps its unsharded parameters, and frees their memory.
         if not (other.is_floating_point() and other.untyped_storage().nbytes()):
             return None
-        values = other.detach().reshape(-1)
-        for name, place, now in self._given.get(len(values), ()):
+        forms = [other.detach(), *([other.detach().t()] if other.ndim == 2 else [])]
+        flat = (each.reshape(-1) for each in forms)
+        for values, (name, place, now) in product(flat, self._given.get(other.numel(), ())):
             found = _sample(values[place])
             is_own = torch.equal(found, self._own[name].to(found.dtype))
             if found.any() and not is_own and torch.equal(found, now.to(found.dtype)):

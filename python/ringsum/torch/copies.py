@@ -7,7 +7,7 @@ import gc
 import weakref
 from collections.abc import Iterable
 from contextlib import suppress
-from itertools import accumulate, product
+from itertools import accumulate
 from typing import Any
 
 import torch
@@ -138,12 +138,12 @@ class Copies:
         if not (other.is_floating_point() and other.untyped_storage().nbytes()):
             return None
         forms = [other.detach(), *([other.detach().t()] if other.ndim == 2 else [])]
-        flat = (each.reshape(-1) for each in forms)
-        for values, (name, place, now) in product(flat, self._given.get(other.numel(), ())):
-            found = _sample(values[place])
-            is_own = torch.equal(found, self._own[name].to(found.dtype))
-            if found.any() and not is_own and torch.equal(found, now.to(found.dtype)):
-                return name
+        flat = [each.reshape(-1) for each in forms]
+        for name, place, now in self._given.get(other.numel(), ()):
+            for found in (_sample(values[place]) for values in flat):
+                is_own = torch.equal(found, self._own[name].to(found.dtype))
+                if found.any() and not is_own and torch.equal(found, now.to(found.dtype)):
+                    return name
         return None
 
 

@@ -12,11 +12,10 @@ from torch import nn
 WIDTH = 128
 
 
-ZEROED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for an update")
 WAYS = "no step", "cleared before the step", "lasts", "a part is trained"
 
 
-@pytest.mark.parametrize("way", [*WAYS, pytest.param("zeroed before the step", marks=ZEROED)])
+@pytest.mark.parametrize("way", [*WAYS, "zeroed before the step"])
 def test_a_spike_that_the_script_skips_does_not_come_back(job, wrap, way):  # noqa: F811
     spike = range(20, 23 if way == "lasts" else 21)
 
@@ -66,6 +65,29 @@ def test_what_an_optimizer_has_applied_is_not_written_off(job, wrap, case):  # n
         return model.ring.write_offs, model.last_step.flushed
 
     assert job.each(range(3), train) == [([], False)] * 3
+
+
+@pytest.mark.parametrize("case", ["in turn", "together", "no weight"])
+def test_a_gradient_that_was_zero_anyway_is_not_taken_for_a_discarded_one(job, wrap, case):  # noqa: F811
+    """As that of a critic whose loss is multiplied by 0 while the generator warms up."""
+
+    def train(rank):
+        parts, flushes = [nn.Linear(WIDTH, WIDTH) for _ in "gd"], 0
+        optimizers = [torch.optim.SGD(each.parameters(), 0.01) for each in parts]
+        model = wrap(nn.ModuleList(parts), optimizers, rank, 2, min_workers=2)
+        for step in model.steps(12):
+            losses = [each(torch.randn(8, WIDTH)).square().mean() for each in parts]
+            model.weigh(case != "no weight" or step % 2)
+            losses[1] *= case == "no weight"
+            (losses[step % 2] if case == "in turn" else sum(losses)).backward()
+            nn.utils.clip_grad_norm_(model.parameters(), 1)
+            for optimizer in optimizers:
+                optimizer.step()
+            model.zero_grad(set_to_none=case == "in turn")
+            flushes += model.last_step.flushed
+        return model.ring.write_offs, flushes
+
+    assert job.each(range(2), train) == [([], 0)] * 2
 
 
 def critics_errors(job, wrap, is_frozen):  # noqa: F811
@@ -149,8 +171,10 @@ def test_a_spike_that_a_numpy_script_skips_does_not_come_back(job):
 OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a block shares its noise")
 
 
-@pytest.mark.parametrize("bits", [pytest.param(None, marks=OPEN), 32])
-@pytest.mark.parametrize("kind", ["padding", "mask"])
+@pytest.mark.parametrize(
+    ("kind", "bits"),
+    [("padding", None), ("padding", 32), pytest.param("mask", None, marks=OPEN), ("mask", 32)],
+)
 def test_a_weight_whose_gradient_is_zero_on_all_stays(job, wrap, kind, bits):  # noqa: F811
     def train(rank):
         random = torch.Generator().manual_seed(rank)
@@ -169,3 +193,20 @@ def test_a_weight_whose_gradient_is_zero_on_all_stays(job, wrap, kind, bits):  #
     is_padding, places = kind == "padding", torch.arange(50 * 96).view(50, 96)
     fixed = places < 96 if is_padding else places % 2 == 0
     assert all(job.each(range(2), train))
+
+
+def test_a_padding_row_keeps_a_gradient_that_one_worker_has_for_it(job, wrap):  # noqa: F811
+    """As through an output layer that is tied to the table."""
+
+    def train(rank):
+        module, means = nn.Embedding(50, 96, padding_idx=3), []
+        model = wrap(module, torch.optim.SGD(module.parameters(), 0), rank, 2, min_workers=2)
+        for step in model.steps(4):
+            loss = model(torch.arange(50)).square().sum()
+            (loss + (rank == step % 2 == 1) * 8 * module.weight[3].sum()).backward()
+            means.append(module.weight.grad[3].mean().item())
+            module.weight.grad = None
+        return means
+
+    first, second = job.each(range(2), train)
+    assert first == second and first[::2] == [0, 0] and first[1::2] == pytest.approx([4, 4], abs=1)

@@ -137,12 +137,13 @@ class Copies:
         # FSDP keeps its unsharded parameters, and frees their memory.
         if not (other.is_floating_point() and other.untyped_storage().nbytes()):
             return None
-        values = other.detach().reshape(-1)
-        for name, place, now in self._given.get(len(values), ()):
-            found = _sample(values[place])
-            is_own = torch.equal(found, self._own[name].to(found.dtype))
-            if found.any() and not is_own and torch.equal(found, now.to(found.dtype)):
-                return name
+        forms = [other.detach(), *([other.detach().t()] if other.ndim == 2 else [])]
+        flat = [each.reshape(-1) for each in forms]
+        for name, place, now in self._given.get(other.numel(), ()):
+            for found in (_sample(values[place]) for values in flat):
+                is_own = torch.equal(found, self._own[name].to(found.dtype))
+                if found.any() and not is_own and torch.equal(found, now.to(found.dtype)):
+                    return name
         return None
 
 

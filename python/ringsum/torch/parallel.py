@@ -157,7 +157,7 @@ class DataParallel(nn.Module):
         self._on_refusal: Callable[[BadInput], None] | None = None
         """It is told of a refusal here instead, where it may make a collective."""
         self._repeats = Repeats(self._summed)
-        self._carrying = Carrying(self._summed, self._progress)
+        self._carrying = Carrying(module, self._summed, self._progress)
         self._refusal: str | None = None
         """Why a Loader's batch may be looked at, and not trained on."""
         self._is_idle = False
@@ -366,17 +366,18 @@ class DataParallel(nn.Module):
         self._signals.release()
         if self._replica.is_dry_run:
             return False
+        self._carrying.watch()
         self._carrying.keep()
         self._before_pass()
         if self._missed is None:
             self._exchange.next_missed()
         if (outcome := self._missed) is not None:
+            if self._carrying.is_unsettled and _has_no_gradient(outcome):
+                return False  # Only the script's own pass shows whether it clears `.grad` first.
             self._exchange.abandon()
             self._load_again()
             self._deliver(outcome, self._replica.fingerprint())
             self._is_idle = self._listener is not None  # Until the Loader gives the next batch.
-        else:
-            self._carrying.look_again()
         return outcome is not None
 
     def close(self) -> None:
@@ -625,6 +626,7 @@ class DataParallel(nn.Module):
     @torch.compiler.disable
     def _on_gradient(self, leaf: Tensor) -> None:
         only_accumulates = not (self._forward_syncs and self.require_backward_grad_sync)
+        self._carrying.note_gradient()
         self._repeats.note_gradient(leaf, only_accumulates)
         self._discards.note_gradient(leaf, self.ring)
         if only_accumulates:
@@ -736,6 +738,7 @@ class DataParallel(nn.Module):
         self._has_jumped |= self._is_stale and self._replica.started
         gradients: dict[Tensor, Tensor] = {}
         carried: dict[Tensor, Tensor] = {}
+        carriers: list[Optimizer] = []
         scaler = self._replica.scaler
         if isinstance(outcome, Step):
             try:
@@ -754,8 +757,9 @@ class DataParallel(nn.Module):
                 )
             self._start.check(self.ring.name, outcome)
             self._start.check_absent(self.ring, self.collectives, outcome)
-            if is_void(outcome) or not outcome.sums["(weight)"][0]:
+            if _has_no_gradient(outcome):
                 carried = self._carrying.gradients()
+                carriers = self._carriers_of(carried)
             gradients = self._exchange.averages(outcome, self._replica.loss_scale()) | carried
         elif scaler is not None:
             note_overflow(self.ring.name, outcome, scaler)
@@ -772,13 +776,11 @@ class DataParallel(nn.Module):
         if self._listener is not None and self._progress.in_loop and not is_told_later:
             self._listener(outcome)
         self.last_step = _without(outcome, self._announced) if isinstance(outcome, Step) else None
-        self._guard.note_step(
-            self.last_step is not None and not (self.last_step.members or carried)
-        )
+        self._guard.note_step(self.last_step is not None and not self.last_step.members, carriers)
         if isinstance(outcome, Step):
             self._note_own_files(outcome)
             is_training = self._progress.first_step is None and not self._guard.is_empty
-            self._discards.note_step(outcome.number, gradients if is_training else ())
+            self._discards.note_step(outcome.number, gradients if is_training else {})
             if self.ring.name not in (*outcome.members, *outcome.skipped):
                 self._note_eviction()
         self._uses.forget()
@@ -798,6 +800,14 @@ class DataParallel(nn.Module):
             raise BadInput(*outcome.args)  # The ring keeps its own, which must get no traceback.
         self._guard.objection = outcome if isinstance(outcome, BadInput) else None
 
+    def _carriers_of(self, carried: dict[Tensor, Tensor]) -> list[Optimizer]:
+        """The optimizers that have some of it to apply, in any of this worker's processes."""
+
+        def has_none(optimizer: Optimizer) -> bool:
+            return not any(p in carried for each in optimizer.param_groups for p in each["params"])
+
+        return [x for x in self._replica.optimizers if not self._replica.on_all(has_none(x))]
+
     def _leads(self) -> bool:
         return self.collectives.is_leader
 
@@ -811,6 +821,10 @@ class DataParallel(nn.Module):
         self.ring._reload()
         self._refetched_at = self._progress.step
         self._finish()
+
+
+def _has_no_gradient(outcome: Outcome) -> bool:
+    return isinstance(outcome, Step) and (is_void(outcome) or not outcome.sums["(weight)"][0])
 
 
 def _own_up(model: "weakref.ref[DataParallel]") -> None:

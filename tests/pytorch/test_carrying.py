@@ -1,0 +1,50 @@
+"""A step with no gradient leaves in `.grad` what the script has carried over, and nothing else."""
+
+import pytest
+import torch
+from test_replicas import wrap  # noqa: F401
+from torch import nn
+
+LEFT = {"replay": 1, "autograd.grad": 1, "halved": 0.5, "cleared": 0, "cleared between": 0}
+MIXED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pass has added to it")
+
+
+@pytest.mark.parametrize("habit", [*LEFT, pytest.param("halved between", marks=MIXED)])
+def test_an_empty_step_of_two_passes_leaves_what_the_script_has_carried(job, wrap, habit):  # noqa: F811
+    def train(rank):
+        module = nn.Linear(1, 1, bias=False)
+        model = wrap(module, torch.optim.SGD(module.parameters()), rank, 2, bits=32, min_workers=2)
+        model(torch.ones(1)).backward()
+        model.weigh(0)
+        with model.no_sync():
+            loss = model(torch.full([1], 5.0 + rank))
+            torch.autograd.grad(loss, module.weight, retain_graph=True)
+            module.weight.grad *= {"halved": 0.5, "cleared": 0}.get(habit, 1)
+            loss.backward()
+        assert not (habit == "replay" and model.replay())
+        if habit == "cleared between":
+            model.zero_grad()
+        elif habit == "halved between":
+            module.weight.grad *= 0.5
+        model(torch.ones(1)).backward()
+        return module.weight.grad.item()
+
+    assert job.each(range(2), train) == [LEFT.get(habit, 0.5)] * 2
+
+
+def test_a_step_with_no_member_holds_back_only_an_optimizer_that_has_carried_nothing(job, wrap):  # noqa: F811
+    def train(rank):
+        parts = nn.Sequential(*(nn.Linear(1, 1, bias=False) for _ in "ab"))
+        slow, fast = (torch.optim.Adam(each.parameters()) for each in parts)
+        model = wrap(parts, [slow, fast], rank, 2, bits=32, min_workers=2)
+        model(torch.ones(1)).backward()
+        fast.step()
+        before = [each.weight.item() for each in parts]
+        model._is_idle = True
+        model(torch.ones(1)).backward()
+        assert not model.last_step.members
+        slow.step()
+        fast.step()
+        return [each.weight.item() != was for each, was in zip(parts, before, strict=True)]
+
+    assert job.each(range(2), train) == [[True, False]] * 2

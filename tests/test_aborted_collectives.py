@@ -173,18 +173,19 @@ def test_a_large_call_that_is_interrupted_at_its_last_piece_can_be_made_again(jo
     assert [np.array_equal(own, each) for each in both[1].gather(own).values()] == [True, True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may never see its step raise")
-def test_a_sum_in_the_handler_of_an_aborted_step_has_every_callers_part(job, caplog):
-    def late():
+def test_a_sum_and_a_save_in_the_handler_of_an_aborted_step_wait_for_all(job, caplog, tmp_path):
+    def train(rank):
+        if rank:
+            until(lambda: "w0: step 1 cannot go on" in caplog.text)
         with pytest.raises(ringsum.StepAborted):
-            rings[1].allreduce(gradient(SHAPES, 1))
-        return second.sum(10)
+            rings[rank].allreduce(gradient(SHAPES, rank))
+        total = groups[rank].sum(10**rank)
+        groups[rank].save(lambda to: np.save(to, total), tmp_path / "last.npy")
+        return total
 
-    job.step(rings := job.found(3, min_workers=3))
-    first, second = map(ringsum.Collectives, rings[:2])
-    crash(rings[2])
-    theirs = job.start(late)
-    until(lambda: "w1: step 1 cannot go on" in caplog.text)
-    sums = first.sum(1), theirs.result()
-    job.each(rings[:2], crash)
-    assert sums == (11, 11)
+    job.step(rings := job.found(4, min_workers=4))
+    groups = [*map(ringsum.Collectives, rings)]
+    crash(rings[3])
+    totals = job.each(range(3), train)
+    job.each(rings[:3], crash)
+    assert totals == [111] * 3 and np.load(tmp_path / "last.npy") == 111

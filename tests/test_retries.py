@@ -5,6 +5,7 @@ import contextlib
 import numpy as np
 import pytest
 import ringsum
+from ringsum import retries
 from ringsum.state import Access
 from support import Interrupt
 from test_saving import file_of, start
@@ -124,6 +125,146 @@ def test_a_max_that_is_repeated_has_the_part_of_a_worker_that_saw_no_abort(job):
     assert maxima_around_an_abort(job, lambda rank, _: 5 * rank) == [5, 5]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a flag to stop")
-def test_a_max_that_is_repeated_with_a_larger_value_is_the_same_on_all(job):
-    assert len({*maxima_around_an_abort(job, lambda _, turn: turn)}) == 1
+def test_a_max_is_not_repeated_with_a_larger_value_once_another_has_gone_on(job):
+    rings, groups = start(job, 2, straggler_wait=float("inf"))
+    Aborting(rings[0])
+
+    def train(rank):
+        for turn in range(2):
+            groups[rank].max(turn)
+            with contextlib.suppress(ringsum.StepAborted):
+                return rings[rank].allreduce(gradient(rings[rank].shapes, rank))
+
+    theirs = job.start(train, 1)
+    with pytest.raises(ringsum.CallMismatch, match="w1 went on to the step"):
+        train(0)
+    rings[0].allreduce(gradient(rings[0].shapes, 0))
+    theirs.result()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="w2 may be dead, and this a flag")
+def test_a_max_that_is_repeated_with_a_larger_value_is_the_same_as_on_an_absent_worker(job):
+    rings, groups = start(job)
+
+    def train(rank):
+        for turn in range(2):
+            largest = int(groups[rank].max(turn))
+            if rank == 2:
+                crash(rings[2])
+                break
+            Aborting(rings[rank])
+            with pytest.raises(ringsum.StepAborted):
+                rings[rank].allreduce(gradient(rings[rank].shapes, rank))
+        return largest
+
+    assert len({*job.each(range(3), train)}) == 1
+
+
+def go_back_after_an_abort(job, call):
+    """Only w0 sees the step raise."""
+    rings, groups = start(job, straggler_wait=float("inf"))
+    Aborting(rings[0])
+
+    def train(rank):
+        while True:
+            answer = call(groups[rank])
+            with contextlib.suppress(ringsum.StepAborted):
+                rings[rank].allreduce(gradient(rings[rank].shapes, rank))
+                return answer
+
+    theirs = [job.start(train, rank) for rank in (1, 2)]
+    try:
+        return [train(0), *(each.result() for each in theirs)]
+    except ringsum.CallMismatch:
+        rings[0].allreduce(gradient(rings[0].shapes, 0))
+        [each.result() for each in theirs]
+        raise
+
+
+def test_a_max_and_a_barrier_can_be_repeated_though_most_have_gone_on(job):
+    answers = go_back_after_an_abort(job, lambda it: (it.max(int(it.name[1])), it.barrier()))
+    assert answers == [(2, ("w0", "w1", "w2"))] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=ringsum.CallMismatch, reason="a save is made anew")
+def test_a_save_can_be_repeated_though_most_have_gone_on(job, tmp_path):
+    go_back_after_an_abort(job, lambda it: it.save(file_of("new"), tmp_path / "last"))
+
+
+def test_a_sum_whose_answer_was_not_kept_is_not_made_anew(job, monkeypatch):
+    monkeypatch.setattr(retries, "_KEPT_BYTES", 1000)
+    (ring,), (group,) = start(job, 1)
+    totals = []
+    with pytest.raises(ringsum.CallMismatch, match="not kept"):
+        for _ in range(2):
+            totals.append(group.sum(1))
+            group.sum(np.zeros(1000))
+            Aborting(ring)
+            with pytest.raises(ringsum.StepAborted):
+                ring.allreduce(gradient(ring.shapes, 0))
+    assert totals == [1, 1]
+
+
+class Interrupting(Aborting):
+    """Its next step commits, and a signal's exception then ends the call."""
+
+    def allreduce(self, arrays):
+        self._ring._core = self._core
+        self._core.allreduce(arrays)
+        raise Interrupt
+
+
+@pytest.mark.parametrize("verb", ["mean", "max"])
+def test_a_loop_that_goes_back_after_an_interrupted_step_stays_out_of_the_next(job, verb):
+    rings, groups = start(job, 2, straggler_wait=float("inf"))
+    Interrupting(rings[0])
+
+    def train(rank):
+        used = []
+        while len(used) < 2:
+            groups[rank].begin_step()
+            answer = getattr(groups[rank], verb)(10.0 * len(used))
+            with contextlib.suppress(Interrupt):
+                rings[rank].allreduce(gradient(rings[rank].shapes, rank))
+                used.append(answer)
+        return used
+
+    assert job.each(range(2), train) == [[0, 10]] * 2
+
+
+def test_after_an_interrupted_step_only_a_save_that_came_before_it_is_refused(job, tmp_path):
+    (ring,), (group,) = start(job, 1)
+    Interrupting(ring)
+    with pytest.raises(ringsum.OutcomeUnknown, match="went back to a save"):
+        for _ in range(2):
+            group.save(file_of("top"), tmp_path / "last")
+            with contextlib.suppress(Interrupt):
+                ring.allreduce(gradient(ring.shapes, 0))
+    group.save(file_of("handler"), tmp_path / "last")
+    assert (tmp_path / "last").read_text() == "handler"
+
+
+def test_a_restart_whose_first_step_aborts_is_given_the_same_sum(job):
+    def train(ring):
+        group, totals = ringsum.Collectives(ring), []
+        while not totals:
+            group.begin_step()
+            total = group.sum(1)
+            with contextlib.suppress(ringsum.StepAborted):
+                ring.allreduce({})
+                totals.append(total)
+        return totals
+
+    def restart():
+        ring = job.join("w1", {}, state=[np.zeros(1, "f")], **settings)
+        Aborting(ring)
+        return train(ring)
+
+    settings = {"workers": 2, "min_workers": 2}
+    rings = job.each(
+        ["w0", "w1"], lambda it: job.join(it, {}, state=[np.zeros(1, "f")], **settings)
+    )
+    job.each(rings, lambda ring: ring.allreduce({}))
+    crash(rings[1])
+    theirs = job.start(train, rings[0])
+    assert restart() == theirs.result()

@@ -25,6 +25,7 @@ from ringsum.errors import (
     CallMismatch,
     CollectiveTimeout,
     Error,
+    OutcomeUnknown,
     SaveFailed,
     TooFarBehind,
     Unfinished,
@@ -32,7 +33,7 @@ from ringsum.errors import (
 )
 from ringsum.exchanges import Answer, Call, Wait, by_number, some_of
 from ringsum.keeping import keeper
-from ringsum.retries import Turn
+from ringsum.retries import Parts, Turn
 from ringsum.ring import Ring
 from ringsum.saving import PathLike, Saved
 from ringsum.set_up import BARRIER, SetUp
@@ -423,6 +424,12 @@ class Collectives:
         Raises:
             SaveFailed: On every worker, if `write` or the disk failed. Nothing has been removed.
         """
+        site = sites.site(sites.lines(sites.stack()))
+        call, ended = (site, "save"), self._ended_turn()
+        if ended and ended.has_made(call):
+            raise self._went_back("save")
+        if not ended and (current := self._current_turn()) and not current.has_made(call):
+            current.keep(call, b"", {})
         self._saved_in = self._place.round
         self._place = replace(self._place, holders=frozenset(), recounts=())
         if is_result:
@@ -435,7 +442,6 @@ class Collectives:
                 self._result_in = self._result_in if saved.writer else None
 
         self._set_up.note_saves([] if merge else [os.fspath(path)])
-        site = sites.site(sites.lines(sites.stack()))
         turn = self._save_turns[site] = self._save_turns.get(site, 0) + 1
         with self._may_be_an_earlier_turns():
             saved = saving.save(self, write, path, remove, merge, is_doubtful, turn, on_saved)
@@ -528,15 +534,25 @@ class Collectives:
         """The contributions by name. A caller whose `kind` is not that of most others raises."""
         timeout = self.timeout if timeout is None else timeout
         wait = Wait(not self._is_over_present, timeout, self.quorum_timeout)
-        if turn := self._turn_of(kind):
+        ended, earlier = self._ended_turn(), None
+        if turn := ended or self._current_turn():
             call = sites.site(sites.lines(sites.stack())), kind
-            # A max is asked anew, or a job whose steps abort could never agree to stop.
-            parts = None if kind.startswith("max ") else turn.again(self.name, call, data)
-            if parts is not None:
-                self.members = tuple(parts)
-                return parts
+            if ended and not ended.has_made(call):
+                turn = None
+            elif not ended and kind == BARRIER:
+                earlier = turn.earlier(call)
+            else:
+                turn.check_kept(self.name, call)
+                # A max is asked anew, or a job whose steps abort could never agree to stop.
+                if not ended and kind.startswith("max "):
+                    earlier = turn.earlier(call)
+                elif (parts := turn.again(self.name, call, data)) is not None:
+                    self.members = tuple(parts)
+                    return parts
+                elif ended:
+                    raise self._went_back(kind)
         self._note_values(data, kind)
-        answer = self._call(data, kind, wait.for_behind, timeout)
+        answer = self._call(data, kind, wait.for_behind, timeout, earlier=earlier)
         if not self._is_recalling():
             self._log_missing(answer, wait)
         if wait.for_behind and (late := answer.that_are("late", "behind")):
@@ -558,8 +574,8 @@ class Collectives:
                 "its sums, and validate again",
                 lost,
             )
-        if turn and (earlier := turn.earlier(call)):
-            # A worker that saw no step raise has made only the first max, and its part stands.
+        if earlier:
+            # A worker that saw no step raise has made only the first call, and its part stands.
             parts = earlier | answer.parts
             self.members = tuple(sorted(parts, key=by_number))
             return {name: parts[name] for name in self.members}
@@ -567,14 +583,32 @@ class Collectives:
             turn.keep(call, data, answer.parts)
         return answer.parts
 
-    def _turn_of(self, kind: str) -> Turn | None:
+    def _current_turn(self) -> Turn | None:
         place, ring = self._locate(), self._set_up.ring
-        if self._is_pinned or not isinstance(ring, Ring) or place.is_copy or ring._is_in_call:
+        if self._is_pinned or not isinstance(ring, Ring) or ring._is_in_call:
+            return None
+        if place.is_copy and place.since_top is None:
             return None
         if self._turn is None or self._turn.round != place.round:
             self._turn = Turn(place.round)
         self._turn.note_tries(ring._tries)
-        return None if kind == BARRIER else self._turn
+        return self._turn
+
+    def _ended_turn(self) -> Turn | None:
+        """The turn whose step has ended in an interrupted call, and has yet to reach the script."""
+        place, ring, turn = self._locate(), self._set_up.ring, self._turn
+        if turn is None or self._is_pinned or not isinstance(ring, Ring) or ring._is_in_call:
+            return None
+        if ring._core.unclaimed is None or place.is_copy or turn.round + 1 != place.round:
+            return None
+        turn.note_tries(ring._tries)
+        return turn
+
+    def _went_back(self, kind: str) -> OutcomeUnknown:
+        return OutcomeUnknown(
+            f"{self.name} went back to a {kind} from before a step that has ended. Make the "
+            "interrupted call again first, or apply the steps of catch_up()"
+        )
 
     def _note_values(self, data: bytes, kind: str) -> None:
         """The first contribution in a place stands, even if an exception then ends its call."""
@@ -609,6 +643,7 @@ class Collectives:
         for_behind: bool,
         timeout: float,
         give_up_after: float | None = None,
+        earlier: Parts | None = None,
     ) -> Answer:
         if self._astray is not None:
             raise CallMismatch(f"{self._astray}, so its {kind} is none of the others'. Restart it")
@@ -624,7 +659,15 @@ class Collectives:
         if _is_premature(answer) and not for_behind and give_up_after is None:
             self._place = replace(self._place, since_top=since_top)
             answer = self._ask(ring, kind, site, data, wait._replace(for_behind=True))
-        if not (_is_premature(answer) and give_up_after):  # One that polls asks again itself.
+        passed = [name for name in answer.that_are("passed") if name in (earlier or ())]
+        if earlier and passed and (answer.kind == kind or not answer.parts):
+            if not answer.parts.items() <= earlier.items():
+                raise CallMismatch(
+                    f"{self.name} called a {kind} again and the values have changed, but "
+                    f"{some_of(passed)} went on to the step with the first answer. If a step "
+                    "raised, call that again, and not the collectives before it"
+                )
+        elif not (_is_premature(answer) and give_up_after):  # One that polls asks again itself.
             self._check_kind(kind, answer, wait)
         if self._set_up.has_top or (self._set_up.has_ended and not self._is_pinned):
             self._set_up.note_call(kind, site, answer)

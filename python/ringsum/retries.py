@@ -22,21 +22,39 @@ class Turn:
         self._made: dict[Call, list[tuple[bytes, Parts]]] = {}
         self._due: dict[Call, list[tuple[bytes, Parts]]] = {}
         """Those that came before the last try, and have not been repeated since."""
+        self._unkept: set[Call] = set()
+        """Those for whose answer there was no room."""
+        self._unkept_due: set[Call] = set()
 
     def note_tries(self, tries: int) -> None:
         """The ring's count of attempts at a step."""
         if tries != self._tries:
             self._tries, self._due = tries, {call: [*each] for call, each in self._made.items()}
+            self._unkept_due = set(self._unkept)
+
+    def has_made(self, call: Call) -> bool:
+        return call in self._made or call in self._unkept
 
     def keep(self, call: Call, own: bytes, parts: Parts) -> None:
-        self._room -= sum(64 + len(part) for part in parts.values())
-        if self._room >= 0:
+        size = sum(64 + len(part) for part in parts.values())
+        if size > self._room or call in self._unkept:
+            self._unkept.add(call)
+        else:
+            self._room -= size
             self._made.setdefault(call, []).append((hashlib.sha256(own).digest(), dict(parts)))
 
     def earlier(self, call: Call) -> Parts | None:
         """The first answer, whatever values the call has now."""
         due = self._due.get(call)
         return due.pop(0)[1] if due else None
+
+    def check_kept(self, name: str, call: Call) -> None:
+        if call in self._unkept_due and not self._due.get(call):
+            raise CallMismatch(
+                f"{name} called a {call[1]} again, which other workers may not, and over "
+                f"{_KEPT_BYTES >> 20} MB of answers are not kept. If a step raised, call that "
+                "again, and not the collectives before it"
+            )
 
     def again(self, name: str, call: Call, own: bytes) -> Parts | None:
         if not (due := self._due.get(call)):

@@ -265,7 +265,7 @@ impl Ring {
         timeout: f64,
     ) -> PyResult<RawAnswer> {
         let key = index.map_or(Key::last_of(round), |index| Key { round, index });
-        let wait = Wait { for_behind, timeout: seconds(timeout)? };
+        let wait = Wait::new(for_behind, seconds(timeout)?);
         let all =
             self.callbacks.block(py, |caller| self.ring.gather(key, bytes.into(), wait, caller))?;
         let (mut given, mut missing) = RawAnswer::default();

@@ -292,7 +292,7 @@ impl World {
             && !process.is_stalled
             && self.rng.percent(50)
         {
-            let wait = Wait { for_behind: self.rng.percent(50), timeout: NEVER };
+            let wait = Wait::new(self.rng.percent(50), NEVER);
             let (wait, _) = *self.calls.entry(key).or_insert((wait, now));
             process.machine.contribute(key, vec![index as u8, key.index as u8], wait, now);
             process.has_called = true;

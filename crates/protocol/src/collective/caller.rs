@@ -39,6 +39,8 @@ pub struct Place {
 
 pub(super) struct Caller {
     pub place: Place,
+    /// The last round whose step was refused.
+    pub aborted_in: Option<u64>,
     /// It contributes to no collective of an earlier round.
     first_round: u64,
     is_level: bool,
@@ -49,6 +51,7 @@ impl Caller {
     pub fn new(round: u64, is_founder: bool) -> Self {
         Self {
             place: Place { round, copied_at: (!is_founder).then_some(round), leader: None },
+            aborted_in: None,
             first_round: if is_founder { round } else { u64::MAX },
             is_level: is_founder,
             last_call: None,

@@ -64,6 +64,14 @@ pub struct Wait {
     /// For a worker that was skipped or evicted too, while it is heard from and can replay.
     pub for_behind: bool,
     pub timeout: Duration,
+    /// The caller's step of this round has been refused. [`Collectives::contribute`] sets it.
+    pub follows_abort: bool,
+}
+
+impl Wait {
+    pub fn new(for_behind: bool, timeout: Duration) -> Self {
+        Self { for_behind, timeout, follows_abort: false }
+    }
 }
 
 /// Why a worker has made no contribution.
@@ -214,6 +222,11 @@ impl Collectives {
         self.caller.note_copied(round);
     }
 
+    /// The caller's step has been refused, and it is still before the same round.
+    pub fn note_aborted(&mut self) {
+        self.caller.aborted_in = Some(self.caller.place.round);
+    }
+
     pub fn place(&self) -> &Place {
         &self.caller.place
     }
@@ -225,6 +238,7 @@ impl Collectives {
         if last.is_some_and(Answer::is_deserted) {
             self.caller.stop_listening(key.round);
         }
+        let wait = Wait { follows_abort: self.caller.aborted_in == Some(key.round), ..wait };
         let may_count = self.caller.note_call(key);
         let bytes = may_count.then(|| Arc::new(bytes.into())).ok_or(Absence::Gone);
         let own = Contribution { worker: self.me.name.clone(), bytes };
@@ -429,7 +443,7 @@ impl Collectives {
         now: Duration,
     ) -> Option<Result<Offer, String>> {
         let instance = self.undecided.get(&key)?;
-        let Wait { for_behind, timeout } = instance.wait;
+        let Wait { for_behind, timeout, follows_abort } = instance.wait;
         let timeout = if for_behind { timeout } else { timeout.min(self.limits.step_timeout) };
         let is_over = now >= instance.opened.saturating_add(timeout);
 
@@ -437,6 +451,14 @@ impl Collectives {
             return Some(Err(self.me.name.clone()));
         }
 
+        // A short ring refuses each caller's step in its own time, so ours may yet make this call.
+        let is_refused = follows_abort && self.view.is_short();
+        let progress = match progress {
+            Progress::Awaiting(round) if is_refused && round == key.round => {
+                Progress::HandingIn(round)
+            }
+            _ => progress,
+        };
         let absent = |why| Contribution::absent(&self.me, why);
         let mut parts = vec![match (&instance.own, self.caller.standing(key, progress)) {
             (Some(own), _) => own.clone(),

@@ -239,6 +239,10 @@ impl Call {
                 worker.delivery.untold = self.has_loaded.then_some(self.round);
                 worker.interrupt(now);
             }
+            (Goal::Finish, Some(Error::StepAborted(_))) => {
+                worker.courier.machine.note_aborted();
+                worker.withdraw(now);
+            }
             (Goal::Finish, _) => worker.withdraw(now),
             (Goal::Leave { .. }, Some(error)) if holds_residual => {
                 let why = format!("it left with no flush: {error}");

@@ -46,7 +46,7 @@ impl Process {
             return false;
         }
         // No trainer hangs for good meanwhile, so a wait that only a timeout ends is a failure.
-        let wait = Wait { for_behind: key.round.is_multiple_of(2), timeout: NEVER };
+        let wait = Wait::new(key.round.is_multiple_of(2), NEVER);
         let (bytes, now) = (self.id().0.to_le_bytes().to_vec(), env.now());
         self.note(env, format_args!("makes a collective before round {}", key.round));
         self.worker.collectives_mut().contribute(key, bytes, wait, now);

@@ -30,7 +30,14 @@ The stop by `broadcast` or `sum` stays refused. To make those anew would bring b
 **The repeated `max` is fixed, if its values are the same.** One worker went back to the top while the other was in the step, and they trained with 0 and 5. The first answer's parts now stand for workers that the
 new one lacks: `test_a_max_that_is_repeated_has_the_part_of_a_worker_that_saw_no_abort`. A `max` now costs the walks of the stack and the digest that a sum does.
 
-**Given up: a `max` that has grown, and a new call in the handler.** The worker that is in the step keeps the first `max` (`test_a_max_that_is_repeated_with_a_larger_value_is_the_same_on_all`).
-With real aborts half a second apart, a handler's sum of 1 and 10 was 1 on both, with a warning (`test_a_sum_in_the_handler_of_an_aborted_step_has_every_callers_part`).
-The attempt raised `WorkerMissing` whenever a call lacks a worker that is in the step. It ended the loop that only repeats its `max`, and by the same line it would end one that agrees to stop and save.
-A flag to stop and a length to pad to are the same call, and only one may go on without that worker. Nor can the call wait for it: it may never see the step raise, and then makes no call.
+The tester of the core showed the same with real faults: two of four froze, and the weights were -1.1 against -0.8 at exit 0. That script is now right, with a freeze and with a restart.
+
+**Over 16 MB of answers were made anew**, with the same silent result. A repeat of one that was not kept now raises `CallMismatch`, also where all went back: `test_a_sum_whose_answer_was_not_kept_is_not_made_anew`.
+
+**A restart kept no answers in the round of its copy**, so it raised `CallMismatch` if its first step aborted. It now keeps those from the top of its loop on: `test_a_restart_whose_first_step_aborts_is_given_the_same_sum`.
+
+**A `max` whose values have changed raises if a worker has gone on to the step with the first answer**: `test_a_max_is_not_repeated_with_a_larger_value_once_another_has_gone_on`.
+That is rare now that [the call waits for a step that is about to raise](no-save-after-an-aborted-step.md). An earlier attempt, without that wait, raised whenever a call lacked such a worker, and ended the loop that only repeats its `max`.
+
+**Given up: a `max` that has changed while a worker is frozen or down** (`test_a_max_that_is_repeated_with_a_larger_value_is_the_same_as_on_an_absent_worker`). That worker keeps the first answer.
+Two scripts look the same. In one the `max` is a flag to stop, the missing worker is dead, and the call must return so that the rest can save. In the other it is a scale, the worker will wake, and the call must raise.

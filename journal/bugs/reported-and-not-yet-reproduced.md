@@ -18,7 +18,6 @@ Leads of the testers, from reading. None has been run:
 
 - A lone tool in a worker's environment waits and raises at a deletion if the store has lost word of the starts.
 - A restart that lags has no vote on a save's `remove`, but counts among the voters, so a job of two removes nothing then.
-- A loop that is retried with over 16 MB of answers makes the rest of its calls anew.
 
 Seen by testers, and not traced:
 

@@ -601,7 +601,7 @@ class Collectives:
             return None
         if ring._core.unclaimed is None or place.is_copy or turn.round + 1 != place.round:
             return None
-        turn.note_tries(ring._tries)
+        turn.note_tries(ring._tries, has_ended=True)
         return turn
 
     def _went_back(self, kind: str) -> OutcomeUnknown:

@@ -17,7 +17,7 @@ Parts = dict[str, bytes]
 class Turn:
     def __init__(self, round: int) -> None:
         self.round = round
-        self._tries: int | None = None
+        self._tries: tuple[int, bool] | None = None
         self._room = _KEPT_BYTES
         self._made: dict[Call, list[tuple[bytes, Parts]]] = {}
         self._due: dict[Call, list[tuple[bytes, Parts]]] = {}
@@ -26,10 +26,11 @@ class Turn:
         """Those for whose answer there was no room."""
         self._unkept_due: set[Call] = set()
 
-    def note_tries(self, tries: int) -> None:
-        """The ring's count of attempts at a step."""
-        if tries != self._tries:
-            self._tries, self._due = tries, {call: [*each] for call, each in self._made.items()}
+    def note_tries(self, tries: int, *, has_ended: bool = False) -> None:
+        """The ring's count of attempts at a step. That may also end in a `catch_up`."""
+        if (tries, has_ended) != self._tries:
+            self._tries = tries, has_ended
+            self._due = {call: [*each] for call, each in self._made.items()}
             self._unkept_due = set(self._unkept)
 
     def has_made(self, call: Call) -> bool:

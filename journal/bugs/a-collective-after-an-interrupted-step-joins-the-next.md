@@ -1,0 +1,14 @@
+# A collective after an interrupted step went into the next step's call
+
+**Fixed.** The tester of the core found it, with a random load.
+
+**How it showed.** A signal ended `allreduce` just as its step committed, and the loop went back to a `mean` at its top. That worker's value of step t was averaged with the others' of step t + 1. All had a wrong mean, and the weights differed at exit 0.
+
+**Cause.** The place of a collective followed the ring, which had moved on, though the script had yet to be given the step.
+
+**Fix.** While a step is unclaimed, a call that was made before it is a repeat, and gets its first answer. With other values it raises `CallMismatch`. A save that the loop goes back to raises `OutcomeUnknown`, as does a loop that goes back a second time.
+A call from other lines still belongs after the step, so a save in the handler of Ctrl-C meets those of the workers whose step had returned.
+
+**Test.** `test_a_loop_that_goes_back_after_an_interrupted_step_stays_out_of_the_next` and `test_after_an_interrupted_step_only_a_save_that_came_before_it_is_refused`. The tester's script had no wrong mean in 10 interrupts.
+
+**Cost.** A loop whose handler sets a flag, and goes back to a `max` of it, raises if the step had committed. It must make the interrupted call again first, as `docs/interface.md` says.

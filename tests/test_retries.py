@@ -125,21 +125,8 @@ def test_a_max_that_is_repeated_has_the_part_of_a_worker_that_saw_no_abort(job):
     assert maxima_around_an_abort(job, lambda rank, _: 5 * rank) == [5, 5]
 
 
-def test_a_max_is_not_repeated_with_a_larger_value_once_another_has_gone_on(job):
-    rings, groups = start(job, 2, straggler_wait=float("inf"))
-    Aborting(rings[0])
-
-    def train(rank):
-        for turn in range(2):
-            groups[rank].max(turn)
-            with contextlib.suppress(ringsum.StepAborted):
-                return rings[rank].allreduce(gradient(rings[rank].shapes, rank))
-
-    theirs = job.start(train, 1)
-    with pytest.raises(ringsum.CallMismatch, match="w1 went on to the step"):
-        train(0)
-    rings[0].allreduce(gradient(rings[0].shapes, 0))
-    theirs.result()
+def test_a_max_that_is_repeated_with_a_larger_value_is_the_same_on_all(job):
+    assert len({*maxima_around_an_abort(job, lambda _, turn: turn)}) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="w2 may be dead, and this a flag")
@@ -230,6 +217,23 @@ def test_a_loop_that_goes_back_after_an_interrupted_step_stays_out_of_the_next(j
         return used
 
     assert job.each(range(2), train) == [[0, 10]] * 2
+
+
+def test_a_flag_that_is_set_as_a_step_commits_stops_all_after_that_step(job):
+    rings, groups = start(job, 2, straggler_wait=float("inf"))
+    Interrupting(rings[0])
+
+    def train(rank):
+        steps, stops = 0, False
+        while not groups[rank].max(stops):
+            try:
+                rings[rank].allreduce(gradient(rings[rank].shapes, rank))
+                steps += 1
+            except Interrupt:
+                stops = True
+        return steps
+
+    assert job.each(range(2), train) == [1, 1]
 
 
 def test_after_an_interrupted_step_only_a_save_that_came_before_it_is_refused(job, tmp_path):

@@ -6,9 +6,9 @@
 
 **Cause.** The place of a collective followed the ring, which had moved on, though the script had yet to be given the step.
 
-**Fix.** While a step is unclaimed, a call that was made before it is a repeat, and gets its first answer. With other values it raises `CallMismatch`. A save that the loop goes back to raises `OutcomeUnknown`, as does a loop that goes back a second time.
+**Fix.** While a step is unclaimed, a call that was made before it is a repeat, and gets its first answer. With other values it raises `CallMismatch`, but for a `max`. A save that the loop goes back to raises `OutcomeUnknown`, as does a loop that goes back a second time.
 A call from other lines still belongs after the step, so a save in the handler of Ctrl-C meets those of the workers whose step had returned.
 
 **Test.** `test_a_loop_that_goes_back_after_an_interrupted_step_stays_out_of_the_next` and `test_after_an_interrupted_step_only_a_save_that_came_before_it_is_refused`. The tester's script had no wrong mean in 10 interrupts.
 
-**Cost.** A loop whose handler sets a flag, and goes back to a `max` of it, raises if the step had committed. It must make the interrupted call again first, as `docs/interface.md` says.
+**Cost.** A flag that the handler sets counts only in the `max` after that step: `test_a_flag_that_is_set_as_a_step_commits_stops_all_after_that_step`. A flag that is summed or broadcast raises.

@@ -36,8 +36,9 @@ The tester of the core showed the same with real faults: two of four froze, and 
 
 **A restart kept no answers in the round of its copy**, so it raised `CallMismatch` if its first step aborted. It now keeps those from the top of its loop on: `test_a_restart_whose_first_step_aborts_is_given_the_same_sum`.
 
-**A `max` whose values have changed raises if a worker has gone on to the step with the first answer**: `test_a_max_is_not_repeated_with_a_larger_value_once_another_has_gone_on`.
-That is rare now that [the call waits for a step that is about to raise](no-save-after-an-aborted-step.md). An earlier attempt, without that wait, raised whenever a call lacked such a worker, and ended the loop that only repeats its `max`.
+**A `max` whose values have changed returns the earlier answer if a worker has gone on to the step with that**: `test_a_max_that_is_repeated_with_a_larger_value_is_the_same_on_all`.
+A flag to stop then counts in the next turn. While steps abort it gets through, since [the call waits for the others](no-save-after-an-aborted-step.md).
+An earlier attempt raised whenever a call lacked such a worker, and ended the loop that only repeats its `max`.
 
 **Given up: a `max` that has changed while a worker is frozen or down** (`test_a_max_that_is_repeated_with_a_larger_value_is_the_same_as_on_an_absent_worker`). That worker keeps the first answer.
 Two scripts look the same. In one the `max` is a flag to stop, the missing worker is dead, and the call must return so that the rest can save. In the other it is a scale, the worker will wake, and the call must raise.

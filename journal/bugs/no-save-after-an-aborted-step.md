@@ -10,7 +10,7 @@ So did a NumPy loop that went back to a `max`, a barrier or a save. With two sur
 **Fix.** A call now says whether its caller's step of that round was refused. If so, and while the view is short, a member that is in that step is waited for as if it were before it.
 That only delays a member's offer, so a collective still has one answer. The wait ends when that caller comes, when the view is no longer short, or at the call's timeout.
 A restart's calls in its set-up follow no abort, and do not wait: the ring may be waiting for that restart.
-A repeated `max` or barrier that most have passed, as when the ring has just become whole, returns its first answer if no value has changed.
+A repeated `max` or barrier that most have passed, as when the ring has just become whole, returns its earlier answer.
 
 **Test.** `test_a_sum_and_a_save_in_the_handler_of_an_aborted_step_wait_for_all`, with real aborts, and `test_a_max_and_a_barrier_can_be_repeated_though_most_have_gone_on`.
 The tester's scripts pass with a save, a barrier and a `max`. The simulator's callers make their collective before their first try at a step, so it says little of the new wait.

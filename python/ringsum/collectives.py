@@ -537,20 +537,17 @@ class Collectives:
         ended, earlier = self._ended_turn(), None
         if turn := ended or self._current_turn():
             call = sites.site(sites.lines(sites.stack())), kind
-            if ended and not ended.has_made(call):
-                turn = None
-            elif not ended and kind == BARRIER:
-                earlier = turn.earlier(call)
-            else:
+            if kind != BARRIER:
                 turn.check_kept(self.name, call)
-                # A max is asked anew, or a job whose steps abort could never agree to stop.
-                if not ended and kind.startswith("max "):
-                    earlier = turn.earlier(call)
-                elif (parts := turn.again(self.name, call, data)) is not None:
-                    self.members = tuple(parts)
-                    return parts
-                elif ended:
-                    raise self._went_back(kind)
+            # A max is asked anew, or a job whose steps abort could never agree to stop.
+            if kind == BARRIER or kind.startswith("max "):
+                earlier = turn.earlier(call)
+            elif (parts := turn.again(self.name, call, data)) is not None:
+                return self._give(parts)
+            if ended and earlier:
+                return self._give(earlier)
+            if ended and ended.has_made(call):
+                raise self._went_back(kind)
         self._note_values(data, kind)
         answer = self._call(data, kind, wait.for_behind, timeout, earlier=earlier)
         if not self._is_recalling():
@@ -575,13 +572,18 @@ class Collectives:
                 lost,
             )
         if earlier:
-            # A worker that saw no step raise has made only the first call, and its part stands.
-            parts = earlier | answer.parts
-            self.members = tuple(sorted(parts, key=by_number))
-            return {name: parts[name] for name in self.members}
-        if turn:
+            # A worker that saw no step raise makes no second call. Its part stands, and if it is
+            # known to have gone on, so does the answer that it went on with.
+            if not _has_gone_on(earlier, answer):
+                earlier |= answer.parts
+            return self._give(earlier)
+        if turn and not ended:
             turn.keep(call, data, answer.parts)
         return answer.parts
+
+    def _give(self, parts: Parts) -> Parts:
+        self.members = tuple(sorted(parts, key=by_number))
+        return {name: parts[name] for name in self.members}
 
     def _current_turn(self) -> Turn | None:
         place, ring = self._locate(), self._set_up.ring
@@ -659,15 +661,10 @@ class Collectives:
         if _is_premature(answer) and not for_behind and give_up_after is None:
             self._place = replace(self._place, since_top=since_top)
             answer = self._ask(ring, kind, site, data, wait._replace(for_behind=True))
-        passed = [name for name in answer.that_are("passed") if name in (earlier or ())]
-        if earlier and passed and (answer.kind == kind or not answer.parts):
-            if not answer.parts.items() <= earlier.items():
-                raise CallMismatch(
-                    f"{self.name} called a {kind} again and the values have changed, but "
-                    f"{some_of(passed)} went on to the step with the first answer. If a step "
-                    "raised, call that again, and not the collectives before it"
-                )
-        elif not (_is_premature(answer) and give_up_after):  # One that polls asks again itself.
+        is_moot = earlier and _has_gone_on(earlier, answer)
+        is_moot = is_moot and (answer.kind == kind or not answer.parts)
+        is_polled = _is_premature(answer) and give_up_after  # It asks again itself.
+        if not (is_moot or is_polled):
             self._check_kind(kind, answer, wait)
         if self._set_up.has_top or (self._set_up.has_ended and not self._is_pinned):
             self._set_up.note_call(kind, site, answer)
@@ -967,6 +964,11 @@ def _is_premature(answer: Answer) -> bool:
     """No member had come to the call, as when an evicted worker asks those that were skipped."""
     is_awaited = bool(answer.that_are("late", "behind"))
     return is_awaited and not (answer.parts or answer.that_are("passed"))
+
+
+def _has_gone_on(earlier: Parts, answer: Answer) -> bool:
+    """Whether a worker has gone on to the step with the `earlier` answer."""
+    return not earlier.keys().isdisjoint(answer.that_are("passed"))
 
 
 def _add(parts: list[NDArray[Any]], dtype: DTypeLike) -> NDArray[Any]:

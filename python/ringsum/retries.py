@@ -45,7 +45,7 @@ class Turn:
             self._made.setdefault(call, []).append((hashlib.sha256(own).digest(), dict(parts)))
 
     def earlier(self, call: Call) -> Parts | None:
-        """The first answer, whatever values the call has now."""
+        """The kept answer itself, whatever values the call has now."""
         due = self._due.get(call)
         return due.pop(0)[1] if due else None
 

@@ -192,6 +192,25 @@ def test_a_sum_whose_answer_was_not_kept_is_not_made_anew(job, monkeypatch):
     assert totals == [1, 1]
 
 
+def test_a_loop_that_goes_back_after_an_aborted_catch_up_is_given_the_same_sum(job):
+    def refuse():
+        rings[0]._core = core
+        raise ringsum.StepAborted("too few workers")
+
+    def train(rank):
+        while True:
+            total = groups[rank].sum(1)
+            with contextlib.suppress(ringsum.StepAborted):
+                assert not [*rings[rank].catch_up()]
+                rings[rank].allreduce(gradient(rings[rank].shapes, rank))
+                return total
+
+    rings, groups = start(job, 2, straggler_wait=float("inf"))
+    core = rings[0]._core
+    Aborting(rings[0]).next_missed = refuse
+    assert job.each(range(2), train) == [2, 2]
+
+
 class Interrupting(Aborting):
     """Its next step commits, and a signal's exception then ends the call."""
 

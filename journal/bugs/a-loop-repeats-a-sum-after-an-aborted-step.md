@@ -34,6 +34,8 @@ The tester of the core showed the same with real faults: two of four froze, and 
 
 **Over 16 MB of answers were made anew**, with the same silent result. A repeat of one that was not kept now raises `CallMismatch`, also where all went back: `test_a_sum_whose_answer_was_not_kept_is_not_made_anew`.
 
+**So were all calls if it was `catch_up()` that raised.** The tester's random load met that. It now counts as a try at the step: `test_a_loop_that_goes_back_after_an_aborted_catch_up_is_given_the_same_sum`.
+
 **A restart kept no answers in the round of its copy**, so it raised `CallMismatch` if its first step aborted. It now keeps those from the top of its loop on: `test_a_restart_whose_first_step_aborts_is_given_the_same_sum`.
 
 **A `max` whose values have changed returns the earlier answer if a worker has gone on to the step with that**: `test_a_max_that_is_repeated_with_a_larger_value_is_the_same_on_all`.

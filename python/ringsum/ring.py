@@ -217,7 +217,11 @@ class Ring:
                     self._core.unclaimed = None  # No gradient is waiting to be called stale.
                 if self._core.unclaimed is None:
                     self._end_set_up()
-                    self._core.next_missed()
+                    try:
+                        self._core.next_missed()
+                    except BaseException:
+                        self._tries += 1  # The loop may go back to its collectives.
+                        raise
                 if self._takes_a_copy():
                     continue
                 if self._core.unclaimed is None:

@@ -549,7 +549,7 @@ class Collectives:
             if ended and ended.has_made(call):
                 raise self._went_back(kind)
         self._note_values(data, kind)
-        answer = self._call(data, kind, wait.for_behind, timeout, earlier=earlier)
+        answer = self._call(data, kind, wait.for_behind, timeout, None, earlier)
         if not self._is_recalling():
             self._log_missing(answer, wait)
         if wait.for_behind and (late := answer.that_are("late", "behind")):

@@ -25,6 +25,7 @@ from ringsum.errors import (
     CallMismatch,
     CollectiveTimeout,
     Error,
+    OutcomeUnknown,
     SaveFailed,
     TooFarBehind,
     Unfinished,
@@ -32,7 +33,7 @@ from ringsum.errors import (
 )
 from ringsum.exchanges import Answer, Call, Wait, by_number, some_of
 from ringsum.keeping import keeper
-from ringsum.retries import Turn
+from ringsum.retries import Parts, Turn
 from ringsum.ring import Ring
 from ringsum.saving import PathLike, Saved
 from ringsum.set_up import BARRIER, SetUp
@@ -425,6 +426,12 @@ class Collectives:
         Raises:
             SaveFailed: On every worker, if `write` or the disk failed. Nothing has been removed.
         """
+        site = sites.site(sites.lines(sites.stack()))
+        call, ended = (site, "save"), self._ended_turn()
+        if ended and ended.has_made(call):
+            raise self._went_back("save")
+        if not ended and (current := self._current_turn()) and not current.has_made(call):
+            current.keep(call, b"", {})
         self._saved_in = self._place.round
         self._place = replace(self._place, holders=frozenset(), recounts=())
         if is_result:
@@ -437,7 +444,6 @@ class Collectives:
                 self._result_in = self._result_in if saved.writer else None
 
         self._set_up.note_saves([] if merge else [os.fspath(path)])
-        site = sites.site(sites.lines(sites.stack()))
         turn = self._save_turns[site] = self._save_turns.get(site, 0) + 1
         with self._may_be_an_earlier_turns():
             saved = saving.save(self, write, path, remove, merge, is_doubtful, turn, on_saved)
@@ -530,15 +536,22 @@ class Collectives:
         """The contributions by name. A caller whose `kind` is not that of most others raises."""
         timeout = self.timeout if timeout is None else timeout
         wait = Wait(not self._is_over_present, timeout, self.quorum_timeout)
-        if turn := self._turn_of(kind):
+        ended, earlier = self._ended_turn(), None
+        if turn := ended or self._current_turn():
             call = sites.site(sites.lines(sites.stack())), kind
+            if kind != BARRIER:
+                turn.check_kept(self.name, call)
             # A max is asked anew, or a job whose steps abort could never agree to stop.
-            parts = None if kind.startswith("max ") else turn.again(self.name, call, data)
-            if parts is not None:
-                self.members = tuple(parts)
-                return parts
+            if kind == BARRIER or kind.startswith("max "):
+                earlier = turn.earlier(call)
+            elif (parts := turn.again(self.name, call, data)) is not None:
+                return self._give(parts)
+            if ended and earlier:
+                return self._give(earlier)
+            if ended and ended.has_made(call):
+                raise self._went_back(kind)
         self._note_values(data, kind)
-        answer = self._call(data, kind, wait.for_behind, timeout)
+        answer = self._call(data, kind, wait.for_behind, timeout, None, earlier)
         if not self._is_recalling():
             self._log_missing(answer, wait)
         if wait.for_behind and (late := answer.that_are("late", "behind")):
@@ -560,23 +573,46 @@ class Collectives:
                 "its sums, and validate again",
                 lost,
             )
-        if turn and (earlier := turn.earlier(call)):
-            # A worker that saw no step raise has made only the first max, and its part stands.
-            parts = earlier | answer.parts
-            self.members = tuple(sorted(parts, key=by_number))
-            return {name: parts[name] for name in self.members}
-        if turn:
+        if earlier:
+            # A worker that saw no step raise makes no second call. Its part stands, and if it is
+            # known to have gone on, so does the answer that it went on with.
+            if not _has_gone_on(earlier, answer):
+                earlier |= answer.parts
+            return self._give(earlier)
+        if turn and not ended:
             turn.keep(call, data, answer.parts)
         return answer.parts
 
-    def _turn_of(self, kind: str) -> Turn | None:
+    def _give(self, parts: Parts) -> Parts:
+        self.members = tuple(sorted(parts, key=by_number))
+        return {name: parts[name] for name in self.members}
+
+    def _current_turn(self) -> Turn | None:
         place, ring = self._locate(), self._set_up.ring
-        if self._is_pinned or not isinstance(ring, Ring) or place.is_copy or ring._is_in_call:
+        if self._is_pinned or not isinstance(ring, Ring) or ring._is_in_call:
+            return None
+        if place.is_copy and place.since_top is None:
             return None
         if self._turn is None or self._turn.round != place.round:
             self._turn = Turn(place.round)
         self._turn.note_tries(ring._tries)
-        return None if kind == BARRIER else self._turn
+        return self._turn
+
+    def _ended_turn(self) -> Turn | None:
+        """The turn whose step has ended in an interrupted call, and has yet to reach the script."""
+        place, ring, turn = self._locate(), self._set_up.ring, self._turn
+        if turn is None or self._is_pinned or not isinstance(ring, Ring) or ring._is_in_call:
+            return None
+        if ring._core.unclaimed is None or place.is_copy or turn.round + 1 != place.round:
+            return None
+        turn.note_tries(ring._tries, has_ended=True)
+        return turn
+
+    def _went_back(self, kind: str) -> OutcomeUnknown:
+        return OutcomeUnknown(
+            f"{self.name} went back to a {kind} from before a step that has ended. Make the "
+            "interrupted call again first, or apply the steps of catch_up()"
+        )
 
     def _note_values(self, data: bytes, kind: str) -> None:
         """The first contribution in a place stands, even if an exception then ends its call."""
@@ -611,6 +647,7 @@ class Collectives:
         for_behind: bool,
         timeout: float,
         give_up_after: float | None = None,
+        earlier: Parts | None = None,
     ) -> Answer:
         if self._astray is not None:
             raise CallMismatch(f"{self._astray}, so its {kind} is none of the others'. Restart it")
@@ -626,7 +663,10 @@ class Collectives:
         if _is_premature(answer) and not for_behind and give_up_after is None:
             self._place = replace(self._place, since_top=since_top)
             answer = self._ask(ring, kind, site, data, wait._replace(for_behind=True))
-        if not (_is_premature(answer) and give_up_after):  # One that polls asks again itself.
+        is_moot = earlier and _has_gone_on(earlier, answer)
+        is_moot = is_moot and (answer.kind == kind or not answer.parts)
+        is_polled = _is_premature(answer) and give_up_after  # It asks again itself.
+        if not (is_moot or is_polled):
             self._check_kind(kind, answer, wait)
         if self._set_up.has_top or (self._set_up.has_ended and not self._is_pinned):
             self._set_up.note_call(kind, site, answer)
@@ -926,6 +966,11 @@ def _is_premature(answer: Answer) -> bool:
     """No member had come to the call, as when an evicted worker asks those that were skipped."""
     is_awaited = bool(answer.that_are("late", "behind"))
     return is_awaited and not (answer.parts or answer.that_are("passed"))
+
+
+def _has_gone_on(earlier: Parts, answer: Answer) -> bool:
+    """Whether a worker has gone on to the step with the `earlier` answer."""
+    return not earlier.keys().isdisjoint(answer.that_are("passed"))
 
 
 def _add(parts: list[NDArray[Any]], dtype: DTypeLike) -> NDArray[Any]:

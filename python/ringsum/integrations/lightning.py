@@ -21,7 +21,7 @@ from torchmetrics import Metric
 
 from ringsum import ending
 from ringsum.integrations.fabric import STATE_KEY, Following
-from ringsum.integrations.job import Job, overriding, received, sendable
+from ringsum.integrations.job import Job, logger, overriding, received, sendable
 from ringsum.integrations.left_to_rank_0 import watch, watched
 from ringsum.integrations.lightning_checkpoints import Keeper, Requeuing
 from ringsum.integrations.lightning_evaluation import (
@@ -33,7 +33,7 @@ from ringsum.integrations.lightning_evaluation import (
 from ringsum.integrations.lightning_logs import is_reduced, reduce_by_name
 from ringsum.integrations.lightning_names import fabric, pl
 from ringsum.integrations.shares import whole_ones
-from ringsum.torch import DataParallel, Unsupported
+from ringsum.torch import DataParallel, Unsupported, private
 from ringsum.torch.loader import EndlessLoader
 from ringsum.torch.packing import checksum
 
@@ -208,6 +208,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             trainer.training = True
         if self._job.joined_late:
             self._follow()
+        self._callbacks.have_started = True
         self._job.collectives._set_up.epoch = trainer.current_epoch  # For its first hooks' calls.
 
     def on_train_batch_start(self, batch: Any, batch_idx: int) -> None:
@@ -268,7 +269,8 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             usual(checkpoint, path, storage_options)
 
         usual = super().save_checkpoint
-        if self._save(write, filepath):
+        is_doubtful = self._job.model is not None and bool(self._callbacks.stale)
+        if self._save(write, filepath, is_doubtful):
             self._job.declare_at_end()
 
     def load_optimizer_state_dict(self, checkpoint: Mapping[str, Any]) -> None:
@@ -492,6 +494,9 @@ class _Callbacks:
         self.extra_batches: int | None = None
         """How many more Lightning has counted than epochs of today's length would have had, as
         after a resume on another number of workers. It is known from the job's first batch."""
+        self.have_started = False
+        self.stale: set[str] = set()
+        """Those that did not show a state that they were given after their `on_train_start`."""
         module = trainer.lightning_module
         self._hooks: list[tuple[Any, tuple[Any, ...]]] = [
             (each, (trainer, module) if each is not module else ())
@@ -499,6 +504,11 @@ class _Callbacks:
             if pl.utilities.model_helpers.is_overridden("on_load_checkpoint", each)
             and not isinstance(each, WeightAveraging)
         ]
+
+    @property
+    def skips_trial(self) -> bool:
+        """A save hook may also write a file, and a job that resumes has one that would be lost."""
+        return bool(self._hooks) and self._trainer.ckpt_path is not None
 
     def fingerprint(self) -> bytes:
         """Scores that are logged without `sync_dist` differ between workers, as under DDP."""
@@ -565,9 +575,24 @@ class _Callbacks:
         checkpoint.get("state_dict", {}).update(received(saved["weights"]))
         for owner, arguments in self._hooks:
             owner.on_load_checkpoint(*arguments, checkpoint)
+        if self.have_started:
+            self._note_stale(saved["states"])
         for each, (average, epoch) in zip(self._averaging(), saved["averages"], strict=True):
             each._average_model.load_state_dict(average)
             each._latest_update_epoch = epoch
+
+    def _note_stale(self, states: Mapping[str, Any]) -> None:
+        """No error, since a callback may rightly apply its state when it next needs it."""
+        for each in self._callbacks:
+            given = _checksums(states.get(key := each.state_key))
+            if given and key not in self.stale and given != _checksums(each.state_dict()):
+                self.stale.add(key)
+                logger.warning(
+                    "%s: %s was given the job's state, and its state_dict() has another, so this "
+                    "worker leaves checkpoints to the others. Have load_state_dict() apply it at "
+                    "once: on_train_start does not run again",
+                    *(self._trainer.strategy._job.collectives.name, key),
+                )
 
     def _checkpoint(self) -> dict[str, Any]:
         """The usual parts that a hook may look at. They are copied anyway."""
@@ -644,6 +669,12 @@ def _shift(tracker: Any, amount: int) -> None:
 def _place(value: object) -> object:
     """Tells an entry that a hook has put in a `state_dict` from the module's own."""
     return value.data_ptr() if isinstance(value, torch.Tensor) else id(value)
+
+
+def _checksums(state: Any) -> list[int]:
+    """Of its tensors, but for single values, which are sent as numbers."""
+    tensors = (x for x in private.leaves(state) if torch.is_tensor(x) and private.is_plain(x))
+    return sorted(int(checksum(each)) for each in tensors if each.ndim and each.numel())
 
 
 def _copied(state: Mapping[str, Any]) -> dict[str, Any]:

@@ -216,7 +216,8 @@ class Replica:
             self.on_load()
         elif (stage := self._stage()) != self._searched_at:
             # Fail now, and not when a worker joins.
-            pack([*map(saved, [*self._find_parts(), *self.optimizers])])
+            parts = [*self._find_parts(), *self.optimizers]
+            pack([saved(part) for part in parts if not getattr(part, "skips_trial", False)])
             self._searched_at = stage
         else:
             self._stages.follow(has_trained=True)

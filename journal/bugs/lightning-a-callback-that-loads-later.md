@@ -1,0 +1,16 @@
+# A Lightning callback that applies its state in `on_train_start` stays stale after a copy
+
+**Fixed for the checkpoint, and open for the worker's own state.** The tester of the clients found it.
+
+**How it showed.** Rank 0 was paused for longer than history lasts. Its callback stored the copy's average, and never applied it. The final checkpoint had 31.27 for 37.24, at exit 0.
+
+**Cause.** A copy in mid-training calls `load_state_dict`, and no `on_train_start` follows.
+
+**Fix.** After such a load, each callback's `state_dict()` is read back. If its tensors are not those that it was given, the worker warns, and from then on writes a checkpoint only if no other can.
+Numbers and tensors with no dimension are not compared. Tests: `test_a_worker_whose_callback_has_not_taken_a_copy_leaves_the_checkpoint_to_another`,
+`test_rank_0_still_writes_if_its_callback_has_taken_a_copy`.
+
+**Cost.** One more `state_dict()` and two checksums of it at each such load. A callback that applies its state at its next use is warned of without need, and another worker writes.
+
+**Given up**, for the worker's own state, with which it may evaluate, serve a joiner, or write if all are stale. The attempt raised `Unsupported` in place of the warning. That also ended a worker whose callback applies the state
+at its next `on_train_batch_end`, and which is right today. Just after the load the two look the same. So it was undone. `test_a_callback_that_applies_its_state_at_the_start_takes_a_copy` is expected to fail.

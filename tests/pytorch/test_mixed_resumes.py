@@ -1,8 +1,10 @@
 """First workers that have read different checkpoints neither go back to the older, nor mix them."""
 
+import threading
+
 import pytest
 import torch
-from ringsum import Error
+from ringsum import Error, SaveFailed
 from ringsum.torch import DataParallel, Diverged
 from threaded_job import crash
 
@@ -13,9 +15,11 @@ def counted():
 
 
 @pytest.fixture
-def start(job, counted):
+def start(job, counted, tmp_path):
     """Gives each worker's first step and weight, or what it raised. A weight counts its updates."""
     models = []
+
+    everyone = threading.Barrier(3, timeout=60)
 
     def work(rank, step, how, early):
         net = torch.nn.Linear(1, 1, bias=False)
@@ -42,6 +46,10 @@ def start(job, counted):
         if "dry run" in how:
             model(torch.ones(1, 1)).sum().backward()
             optimizer.zero_grad()
+        if "then the first is lost" in how:
+            everyone.wait()
+            if rank == 0:
+                return crash(model.ring)
         if "after" in how:
             load()
         if "state" in how and step is not None:
@@ -49,6 +57,8 @@ def start(job, counted):
         try:
             for first in model.steps(step or 0 if "told" in how else model.step, 100):
                 early.append(model.ringsum_state.state_dict())
+                if "saves" in how:
+                    model.save(first, tmp_path / "last.pt")
                 model(torch.ones(1, 1)).sum().backward()
                 counted.update(model.last_step.members)
                 return first, net.weight.item()
@@ -86,6 +96,11 @@ def test_a_step_does_not_go_with_the_first_workers_older_weights(start, first):
     assert start((first, 40, 40), "before, weights, told") == [Diverged] * 3
 
 
+def test_nor_does_it_if_the_first_worker_is_lost_after_a_dry_run(start):
+    how = "before, weights, told, a dry run, then the first is lost"
+    assert start((None, 40, 40), how)[1:] == [Diverged] * 2
+
+
 def test_nor_does_it_if_the_first_worker_is_stopped_for_loading_nothing(start):
     start((40, 40, 40), "before")
     assert start((None, 40, 40), "before, weights, told")[1:] == [Diverged] * 2
@@ -109,8 +124,16 @@ def test_nor_is_it_by_older_ones_after_a_dry_run_or_with_the_rings_state(start, 
     assert start((40, 10, 10), how) == [Diverged] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ring keeps a lone load out")
 def test_nor_is_it_by_workers_that_load_nothing_after_a_dry_run(start):
+    assert (1, 0.0) not in start((40, None, None), "after a dry run")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the store tells them of it")
+def test_nor_is_it_then_if_the_store_is_down(start, monkeypatch):
+    def refuse(_):
+        raise ConnectionError
+
+    monkeypatch.setattr("ringsum.torch.founders._store", refuse)
     assert (1, 0.0) not in start((40, None, None), "after a dry run")
 
 
@@ -141,6 +164,23 @@ def test_a_fresh_run_that_counts_from_1_goes_on_without_its_first_worker(start):
     assert start((None, 1, 1), "before, weights, told, first dies") == [None, (1, 0.0), (1, 0.0)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ring keeps a lone load out")
-def test_a_lone_load_with_the_rings_state_is_not_outvoted_by_workers_that_load_nothing(start):
-    assert start((40, None, None), "after, state") == [Diverged] * 3
+def test_a_lone_load_with_the_rings_state_is_not_outvoted_by_workers_that_load_nothing(
+    start, counted, monkeypatch
+):
+    """The ring ends those two. With a higher `min_workers` the first waits for their restarts."""
+    monkeypatch.setenv("RINGSUM_MIN_WORKERS", "1")
+    assert start((40, None, None), "after, state") == [(40, 40.0), Error, Error]
+    assert counted == {"w0"}
+
+
+@pytest.mark.parametrize("steps", [(10, 40, 40), (None, None, 40)], ids=str)
+def test_no_save_before_the_first_pass_is_of_an_older_checkpoint(start, tmp_path, steps):
+    torch.save(40, tmp_path / "last.pt")
+    ends = start(steps, "after, saves")
+    assert torch.load(tmp_path / "last.pt") == 40 and ends == [SaveFailed] * 3
+
+
+@pytest.mark.parametrize("last", [40, 10, None])
+def test_the_worker_with_the_latest_checkpoint_may_save_it_before_then(start, tmp_path, last):
+    assert start((40, 40, last), "after, saves")[:2] == [(40, 40.0)] * 2
+    assert torch.load(tmp_path / "last.pt") == 40

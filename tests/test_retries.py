@@ -238,6 +238,32 @@ def test_a_loop_that_goes_back_after_an_interrupted_step_stays_out_of_the_next(j
     assert job.each(range(2), train) == [[0, 10]] * 2
 
 
+def test_it_does_not_mark_the_next_steps_top_for_a_restart(job):
+    def train(ring, steps):
+        group, used = ringsum.Collectives(ring), []
+        while len(used) < steps:
+            group.begin_step()
+            answer = group.mean(10.0 + ring.next_step if ring.name == "w2" else 10.0 + len(used))
+            with contextlib.suppress(Interrupt):
+                ring.allreduce({})
+                used.append(answer)
+                group.mean(1000.0)
+        return used
+
+    def join(name):
+        return job.join(name, {}, state=[np.zeros(1, "f")], **settings)
+
+    def restart():
+        train(rings[2], 1)
+        crash(rings[2])
+        return train(join("w2"), 1)
+
+    settings = {"workers": 3, "min_workers": 3, "straggler_wait": float("inf")}
+    rings = job.each(["w0", "w1", "w2"], join)
+    others = [job.start(train, ring, 2) for ring in rings[:2] if Interrupting(ring)]
+    assert [restart(), *(each.result() for each in others)] == [[11], [10, 11], [10, 11]]
+
+
 def test_a_flag_that_is_set_as_a_step_commits_stops_all_after_that_step(job):
     rings, groups = start(job, 2, straggler_wait=float("inf"))
     Interrupting(rings[0])

@@ -12,3 +12,6 @@ A call from other lines still belongs after the step, so a save in the handler o
 **Test.** `test_a_loop_that_goes_back_after_an_interrupted_step_stays_out_of_the_next` and `test_after_an_interrupted_step_only_a_save_that_came_before_it_is_refused`. The tester's script had no wrong mean in 10 interrupts.
 
 **Cost.** A flag that the handler sets counts only in the `max` after that step: `test_a_flag_that_is_set_as_a_step_commits_stops_all_after_that_step`. A flag that is summed or broadcast raises.
+
+**Attacked** by its finder. A `begin_step()` that the loop went back to marked the next step's top, so a restart was silently given another call's answer. It now marks nothing while the step is unclaimed.
+Test: `test_it_does_not_mark_the_next_steps_top_for_a_restart`.

@@ -858,7 +858,7 @@ class Collectives:
         return self._is_first() if rank is None else rank == 0
 
     def _mark_top(self) -> None:
-        if self._locate().since_top is None:
+        if self._locate().since_top is None and not self._ended_turn():
             self.on_top()
             self._set_up.check_turns()
             keeper.stop(is_training=True)

@@ -43,3 +43,6 @@ Each `torch.autograd.grad` of a parameter repeats the copy. By reading, a worker
 both leave 3, and need 0.5 and 1. The case `halved between` in `test_carrying.py` is expected to fail.
 
 **Not covered,** by reading: a sharded model whose layers' outputs are all in objects that PyTorch cannot flatten. It loses what it carried to a step of no weight, as before.
+
+An attack found that the fix for two optimizers held back one of float32 master copies, so that 24 samples of 28 never trained. Such an optimizer now steps if anything was carried.
+Test: `test_it_does_not_hold_back_an_optimizer_of_master_copies`.

@@ -48,3 +48,18 @@ def test_a_step_with_no_member_holds_back_only_an_optimizer_that_has_carried_not
         return [each.weight.item() != was for each, was in zip(parts, before, strict=True)]
 
     assert job.each(range(2), train) == [[True, False]] * 2
+
+
+def test_it_does_not_hold_back_an_optimizer_of_master_copies(job, wrap):  # noqa: F811
+    def train(rank):
+        module = nn.Linear(1, 1, bias=False)
+        optimizer = torch.optim.SGD([master := torch.zeros(1, 1)], 1.0)
+        model = wrap(module, optimizer, rank, 2, bits=32, min_workers=2)
+        for model._is_idle in (False, True):
+            model(torch.ones(1)).backward()
+        assert not model.last_step.members
+        master.grad = module.weight.grad
+        optimizer.step()
+        return master.item()
+
+    assert job.each(range(2), train) == [-1, -1]

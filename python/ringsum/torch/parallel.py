@@ -804,7 +804,9 @@ class DataParallel(nn.Module):
         """The optimizers that have some of it to apply, in any of this worker's processes."""
 
         def has_none(optimizer: Optimizer) -> bool:
-            return not any(p in carried for each in optimizer.param_groups for p in each["params"])
+            held = {p for each in optimizer.param_groups for p in each["params"]}
+            # One that holds only master copies may be given any of it.
+            return not carried if held.isdisjoint(self._summed) else held.isdisjoint(carried)
 
         return [x for x in self._replica.optimizers if not self._replica.on_all(has_none(x))]
 

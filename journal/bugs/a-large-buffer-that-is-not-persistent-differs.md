@@ -31,3 +31,9 @@ an evaluation on one worker; complex, boolean, transposed and overlapping tables
 
 Three of those are fixed (`tests/pytorch/test_tables.py`). A copy that is loaded again leaves what the forward pass has filled, and with no checks a table that has moved is a cache.
 With `broadcast_buffers=False` each rank keeps its own. A conjugate's view is left alone. By reading, a paused worker's later copy can still wipe what it filled in a step that did not count.
+
+**Attacked again, with one restart. Three cases are silently wrong.** A mask that a forward pass sets once is copied, as meant. `broadcast_buffers=False` and conjugates were only read.
+
+- A table that every forward pass changes alike is changed twice in the first step of a restart, and then passes for a cache. To keep what was filled through a second fetch caused that.
+- With accumulation, what a second micro-batch adds to a cache is still wiped, since only the first change is noted.
+- With `check_replicas=False`, a restart lacks a mask that a forward pass has set. It had it before such tables were taken for caches.

@@ -19,3 +19,5 @@ To begin the epoch again would miss nothing, but would cost a long stream its pl
 **Attacked.** A stream saved on three processes with batches of 4 resumed on two with batches of 6. It trained on every sample once an epoch, where the code before missed 18 of 96. The tests fail on that code.
 
 **The checker of the changed tests found** that a save after five steps, which the test had given up for six, lost two samples unlisted: a lane's place was rounded up. It is now rounded down, so a batch may be repeated, and both cases are tested.
+
+**Attacked again.** A stream was saved after five steps on two processes with batches of 8. It missed nothing on the same two, or on three with batches of 4. On three with batches of 8 it missed 5 samples of 240, which `lost` covered.

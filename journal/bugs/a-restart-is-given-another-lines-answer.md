@@ -22,3 +22,5 @@ One that wraps first, and then calls `train()` from either branch, raises, which
 the wrapper that pairs a dict's keys has a name that passes for a framework's own call.
 
 CI found that a script's `run` passed for a thread's, so that a restart was refused if the first workers had joined in a thread. A library's function no longer matches the script's.
+
+**Attacked again.** Restarts return if the script runs in a thread, or wraps in a pool. Another branch is refused in the main thread and in a thread that joined. After wrapping in a pool it is given the old answer, which is the limit above.

@@ -15,3 +15,5 @@
 **Attacked**, by reading, and by running the first case again, which raised. Nothing was found.
 
 CI found that every later `join` of the process then read its whole state. Only that worker's next one does now.
+
+**Attacked again**, with a signal in a real copy. A plain retry is refused each time. One under another name, or after a join with no state, now starts a run from half a copy. Both were refused before that last change.

@@ -32,3 +32,6 @@ That is fixed too. A mark now says which folders on its path were links when it 
 The mark's test matches any folder on the path. Below a link of another name it is kept.
 
 The case of a link above both runs is fixed: the rest of the mark must be the file's path inside the target.
+
+**Attacked again. That has a cost.** A marked file that was renamed on the volume, or copied by `shutil.copy2`, now counts as a save of another name. A later launch with its own link replaces that link in silence, and the volume keeps the old model. A merge raises.
+And as before, if `first/ckpt` is itself a link to a volume, a save through `second/ckpt -> first/ckpt` overwrites the marked files of the first run.

@@ -26,3 +26,12 @@ By reasoning, a TorchMetric that is divided by a plain count, where no hook clea
 
 **Still open.** All else that a lost pass leaves: a plain total that no hook clears, and a best score, a scheduler's step or a file from a hook that does not look at `sanity_checking`.
 `test_a_lost_pass_adds_nothing_to_totals_that_no_hook_clears`, `test_a_lost_validation_sets_no_best_and_no_rate_of_the_modules` and `test_a_lost_validations_hook_writes_no_file_by_a_partial_score` are expected to fail.
+
+**Attacked again, with a kill in a validation.** A `MetricCollection` is taken back. These were right under the first fix, and are not under the second:
+
+- Two hooks change the weights in turn. The first is run again, and training goes on from wrong weights. Exit 0.
+- A hook exchanges the model and a frozen average by their attributes. It does so twice, and the next step raises.
+- One hook both swaps the weights and clears a plain total. It is skipped in the repeat, so 100 samples of 60 are counted. Exit 0.
+- A `MinMaxMetric` keeps the partial score, since its extremes are not among its states. Exit 0.
+
+Under both fixes, a TorchMetric in a plain dict ends the job once a worker is gone, by `WorkerMissing` where that was looked at.

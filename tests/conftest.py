@@ -2,6 +2,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from ringsum import joining
 from threaded_job import Job
 
 
@@ -16,3 +17,9 @@ def simulated_device(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyP
     """Its copies are slow, so that whatever fails to wait for one is sure to be early."""
     if request.node.get_closest_marker("simulated_device"):
         monkeypatch.setenv("RINGSUM_SIMULATED_DEVICE", "1e9,0.002")
+
+
+@pytest.fixture(autouse=True)
+def no_half_copies() -> None:
+    """A process remembers an interrupted `join` for good, and each test stands for a new one."""
+    joining._half_written.clear()

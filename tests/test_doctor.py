@@ -1,15 +1,23 @@
 """`ringsum doctor` passes a sound machine, and gives the fix for each thing that is not."""
 
+import contextlib
+import json
 import os
 import re
 import subprocess
 import sys
+import urllib.request
 from pathlib import Path
+from typing import Any
 
 import pytest
 import ringsum
-from ringsum.doctor import Grade, machine
+from ringsum.doctor import Grade, machine, network
+from ringsum.doctor.check import Check
 from ringsum.lab import Fleet, Topology
+from ringsum.lab.site import Site
+from ringsum.lab.stores import StoreKind
+from ringsum.watch import Observer
 from support import needs_root
 from threaded_job import Job, crash
 from watching import command
@@ -119,3 +127,22 @@ def test_a_kernel_that_cannot_resend_sooner_for_one_socket_is_told_what_to_set(
         (tmp_path / "sysctl").write_text(sysctl)
     found = machine.retransmission()
     assert found.grade is grade and fix in found.fix
+
+
+def test_an_etcd_that_answers_but_is_over_its_quota_fails() -> None:
+    def ask(path: str, **fields: str) -> Any:
+        url = f"{store.url.replace('etcd:', 'http:').split(',')[0]}/v3/maintenance/{path}"
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(url, json.dumps(fields).encode()) as answer:
+            return json.load(answer)
+
+    def check(secret: str = "s" * 32) -> Check:
+        checks = network.checks(Observer(store.url, "job", secret), None)
+        return next(each for each in checks if each.subject == "store")
+
+    with contextlib.closing(Site(None)) as site:
+        (store := StoreKind.ETCD.create(site, "unused")).start()
+        assert check("mistyped" * 4).grade is check().grade is Grade.OK
+        member = ask("status")["header"]["member_id"]
+        ask("alarm", action="ACTIVATE", memberID=member, alarm="NOSPACE")
+        assert (full := check()).grade is Grade.FAILED and "space exceeded" in full.found

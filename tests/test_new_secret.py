@@ -11,6 +11,7 @@ import sys
 import time
 import urllib.request
 from collections.abc import Iterator
+from pathlib import Path
 from subprocess import PIPE
 from typing import Any
 
@@ -199,6 +200,29 @@ def test_so_it_is_if_the_member_that_took_it_has_died(etcd: Launcher) -> None:
     etcd.job.each(rings[:2], crash)
     for error in etcd.job.errors(launch(), lambda ring: ring.allreduce(gradient(SHAPES))):
         assert "RINGSUM_START_OVER" in str(error)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store knows of no later run")
+def test_a_backup_of_a_finished_run_lets_no_launch_overwrite_a_later_runs_save(
+    etcd: Launcher, tmp_path: Path
+) -> None:
+    def save(text: str) -> None:
+        ring = etcd.join("w0", OLD, workers=1)
+        try:
+            ring.allreduce(gradient(SHAPES))
+            ringsum.Collectives(ring).save(lambda to: Path(to).write_text(text), tmp_path / "last")
+        finally:
+            crash(ring)
+
+    with etcd.join("w0", OLD, workers=1) as ring:
+        ring.allreduce(gradient(SHAPES))
+    backup = {key: etcd.call_etcd("range", key)["kvs"][0]["value"] for key in ("ring", "run")}
+    save("unfinished")
+    for key, value in backup.items():
+        etcd.call_etcd("put", key, value=value)
+    with contextlib.suppress(ringsum.Error):
+        save("from step 0")
+    assert (tmp_path / "last").read_text() == "unfinished"
 
 
 FREEZES = """

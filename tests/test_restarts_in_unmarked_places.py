@@ -243,3 +243,30 @@ def test_a_restart_may_come_to_its_training_function_by_another_branch(job: Job)
         return run(name, False)
 
     assert restart_before_step_2(job, script).result() == 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no line is shared with the join")
+def test_another_branch_is_not_given_the_first_ones_answer_after_a_join_in_a_pool(job: Job) -> None:
+    def script(name: str, is_restart: bool) -> object:
+        worker = job.start(join, job, name, 2).result()
+        if is_restart:
+            return worker.calls.max(1.0)
+        worker.calls.max(500.0)
+        return train(worker, is_restart)
+
+    assert isinstance(restart_before_step_2(job, script).exception(), ringsum.CallMismatch)
+
+
+def test_after_a_join_in_a_pool_a_restart_may_come_by_another_branch_too(job: Job) -> None:
+    def fit(name: str, is_restart: bool) -> int:
+        worker = job.start(join, job, name, 2).result()
+        seed = worker.calls.broadcast_object(7 + is_restart)
+        train(worker, is_restart)
+        return seed
+
+    def script(name: str, is_restart: bool) -> object:
+        if is_restart:
+            return fit(name, True)
+        return fit(name, False)
+
+    assert restart_before_step_2(job, script).result() == 7

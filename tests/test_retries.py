@@ -101,3 +101,26 @@ def test_a_job_whose_steps_abort_can_agree_to_stop_and_save_anew(job, tmp_path):
             groups[rank].save(file_of(str(turn)), tmp_path / "last")
 
     assert job.each(range(3), train) == [2] * 3 and (tmp_path / "last").read_text() == "1"
+
+
+@pytest.mark.parametrize("between", [None, [np.ones(1, "f")]], ids=["no state", "another"])
+def test_half_a_copy_starts_no_run_under_another_name_or_after_another_join(
+    job, monkeypatch, between
+):
+    def write_once(access, *args):
+        write(access, *args)
+        raise Interrupt
+
+    write, ours = Access.write, np.zeros(4 << 20, "f")
+    ring = job.join("w0", {}, workers=1, min_workers=1, state=[np.ones_like(ours)])
+    ring.allreduce({})
+    with monkeypatch.context() as patch:
+        patch.setattr(Access, "write", write_once)
+        joining = job.start(lambda: job.join("w1", {}, workers=1, state=[ours]))
+        while not joining.done():
+            ring.allreduce({})
+    assert isinstance(joining.exception(), Interrupt)
+    job.join("w1", {}, workers=1, state=between, job="side")
+    for name in "w1", "another":
+        with pytest.raises(ringsum.JoinError, match="half overwritten"):
+            job.join(name, {}, workers=1, state=[ours], job=f"after-{name}")

@@ -469,3 +469,91 @@ def test_a_link_to_another_runs_folder_of_the_same_name_is_not_followed(job, out
     (out / "second" / "ckpt").symlink_to(first / "ckpt")
     group.save(folder_of(model="2"), out / "second" / "ckpt")
     assert contents(first) == {"ckpt": {"model": "1"}}
+
+
+def link_to_a_volume(group, tmp_path):
+    """A launch's link, through which it has saved a file. A second launch has an empty folder."""
+    for name in "volume", "first", "second":
+        (tmp_path / name).mkdir()
+    (link := tmp_path / "first" / "ckpt").symlink_to(volume := tmp_path / "volume")
+    group.save(file_of("1"), link / "last")
+    if not os.listxattr(link / "last"):
+        pytest.skip("only an attribute has room for the name")
+    return volume, link, tmp_path / "second" / "ckpt"
+
+
+_IS_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mark says too little")
+
+
+@pytest.mark.parametrize("first_link", ["stays", pytest.param("goes", marks=_IS_OPEN)])
+def test_a_file_that_is_renamed_on_a_volume_costs_no_launch_its_link(job, tmp_path, first_link):
+    _, (group,) = start(job, 1)
+    volume, first, second = link_to_a_volume(group, tmp_path)
+    (volume / "last").rename(volume / "best")
+    if first_link == "goes":
+        first.unlink()
+    second.symlink_to(volume)
+    group.save(folder_of(last="2", best="2"), second)
+    assert second.is_symlink() and contents(volume) == {"last": "2", "best": "2"}
+
+
+def test_a_launch_may_merge_through_its_own_link_over_an_earlier_ones_file(job, tmp_path):
+    _, (group,) = start(job, 1)
+    volume, _, second = link_to_a_volume(group, tmp_path)
+    second.symlink_to(volume)
+    group.save(folder_of(last="2"), second, merge=True)
+    assert contents(volume) == {"last": "2"}
+
+
+@pytest.mark.parametrize("saved", ["file", pytest.param("folder", marks=_IS_OPEN)])
+def test_a_link_to_another_runs_link_is_not_followed_to_its_saves(job, tmp_path, saved):
+    _, (group,) = start(job, 1)
+    volume, first, second = link_to_a_volume(group, tmp_path)
+    if saved == "folder":
+        group.save(folder_of(last="1"), first)
+    second.symlink_to("../first/ckpt")
+    group.save(folder_of(last="2"), second)
+    assert contents(volume) == {"last": "1"}
+
+
+def test_launches_may_link_to_one_link_that_leads_to_their_volume(job, tmp_path):
+    _, (group,) = start(job, 1)
+    (volume := tmp_path / "volume").mkdir()
+    (tmp_path / "ckpt").symlink_to(volume)
+    for text in "12":
+        (tmp_path / text).mkdir()
+        (link := tmp_path / text / "ckpt").symlink_to(tmp_path / "ckpt")
+        group.save(folder_of(model=text, extra=""), link)
+        group.save(file_of(text), link / "extra")
+        assert link.is_symlink() and contents(volume) == {"model": text, "extra": text}
+
+
+def save_with_room_for_two(group, out):
+    """Beside the last save and the whole draft that a preemption has left. Returns the error."""
+
+    def write(draft):
+        if sum(each.is_file() for each in out.rglob("*")) >= 2:
+            raise OSError(errno.ENOSPC, "no space left")
+        Path(draft).write_text("3")
+
+    group.save(write, out / "last")
+    (left := drafts.Draft(str(out / "last"), drafts.new_token())).open()
+    left.new.write_text("2")
+    left.seal()
+    try:
+        group.save(write, out / "last")
+    except SaveFailed as error:
+        return error
+
+
+def test_a_failed_save_names_an_earlier_whole_draft_that_takes_room(job, out, caplog):
+    _, (group,) = start(job, 1)
+    assert save_with_room_for_two(group, out)
+    (kept,) = out.glob(".ringsum-*/whole/last")
+    assert kept.read_text() == "2" and str(kept.parents[1]) in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the newest checkpoint")
+def test_a_whole_draft_of_a_preempted_run_blocks_no_later_save(job, out):
+    _, (group,) = start(job, 1)
+    assert save_with_room_for_two(group, out) is None

@@ -24,7 +24,7 @@ from ringsum.switches import Switch, is_folder
 
 T = TypeVar("T")
 
-_AT_FDCWD, _RENAME_EXCHANGE = -100, 2
+_AT_FDCWD, _RENAME_EXCHANGE, _MOST_LINKS = -100, 2, 40
 _SAVED = "user.ringsum.saved"
 """Holds the save's path or, if that was a link which it followed, only the link's name."""
 _SAVED_NS, _LINKED_NS, _MILLISECOND_NS = 7, 8, 1_000_000
@@ -262,11 +262,23 @@ def _is_anothers(path: Path, link: Path) -> bool:
     for file in (path, *inside):
         name = _saved_as(file)
         is_ours = not name or name == link.name or Path(name).is_relative_to(os.path.abspath(link))
-        # Or below a link of that name, as in an earlier launch's folder.
-        _, below, rest = (name or "").rpartition(f"/{link.name}//")
-        is_ours |= bool(below) and file.relative_to(path).is_relative_to(rest)
+        # Or below a link of that name, as in an earlier launch's folder, unless ours leads to that.
+        folder, below, rest = (name or "").rpartition(f"/{link.name}//")
+        if not is_ours and below and not _goes_through(link, theirs := Path(folder + below)):
+            is_ours = file.relative_to(path).is_relative_to(rest)
+            is_ours |= os.path.realpath(theirs) == os.path.realpath(link)
         if not is_ours:
             return True
+    return False
+
+
+def _goes_through(link: Path, other: Path) -> bool:
+    """Whether `link` leads to the link `other`, at once or by further ones."""
+    with suppress(OSError, RuntimeError):
+        for _ in range(_MOST_LINKS):
+            link = link.parent / os.readlink(link)
+            if link.is_symlink() and _entry(link) == _entry(other):
+                return True
     return False
 
 

@@ -25,8 +25,8 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger("ringsum")
 
-_half_written: dict[tuple[str, str], int] = {}
-"""By coordinator and worker, the digest of a state that a `join` has left a part of a copy in."""
+_half_written: set[int] = set()
+"""The digests of states in which a `join` that raised has left a part of a copy."""
 
 
 def join(
@@ -93,17 +93,15 @@ def join(
         core = _core.Ring(config, access)
     except BaseException:
         if watched and watched.is_half_written and (digest := watched.digest()) is not None:
-            _half_written[settings.coordinator, settings.name] = digest
+            _half_written.add(digest)
         raise
     try:
-        spoilt = _half_written.get((settings.coordinator, settings.name))
-        if spoilt is not None and watched and not core.has_copy() and watched.digest() == spoilt:
+        if _half_written and watched and not core.has_copy() and watched.digest() in _half_written:
             raise JoinError(
                 f"{settings.name} would start a new run from a state that is half overwritten, "
                 "since an earlier join() was interrupted while it loaded the job's. Restart this "
                 "worker, or set the state anew before you call join() again"
             )
-        _half_written.pop((settings.coordinator, settings.name), None)
         career.enter(core)
         keeper.note_join()
         return Ring(core, checked, settings, widths | dict.fromkeys(exact, 32), watched)

@@ -35,6 +35,10 @@ PathLike = str | os.PathLike[str]
 _POLL_SECONDS = 10.0
 """While a slow writer is waited for. No other worker can delay a save's stage by more."""
 _INTERRUPTED = "every worker that could have written it was interrupted"
+_IN_THE_WAY = (
+    "%s: %s holds an earlier attempt's whole draft of %s, which is kept since it may be the newest "
+    "checkpoint. If the disk is full, move it away or delete it"
+)
 _BEHIND = (
     "the job has made later steps without this call, and may have saved them. Call it on every "
     "worker in the same step. Agree on a signal or a clock first, as by collectives.max()"
@@ -171,6 +175,8 @@ class _Change:
             for draft, listed in self.to_fence.items():
                 fenced = draft.fence({*earlier, *listed})
                 drafts.delete(each for each in fenced if not (each / "whole").exists())
+                for each in (each for each in fenced if (each / "whole").exists()):
+                    logger.warning(_IN_THE_WAY, self.calls.name, each, draft.path)
 
         self.calls._on_first(lambda: self._try(work))
 

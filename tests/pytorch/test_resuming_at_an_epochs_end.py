@@ -160,3 +160,29 @@ def test_an_epochs_end_is_run_if_the_script_saved_between_a_break_and_that_end(s
             if any(train(model, batch) or model.step == 2 for batch in loader):
                 break
         assert loader.state_dict()["is_ending"]
+
+
+@pytest.mark.parametrize(
+    "is_told",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it does not say"),
+        ),
+    ],
+)
+def test_an_older_releases_accelerate_checkpoint_of_a_last_step_keeps_its_epochs_end(
+    start, is_told
+):
+    kind = pytest.importorskip("ringsum.integrations.accelerate")._Loader
+    with start(1) as (model,):
+        loader = kind(model, DataLoader(range(2)))
+        state = [train(model, x) or loader.state_dict() for x in Loader.__iter__(loader)][-1]
+    new_keys = ("is_ending", "ending_order", "rate_hold", "last_order")
+    with start(1) as (model,):
+        loader = kind(model, DataLoader(range(2)))
+        loader.load_state_dict({k: v for k, v in state.items() if k not in new_keys})
+        if is_told:
+            loader.load_state_dict(loader.state_dict() | {"is_ending": True})
+        assert next(loader.epochs(2)) == 0

@@ -34,7 +34,7 @@ def checks(observer: Observer | None, values: int | None) -> Iterator[Check]:
         yield address if address.grade is Grade.FAILED else _taken_port() or address
         yield _link(_card_of(advertised) or _card_of(routed), values)
     status = observer.look()
-    yield _store(status)
+    yield _store(observer, status)
     yield _secret(status, is_local)
     yield _peers(status)
 
@@ -103,9 +103,15 @@ def _link(card: str | None, values: int | None) -> Check:
     return Check("link", Grade.OK, found)
 
 
-def _store(status: Status) -> Check:
+def _store(observer: Observer, status: Status) -> Check:
     if finding := status.finding(Cause.STORE):
         return Check("store", Grade.FAILED, finding.text, finding.fix)
+    if status.coordinator.startswith("etcd") and not status.finding(Cause.SECRET):
+        try:
+            observer._try_a_write()
+        except (OSError, ValueError) as error:
+            fix = "See `etcdctl alarm list`, and whether this user may write."
+            return Check("store", Grade.FAILED, f"it answers, but took no write: {error}", fix)
     return Check("store", Grade.OK, f"{status.coordinator} answers")
 
 

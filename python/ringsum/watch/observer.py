@@ -2,6 +2,7 @@
 
 import json
 import os
+import socket
 from typing import Any
 
 from ringsum import _core
@@ -32,6 +33,10 @@ class Observer:
     def local_ip(self) -> str:
         """The address that routes to the store. Raises ConnectionError if there is none."""
         return self._core.local_ip()
+
+    def _try_a_write(self) -> None:
+        """Of one empty key for this machine, which no worker reads. Raises OSError if it fails."""
+        self._core.write_career(f"the doctor on {socket.gethostname()}", b"")
 
     def look(self) -> Status:
         try:

@@ -16,9 +16,10 @@ forward pass had changed, and so lost a mask that was set in Lightning's `traini
 **Cost.** A checksum and 19 floats in each step for each, and its size in a copy. A cache that keeps its shape, differs between
 workers, and is written only outside the wrapper's forward pass now raises `Diverged`, until it is named in `shared_buffers=`.
 
-**Still open.** One that changes its shape is not copied (`test_a_mask_that_is_not_persistent_is_copied_after_it_has_grown`).
-Nothing tells it from a rotary cache, whose layer keeps the length in a plain attribute that no copy has, so giving it
-another worker's could spoil it. That was reasoned, and not tried.
+**Given up.** One that changes its shape is not copied (`test_a_mask_that_is_not_persistent_is_copied_after_it_has_grown`).
+The attempt put every table that had changed its shape in the copy, and the mask then arrived. But two caches that are right today went wrong in silence, since their layers keep the length
+in a plain attribute that no copy has. One of positions from 0 to 1, which the giver had made anew for 40,000 steps, ended at 0.5 on a taker that held it to be of 20,000. One that only grows gave 30,000 rows
+to a taker that had grown its own to 40,000. So it was undone. Mask and cache are both a buffer that was replaced by a larger one, on one worker or on all, and need opposite treatment. An error would meet every rotary cache.
 
 **Attacked** by another, with real processes. These held: Wav2Vec2-BERT, GPT-Neo, GPT-J and XGLM under autocast, with a restart and
 an evaluation on one worker; complex, boolean, transposed and overlapping tables; a cache that grows; `torch.compile`. These worked before the fix, and broke:
@@ -37,3 +38,13 @@ With `broadcast_buffers=False` each rank keeps its own. A conjugate's view is le
 - A table that every forward pass changes alike is changed twice in the first step of a restart, and then passes for a cache. To keep what was filled through a second fetch caused that.
 - With accumulation, what a second micro-batch adds to a cache is still wiped, since only the first change is noted.
 - With `check_replicas=False`, a restart lacks a mask that a forward pass has set. It had it before such tables were taken for caches.
+
+
+The first two are fixed, as the tester proposed. A copy says which tables its step has written, and those are taken from it. Each pass notes all that is being kept.
+Tests: `test_a_change_that_the_copy_has_of_this_step_is_not_made_twice` and `test_it_keeps_what_a_second_pass_has_filled_too`.
+
+**Given up: the third.** Both forms have been built and run. With no comparison, a mask that a pass has set and a cache that it has filled look the same. To copy both overwrote a worker's own cache, which is
+the commoner. `test_a_mask_that_a_forward_pass_has_set_is_copied_though_replicas_are_not_checked` is expected to fail.
+**Given up: the paused worker's cache.** It is real. One of three workers filled 200 more rows, was paused for 10 s and took a copy. It then made 242 passes on empty rows, and all exited 0.
+If it replays the steps instead, all is right. `test_a_paused_workers_copy_keeps_a_cache_that_it_filled_in_a_step_that_did_not_count` shows the overwriting.
+The attempt took every table that a forward pass has changed for a cache. That run then had no wrong pass, but `MaskThatAForwardPassSets` failed: such a mask must be copied. It was undone.

@@ -44,6 +44,11 @@ def is_running() -> bool:
     return torch._C._current_graph_task_id() != -1
 
 
+def current_pass() -> int | None:
+    """A number that no other backward pass of this process has."""
+    return torch._C._current_graph_task_id() if is_running() else None
+
+
 class Pass:
     """A backward pass that has begun, and calls back at its end."""
 
@@ -359,6 +364,12 @@ def around_sharing(block: Callable[[torch.UntypedStorage, bool], Any]) -> None:
     for name, by_descriptor in {"_share_fd_cpu_": True, "_share_filename_cpu_": False}.items():
         usual = getattr(torch.UntypedStorage, name)
         setattr(torch.UntypedStorage, name, wrap(usual, by_descriptor))
+
+
+def persistent_buffers(layer: torch.nn.Module) -> dict[str, Tensor]:
+    """Its own, without its children's."""
+    others = layer._non_persistent_buffers_set
+    return {k: v for k, v in layer._buffers.items() if v is not None and k not in others}
 
 
 def is_plain(tensor: Tensor) -> bool:

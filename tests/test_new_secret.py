@@ -225,6 +225,18 @@ def test_a_backup_of_a_finished_run_lets_no_launch_overwrite_a_later_runs_save(
     assert (tmp_path / "last").read_text() == "unfinished"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a good read clears the error")
+def test_a_join_that_times_out_on_a_full_etcd_says_so(etcd: Launcher) -> None:
+    member = etcd.call_etcd("range", "run")["header"]["member_id"]
+    alarm = {"action": "ACTIVATE", "memberID": member, "alarm": "NOSPACE"}
+    url = f"{etcd.url.replace('etcd:', 'http:').split(',')[0]}/v3/maintenance/alarm"
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    opener.open(url, json.dumps(alarm).encode()).close()
+    with pytest.raises(ringsum.JoinError) as error:
+        etcd.join("w0", OLD, workers=1, join_timeout=2)
+    assert "space exceeded" in str(error.value)
+
+
 FREEZES = """
 import sys, numpy, ringsum
 url, secret, state_dir = sys.argv[1:]

@@ -17,3 +17,7 @@
 CI found that every later `join` of the process then read its whole state. Only that worker's next one does now.
 
 **Attacked again**, with a signal in a real copy. A plain retry is refused each time. One under another name, or after a join with no state, now starts a run from half a copy. Both were refused before that last change.
+
+That change is undone. The digest is kept for the life of the process, whatever the name or coordinator, and each test now starts with none. The tester's script is refused in all three cases:
+`test_half_a_copy_starts_no_run_under_another_name_or_after_another_join`. So after such an interrupt, each later `join` that is given no copy reads its whole state once.
+If the interrupted copy had changed no byte, a new run from that very state is refused too, until the process restarts.

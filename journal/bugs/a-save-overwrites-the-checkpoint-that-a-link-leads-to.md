@@ -36,3 +36,13 @@ The case of a link above both runs is fixed: the rest of the mark must be the fi
 
 **Attacked again. That has a cost.** A marked file that was renamed on the volume, or copied by `shutil.copy2`, now counts as a save of another name. A later launch with its own link replaces that link in silence, and the volume keeps the old model. A merge raises.
 And as before, if `first/ckpt` is itself a link to a volume, a save through `second/ckpt -> first/ckpt` overwrites the marked files of the first run.
+
+Both are fixed where the mark names the earlier link. If that link still leads where ours does, the file is ours under any name, also in a merge. If ours leads to that link itself, the file is another run's.
+The tester's five cases are right. Tests: `test_a_file_that_is_renamed_on_a_volume_costs_no_launch_its_link[stays]` and the three after it.
+The cost: a launch that means to go on through an earlier launch's link has its own link replaced, or raises in a merge or on another file system. It should link to the volume.
+
+**Given up**, for two cases, each with an expected failure.
+
+- *The earlier launch's link has gone, and a file was renamed* (`[goes]`). It was tried to trust a mark whose link no longer exists. That case passed, but a run below a linked parent named `ckpt`, since removed, then had its checkpoint overwritten, which is worse.
+- *The first run saved the whole folder through its link* (`test_a_link_to_another_runs_link_is_not_followed_to_its_saves[folder]`). That mark holds only the link's name. It was tried to trust no such mark through a link to a link.
+  That case passed, but launches that share one link to their volume then lost theirs (`test_launches_may_link_to_one_link_that_leads_to_their_volume`). A mark that holds more was not tried.

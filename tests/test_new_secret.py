@@ -232,9 +232,12 @@ def test_a_join_that_times_out_on_a_full_etcd_says_so(etcd: Launcher) -> None:
     url = f"{etcd.url.replace('etcd:', 'http:').split(',')[0]}/v3/maintenance/alarm"
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     opener.open(url, json.dumps(alarm).encode()).close()
-    with pytest.raises(ringsum.JoinError) as error:
-        etcd.join("w0", OLD, workers=1, join_timeout=2)
-    assert "space exceeded" in str(error.value)
+
+    def join(turn: int) -> None:
+        """Each gives up at another point of its round of reads and writes."""
+        etcd.join("w0", OLD, workers=1, job=str(turn), join_timeout=1 + turn * 0.13)
+
+    assert all("space exceeded" in str(error) for error in etcd.job.errors(range(8), join))
 
 
 FREEZES = """

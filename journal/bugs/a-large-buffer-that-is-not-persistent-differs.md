@@ -39,7 +39,6 @@ With `broadcast_buffers=False` each rank keeps its own. A conjugate's view is le
 - With accumulation, what a second micro-batch adds to a cache is still wiped, since only the first change is noted.
 - With `check_replicas=False`, a restart lacks a mask that a forward pass has set. It had it before such tables were taken for caches.
 
-
 The first two are fixed, as the tester proposed. A copy says which tables its step has written, and those are taken from it. Each pass notes all that is being kept.
 Tests: `test_a_change_that_the_copy_has_of_this_step_is_not_made_twice` and `test_it_keeps_what_a_second_pass_has_filled_too`.
 

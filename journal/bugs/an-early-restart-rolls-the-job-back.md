@@ -44,11 +44,6 @@ It finished at 027e0adf, and does with `steps(0, n)`. No wrong answer was found.
 A fresh run that counts from 1 is no longer held to that: `test_a_fresh_run_that_counts_from_1_goes_on_without_its_first_worker`.
 
 CI found that this ended a job whose optimizer is never called, at a later loss of rank 0. One step with the first worker now settles it (`test_a_restarted_rank_0_overwrites_no_file_of_a_loop_that_is_over`).
-A lone load with `ringsum_state` is still outvoted by workers that load nothing: `test_a_lone_load_with_the_rings_state_is_not_outvoted_by_workers_that_load_nothing` is expected to fail.
-
-**Attacked again. That last change has a new fault.** A dry run at step 0 settles it too. If rank 0 has found no checkpoint and dies after the dry run, the others train its fresh weights from step 40, save them, and exit 0.
-Before, they raised, as they still do with no dry run or no kill. A resume from step 1 was not tried.
-
 A lone load with `ringsum_state` was thought to be outvoted by workers that load nothing. It is not: the ring ends those, and the one that loaded waits for their restarts, or goes on if `min_workers` lets it.
 `test_a_lone_load_with_the_rings_state_is_not_outvoted_by_workers_that_load_nothing` had failed only for the type of their error, and now expects that.
 

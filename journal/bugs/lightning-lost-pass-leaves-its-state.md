@@ -36,7 +36,6 @@ By reasoning, a TorchMetric that is divided by a plain count, where no hook clea
 
 Under both fixes, a TorchMetric in a plain dict ends the job once a worker is gone, by `WorkerMissing` where that was looked at.
 
-
 The first, second and fourth are fixed, as the tester proposed: weights are known by their names too, each result is noted for every hook that is in so far, and a `MinMaxMetric`'s extremes are taken back.
 Test: `test_a_lost_validation_leaves_nothing_of_other_hooks_behind`.
 

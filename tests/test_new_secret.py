@@ -11,6 +11,7 @@ import sys
 import time
 import urllib.request
 from collections.abc import Iterator
+from pathlib import Path
 from subprocess import PIPE
 from typing import Any
 
@@ -199,6 +200,44 @@ def test_so_it_is_if_the_member_that_took_it_has_died(etcd: Launcher) -> None:
     etcd.job.each(rings[:2], crash)
     for error in etcd.job.errors(launch(), lambda ring: ring.allreduce(gradient(SHAPES))):
         assert "RINGSUM_START_OVER" in str(error)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store knows of no later run")
+def test_a_backup_of_a_finished_run_lets_no_launch_overwrite_a_later_runs_save(
+    etcd: Launcher, tmp_path: Path
+) -> None:
+    def save(text: str) -> None:
+        ring = etcd.join("w0", OLD, workers=1)
+        try:
+            ring.allreduce(gradient(SHAPES))
+            ringsum.Collectives(ring).save(lambda to: Path(to).write_text(text), tmp_path / "last")
+        finally:
+            crash(ring)
+
+    with etcd.join("w0", OLD, workers=1) as ring:
+        ring.allreduce(gradient(SHAPES))
+    backup = {key: etcd.call_etcd("range", key)["kvs"][0]["value"] for key in ("ring", "run")}
+    save("unfinished")
+    for key, value in backup.items():
+        etcd.call_etcd("put", key, value=value)
+    with contextlib.suppress(ringsum.Error):
+        save("from step 0")
+    assert (tmp_path / "last").read_text() == "unfinished"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a good read clears the error")
+def test_a_join_that_times_out_on_a_full_etcd_says_so(etcd: Launcher) -> None:
+    member = etcd.call_etcd("range", "run")["header"]["member_id"]
+    alarm = {"action": "ACTIVATE", "memberID": member, "alarm": "NOSPACE"}
+    url = f"{etcd.url.replace('etcd:', 'http:').split(',')[0]}/v3/maintenance/alarm"
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    opener.open(url, json.dumps(alarm).encode()).close()
+
+    def join(turn: int) -> None:
+        """Each gives up at another point of its round of reads and writes."""
+        etcd.join("w0", OLD, workers=1, job=str(turn), join_timeout=1 + turn * 0.13)
+
+    assert all("space exceeded" in str(error) for error in etcd.job.errors(range(8), join))
 
 
 FREEZES = """

@@ -24,6 +24,11 @@ the wrapper that pairs a dict's keys has a name that passes for a framework's ow
 CI found that a script's `run` passed for a thread's, so that a restart was refused if the first workers had joined in a thread. A library's function no longer matches the script's.
 
 **Attacked again.** Restarts return if the script runs in a thread, or wraps in a pool. Another branch is refused in the main thread and in a thread that joined. After wrapping in a pool it is given the old answer, which is the limit above.
+
 **Given up: after an edit.** A restart in another branch was given 12345 for its own 1: `test_an_edited_scripts_other_branch_is_not_given_the_first_ones_answer`. The attempt compared lines whatever the checksums,
 and that test passed. But a script with one more comment at its top, which must be given the answer, and one that has taken another branch, which must not, both call from a line that the first workers did not.
 So every worker that restarts after any such edit would be refused, in a job of weeks. It was undone.
+
+**Given up**, for a join in another thread. It was tried to compare the call's whole stack there. The other branch was then refused, but so was a restart that reaches the same training function by another branch, as `fit(checkpoint)` does
+(`test_after_a_join_in_a_pool_a_restart_may_come_by_another_branch_too`). With no frame shared with the join, nothing says where that function begins.
+Expected to fail: `test_another_branch_is_not_given_the_first_ones_answer_after_a_join_in_a_pool`.

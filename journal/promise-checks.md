@@ -557,3 +557,82 @@ These stay broken, though their findings are fixed:
 
 All other verdicts stand: 34 are kept, 26 kept in part, 40 broken and 3 not exercised. Most of the day's fixes are for habits that the campaign's scripts lack, so these runs say little about them.
 The plants were not run, and no rule of a checker changed. What the last check did not cover, this one did not either.
+
+## 2027-01-06, at 7b28d76
+
+220 runs, 4,611 faults and 33,813 steps in 38 minutes, with nine jobs on five busy cores. Seeds were drawn from 80305571 on, before the kind `again` was added, which changes what a seed draws.
+
+| kind | runs | faults | also |
+|---|--:|--:|---|
+| `sum` | 24 | 465 | |
+| `talk` | 24 | 550 | 37,938 answers, of which 278 were large; 536 saves |
+| `training` | 50 | 1,800 | |
+| `saves` | 73 | 1,693 | 1,272 just before a call on the disk, with 108 deaths of all and 40 requeues; 5,332 checkpoints read |
+| `scenes` | 49 | 103 | and one run each of `drill`, `garbage`, `stray_replica` and `whole_restart`, which passed |
+
+None of these had a wrong sum, gradient or answer, or a lost save. **Three runs failed**, all aloud:
+
+| run | what happened | what it is |
+|---|---|---|
+| `sum` 80305745 | A worker whose `join` had been interrupted and repeated was killed with a good disk. Its restart, whose `join` was interrupted too, had its residual written off. | **P25. New, and its cause is not known.** Some 750 restarts, with 800 interrupted joins, did not repeat it. By reading, a `Residual` that sealed nothing removes its files when it is dropped, and the next `join` may have them in use by then. |
+| `talk` 80305690 | At `min_workers=1`, a firewall had one of two workers evicted. The other answered a collective alone and was killed, and the job never went on. | P4, P37. The known issue of answers that die with a short view. |
+| `training` 80305650 | The job stopped below `min_workers`. | The checker's fault: it gives a rank 30 lives, and two ranks had used them. Before that, one worker raised `StepAborted` while a rank that the ring needed was killed seven times in one step. |
+
+Two more jobs ended aloud, as X6 allows. The known issues that showed were workers that come back too late, own files (6 runs), streams (4), and the last epoch of Lightning and Trainer (14).
+
+Beside those:
+
+- All 85 Python tests that are expected to fail, which have the requests and faults behind the known issues, still fail. The Rust ones were not run.
+- Of 30 of the ring's reproducers, 28 say OK. `restart_as_the_job_ends` and `stale_gradient_has_counted` say BAD as written, as before. The two that need an idle machine were not run.
+- One job each: a residual stayed at 1.3 sums under a steady gradient, and drained to zero (P28). A frozen worker replayed 120 steps with `history=150`, and raised `TooFarBehind` without it (P51).
+  With 25e6 values a process grew by 3.12 gradients, its own overhead included, and by 3.46 at a kill (P45).
+
+### A new load, and its findings
+
+`again` is a NumPy loop that goes back to the collectives at its top whenever a step raises, under faults that last until steps abort. No earlier load did that.
+**Of its first 15 runs 10 failed, three of them with a wrong answer.** Of six more that had only cuts, five failed, four with a wrong answer. When the loop calls only the step again, all 30 runs passed.
+
+Each finding was then shown at least three times with workers and store as separate processes, and passes without its trigger. No known issue lists any.
+
+| | what happens | promises |
+|--:|---|---|
+| 1 | After `StepAborted`, a repeated `max`, or any repeat past 16 MB of answers, has another answer than those got who saw no abort. Silent: weights differ at exit 0. | P6, P52, P53 |
+| 2 | After an interrupt of a step that has committed, a collective goes into the next step's call. Silent, and wrong on all. | P6, P53, P56 |
+| 3 | After `StepAborted`, a save, a barrier or a `max` raises `CallMismatch` on all survivors, if there are three or more. So a handler cannot save, under PyTorch too, and the model is lost. A restart's repeat of any call raises too. | P36, P37, P56 |
+| 4 | If it is `catch_up()` that raises, the repeat of a `mean` is made anew, and has another answer. Silent. | P6, P53 |
+| 5 | Found on the fix of 2: `begin_step()` still marks the next step's top. A restart is given another call's answer in silence, or can never return. | P6, P37, P53, P56 |
+
+At 0e27e85, which has fixes for 1 to 4, the scripts of 1 to 3 say OK, and 40 runs of `again` (659 faults, 1,435 retries) had no wrong answer in a step. Five failed aloud, one by finding 5.
+In the other four a worker that went back to its collectives after Ctrl-C raised. Most seem to be of an interrupt that comes before the call has counted its try, so that the repeat is made anew. That was not traced, and a `mean` would then differ in silence.
+
+### Verdicts
+
+They are of 7b28d76, without those fixes. A promise that has no check of its own is judged by the checks that imply it.
+
+**Kept, by these runs (34):** P2, P3, P9 to P12, P14 to P18, P20 to P24, P26 to P31, P39, P42, P44, P47, P49 to P51, P54, P55, P68, P81, P95.
+
+**Kept in the part that these runs exercised (27):** P19 (by P11 and P23), P32 (as many workers), P33 (loads in NumPy), P43 (`join`, and lost quorums), P45 (no snapshot or holdback), P48 (a half-loaded model; no damaged chunk), P58 (calls from the same lines),
+P62 to P64 (small models, and one stray replica), P67 (one error), P70 (resumes at the saved step), P72 (Ctrl-C in `backward()`), P73 (sockets and files), P75 (epochs' ends and restarts), P80 (some schedules), P82 (one small model),
+P88 (options, callbacks and releases), P90 (kills and freezes), P93 (restarts and verdicts), P96 (`status`), P97 (forged records and drills), P99 to P103 (as before).
+
+Other testers' reports of the same day name P43, P48, P64, P82 and P96, in uses that these runs lack. Those were not repeated here, and count against these verdicts.
+
+| broken (42) | by | rests on |
+|---|---|---|
+| P6, P52, P53, P56 | findings 1 to 5; untracked variables; a call that is taken for the repeat of an interrupted one | these runs, and known issues' tests |
+| P4, P35, P37 | findings 3 and 5; jobs that end after the store forgets, or with the last holder of an answer | these runs |
+| P25 | the write-off above | one run |
+| P36, P60, P65, P83 | finding 3; workers that come back at the end; jobs with files of their own that exit 70 | these runs |
+| P74, P84 | streams and samplers of a script's own; the last epoch under Lightning and Trainer | these runs |
+| P8, P59, P87, P91 | a restart that deletes saves; a script's own files and exports; a replaced run that cannot reach the store | known issues' tests |
+| P1, P13, P41 | two runs at once after the store forgets | a known issue's test |
+| P7, P46, P66, P85 | untracked variables, clones, and a later epoch's copy | known issues' tests |
+| P34, P71 | older checkpoints after a dry run; a save after a `break`; a warm start | known issues' tests |
+| P61, P69 | a void step with two optimizers; a buffer that is not persistent | known issues' tests |
+| P76, P77, P79, P86 | streams, and `lost`; a validation under Accelerate and Fabric | known issues' tests |
+| P89, P92, P94 | what a replica's script reads from `RANK`; a restart that enters the next job | known issues' tests |
+| P38 | a member that cannot be heard may evict healthy ones | a known issue, whose test was not run |
+| P40, P57, P78 | as worded: the lease, an idle rank 0 that leads, and a small step with a sample on trial | the documents; no run met them |
+| P5, P98 | the recognizer's loss | the documents; not exercised |
+
+Nothing here tested a power cut, a real NFS, cuts under PyTorch, `ddp_hook`, a GPU, or a ring of over 18. The plants were not run, and `again` has none. No rule of the earlier checkers changed.

@@ -28,3 +28,6 @@ It is not compared under a framework, whose hooks may run a batch late after a c
 
 **Given up: to give the restart the right seed** (`test_a_seed_that_is_raised_in_each_epoch_is_right_after_a_load`). Take `seed += 1` in each epoch, and `seed = 1 if epoch >= 2 else 0`, each loaded at the top of epoch 2.
 Both change the sampler's seed from 0 to 1. The first needs 3, and the second 1.
+
+Comparing the seed made a paused worker raise a false `Diverged` when its copy was of a later epoch. The copy now has the job's seed, which stands until the script has been at that epoch's top.
+Test: `test_a_copy_from_a_later_epoch_has_the_jobs_seed_until_the_script_sets_it`.

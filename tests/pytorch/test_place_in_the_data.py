@@ -262,3 +262,19 @@ def test_a_seed_that_a_restart_has_not_raised_is_noticed_with_drop_last_too(job,
         errors = job.errors(range(3), run)
     assert [isinstance(each, Diverged) for each in errors] == [False, False, shuffle]
     assert errors[:2] == [None, None]
+
+
+def test_a_copy_from_a_later_epoch_has_the_jobs_seed_until_the_script_sets_it(start):
+    def lanes_in(epochs):
+        sampler = DistributedSampler(range(16), 1, 0, drop_last=True)
+        with start(1) as (model,):
+            loader = Loader(model, DataLoader(sampler.dataset, 4, sampler=sampler))
+            for sampler.seed in loader.epochs(epochs):
+                for batch in loader:
+                    train(model, batch)
+                    if model.step == 4 * epochs - 2:
+                        return loader._dealer
+
+    paused, ahead = lanes_in(1), lanes_in(2)
+    paused.load_state_dict(ahead.state_dict())
+    assert paused.fingerprint() == ahead.fingerprint()

@@ -127,7 +127,10 @@ class Lanes:
         self.counts_apart = False
         """The job began its first epoch without asking which that was, and so counts them."""
         self.shuffling: Callable[[], object] = tuple
-        """What a DistributedSampler's order goes by, besides its epoch. No copy has that."""
+        """What a DistributedSampler's order goes by, besides its epoch. No copy sets that."""
+        self.top: int | None = None
+        """The epoch in which the script last began its loop over the batches."""
+        self._given_seed = ""
         self._has_waited = False
         self.last_order: int | None = None
         """The `order` of the epoch before."""
@@ -341,9 +344,14 @@ class Lanes:
 
     def fingerprint(self) -> bytes:
         place = sum(task.next for task in self.plan)
-        # Between epochs, a restart may have yet to run the line that sets it.
-        seed = self.shuffling() if self.position and self.layout.is_named else ()
+        seed = self._seed()
         return repr((self.steps, self.epoch, self.order, len(self.plan), place, seed)).encode()
+
+    def _seed(self) -> str:
+        """The job's, until the script has been at this epoch's top, where it may set it."""
+        if not (self.position and self.layout.is_named):
+            return ""
+        return repr(self.shuffling()) if self.top == self.epoch else self._given_seed
 
     def state_dict(self) -> dict[str, Any]:
         """Text and numbers, a few for each worker."""
@@ -358,6 +366,7 @@ class Lanes:
             "repeated_calls": [*self.repeated_calls],
             "counts_apart": self.counts_apart,
             "arrivals": sorted(self._arrivals),
+            "sampler_seed": self._seed(),
         }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
@@ -368,6 +377,7 @@ class Lanes:
         self.repeated_calls = [*state.get("repeated_calls", ())]
         self._longest = dict(state.get("longest", {}))
         self.counts_apart = state.get("counts_apart", False)
+        self._given_seed = state.get("sampler_seed", "")
 
     def _start_epoch(self, done: int = 0) -> None:
         """`done` batches are left out, as if they had been handed round by rank."""

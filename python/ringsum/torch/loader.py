@@ -291,6 +291,7 @@ class Loader:
             self._dealer.set_epoch(told)
         if self._reader is not None and isinstance(self._dealer, Lanes):
             self._reader.keep_place(self._dealer)
+            self._dealer.top = epoch
         self._is_iterating = True
         try:
             while not self._epoch_has_ended:

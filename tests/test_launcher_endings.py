@@ -268,6 +268,11 @@ def test_a_warned_script_may_save_though_its_shell_has_an_exit_trap(tmp_path):
     assert (tmp_path / "saved").exists()
 
 
+def test_a_helper_that_was_not_warned_does_not_hold_the_launcher(tmp_path):
+    warned(tmp_path, "trap : EXIT; sleep 130 &")
+    assert (tmp_path / "saved").exists()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bash then catches every signal")
 def test_a_warning_does_not_kill_a_shell_that_has_an_exit_trap(tmp_path):
     assert warned(tmp_path, "trap : EXIT;") == 0

@@ -22,3 +22,6 @@ No fix was tried for such a shell behind another, whose script is still killed.
 
 **Given up: forked children** (`test_a_forked_child_does_not_run_the_scripts_handler_of_a_warning`). The attempt passed over processes that have forked and made no `exec`, and that test passed.
 But a script that trains in a forked child, and sets its handler there, then heard nothing, and would make no last save. It was undone.
+
+That wait was for the whole group, and so a helper such as a `Manager` or `nvidia-smi -l` hung the launcher. It is now only for the processes that were warned, and are no forks of their parents.
+Test: `test_a_helper_that_was_not_warned_does_not_hold_the_launcher`.

@@ -42,6 +42,8 @@ class Child:
         """It lasts until its whole group has ended. A shell may die while its script saves."""
         self.warnings: set[int] = set()
         """The signals that `warn` has sent to the process itself."""
+        self.warned: set[int] = set()
+        """The other programs that it has warned, without the forks of any."""
 
     def signal(self, number: int) -> None:
         if self.popen.returncode is None:
@@ -60,12 +62,16 @@ class Child:
     def warn(self, number: int) -> None:
         """Any other process would die of it, such as a shell in front of the script."""
         names = _names_in_group(self.popen.pid) if self.popen.returncode is None else {}
-        for pid in (pid for pid, name in names.items() if name != _LOADER):
+        others = (pid for pid, name in names.items() if name != _LOADER)
+        # The first process comes last, since it may die of it, and is then reaped at once.
+        for pid in sorted(others, key=self.popen.pid.__eq__):
             with suppress(OSError):
                 status = Path(f"/proc/{pid}/status").read_bytes()
                 if int(status.rpartition(b"SigCgt:")[2].split()[0], 16) >> (number - 1) & 1:
                     if pid == self.popen.pid:
                         self.warnings.add(number)
+                    elif not _is_a_fork(pid, status):
+                        self.warned.add(pid)
                     os.kill(pid, number)
 
     def has_died_of_a_warning(self) -> bool:
@@ -74,6 +80,14 @@ class Child:
             return False
         end = os.waitid(os.P_PID, self.popen.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
         return end is not None and end.si_code == os.CLD_KILLED and end.si_status in self.warnings
+
+
+def _is_a_fork(pid: int, status: bytes) -> bool:
+    """Or another run of its parent's program. Such a helper may never end by itself."""
+    parent = int(status.rpartition(b"PPid:")[2].split()[0])
+    with suppress(OSError):
+        return os.path.samefile(f"/proc/{pid}/exe", f"/proc/{parent}/exe")
+    return False
 
 
 def _names_in_group(group: int) -> dict[int, str]:
@@ -175,7 +189,8 @@ class Supervisor:
         self._selector.unregister(exit_watch)
         os.close(exit_watch)
         may_linger = child.may_linger or child.has_died_of_a_warning()
-        if may_linger and (watch := _watch_a_member(child.popen.pid)) is not None:
+        among = None if child.may_linger else child.warned
+        if may_linger and (watch := _watch_a_member(child.popen.pid, among)) is not None:
             reap = partial(self._reap, child, watch, pipes)
             self._selector.register(watch, selectors.EVENT_READ, reap)
             return
@@ -194,14 +209,14 @@ class Supervisor:
             self._janitor.stdin.write(f"{line}\n".encode())
 
 
-def _watch_a_member(group: int) -> int | None:
+def _watch_a_member(group: int, among: set[int] | None) -> int | None:
     """A descriptor that is readable once some live process of the group has ended.
 
     A DataLoader's do not count. Without their script they may never end.
     """
     for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
         with suppress(OSError):
-            if os.getpgid(pid) == group:
+            if os.getpgid(pid) == group and (among is None or pid in among):
                 name, _, state = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")
                 if not (state.startswith(b"Z") or name.endswith(_LOADER.encode())):
                     return os.pidfd_open(pid)

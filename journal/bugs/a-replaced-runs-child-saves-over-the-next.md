@@ -14,3 +14,6 @@
 
 **Given up** if the store does not answer, refuses the old secret, or may have come back old. It was tried to let the child wait at a doubtful file, as its parent does. That passed `test_nor_does_a_child_with_no_store`, which is now expected to fail.
 But what a child has written dies with it, so the next child takes that file for another run's. In a plain outage the second of two saves to one name waited, raised in the child, and left the older file, in a job that exited 0.
+
+**Open: the child of a run that ends by `sys.exit(1)`.** The close at exit cannot see the code, and takes the run for finished. No fix was tried. Only the native exit handler could tell the child.
+`test_a_child_of_a_run_that_exits_1_spoils_no_file_of_the_next` is expected to fail.

@@ -20,3 +20,6 @@ That is fixed for a deletion. A restart also spares any file with a save's mark 
 as `accelerator.save()` does. Its second restart was refused at the file of its first, and so would every later one be. A file system that keeps no mark is [given up too](a-restart-after-the-end-deletes-the-result.md).
 
 **Attacked.** By reading only, which found nothing.
+
+That fix kept a restart before the first step from deleting what its own set-up had written with `accelerator.save()`. Such a file's mark now has no name, and before the first step only one with a name counts.
+Test: `test_a_restart_before_the_first_step_may_clear_what_its_set_up_has_saved`.

@@ -51,3 +51,5 @@ A lone load with `ringsum_state` was thought to be outvoted by workers that load
 Before, they raised, as they still do with no dry run or no kill. A resume from step 1 was not tried.
 
 That is fixed: the first worker's part confirms only the first step as it was then. Test: `test_nor_does_it_if_the_first_worker_is_lost_after_a_dry_run`.
+
+A save after a dry run was not compared. Now any is, until its writer has applied a step. Test: `test_nor_is_one_after_a_dry_run`.

@@ -161,7 +161,7 @@ class Collectives:
         """For wrappers: from there on a restarted worker's values may count, and it may save."""
         self.may_hold_set_up: Callable[[], Callable[[], bool] | None] = lambda: None
         """For wrappers: a weak method, which says that a restart's state is not fit to be saved."""
-        self.loaded_step: Callable[[], Callable[[], int] | None] = lambda: None
+        self.loaded_step: Callable[[], Callable[[], int | None] | None] = lambda: None
         """For wrappers: a weak method, which gives the step that the script has loaded."""
         self.has_resumed: Callable[[], Callable[[], bool] | None] = lambda: None
         """For wrappers: a weak method, which says that the script has loaded a checkpoint."""

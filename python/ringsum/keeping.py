@@ -442,8 +442,9 @@ class _Keeper:
             return False
         with suppress(OSError):
             if path.stat().st_mtime > since - _TICK_SECONDS:
-                is_marked = path not in self._made and drafts.is_marked(path)
-                return is_marked or (self._began is not None and is_checkpoint(path))
+                if self._began is None:  # What a set-up saves alone has a mark with no name.
+                    return path not in self._made and bool(drafts._saved_as(path))
+                return (path not in self._made and drafts.is_marked(path)) or is_checkpoint(path)
         return False
 
     def _take(self, notes: Notes) -> None:

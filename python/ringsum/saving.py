@@ -85,8 +85,8 @@ class _Offer(NamedTuple):
     """How many saves this process has called from the same lines."""
     may_lag: bool
     """It has restarted, and may be running through the ends of past epochs."""
-    step: int
-    """What it has loaded, if the job has yet to make a step. Otherwise 0."""
+    step: int | None
+    """What it has loaded, if it has yet to apply a step."""
 
 
 class _Report(NamedTuple):
@@ -114,7 +114,8 @@ class _Change:
         """The script has given it up. This worker only sees it through for any that have not."""
         self.is_unfit = False
         """This worker has restarted, and its set-up may have changed what it would write."""
-        self.turn, self.may_lag, self.step = 0, False, 0
+        self.turn, self.may_lag = 0, False
+        self.step: int | None = None
         """As in `_Offer`."""
 
     def prepare(self, token: str, remove: Sequence[str]) -> Any:
@@ -231,7 +232,7 @@ class _Write(_Change):
         self._write, self._path, self._merge = write, path, merge
         self.is_unfit = calls._is_unfit_to_save()
         self.turn, self.may_lag = turn, calls._is_recalling()
-        if (step := calls.loaded_step()) and calls._place.round == 0:
+        if step := calls.loaded_step():
             self.step = step()
 
     def prepare(self, token: str, remove: Sequence[str]) -> Any:
@@ -387,7 +388,8 @@ def _agree(change: _Change, path: str, remove: tuple[str, ...], is_doubtful: boo
             why = _INTERRUPTED if offers[writer].rank[0] else _UNFIT
             why = _OUT_OF_TURN if lags[writer] else why
             raise SaveFailed(f"{calls.name}: the {change.what} failed: {why}", (writer,), None)
-        if (step := offers[writer].step) < (latest := max(each.step for each in offers.values())):
+        step, latest = offers[writer].step, max(each.step or 0 for each in offers.values())
+        if step is not None and latest and step < latest:
             why = _OLDER.format(writer, step, latest)
             raise SaveFailed(f"{calls.name}: the {change.what} failed: {why}", (writer,), None)
         votes = Counter(name for each in offers if not lags[each] for name in offers[each].remove)

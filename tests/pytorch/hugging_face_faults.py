@@ -10,6 +10,7 @@ import multiprocessing
 import os
 import shutil
 import signal
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -624,7 +625,7 @@ def a_replaced_runs_child_saves(answer=True):
 
 
 def a_child_saves_once_the_next_run_has(call, parent):
-    """The store is real. The parent has been killed, or has finished."""
+    """The store is real. The parent has been killed, has failed, or has finished."""
 
     def save(accelerator, model):
         wait_for("next")
@@ -645,6 +646,8 @@ def a_child_saves_once_the_next_run_has(call, parent):
             save(accelerator, model)
         if parent == "killed":
             fail_once("parent")
+        if parent == "failed":
+            sys.exit(1)
 
     def next_run():
         ringsum.join({"a": (1,)})
@@ -653,10 +656,26 @@ def a_child_saves_once_the_next_run_has(call, parent):
         wait_for("ended")
 
     os.mkdir("out")
-    run(work, 1)
+    with suppress(*[AssertionError] * (parent == "failed")):
+        run(work, 1)
     run.jobs -= 1
     run(next_run, 1, replace_after=0)
-    assert (Path("out/model.safetensors").read_bytes() == b"100") == (parent == "killed")
+    if parent != "failed":  # That one's test looks for itself.
+        assert (Path("out/model.safetensors").read_bytes() == b"100") == (parent == "killed")
+
+
+def a_restart_clears_what_its_set_up_has_saved():
+    """The job has yet to make a step."""
+    from ringsum import keeping
+
+    def work():
+        accelerator, _, _ = accelerated()
+        accelerator.save({"mean": 0.0}, "stats.pt")
+        env = {key: each for key, each in os.environ.items() if key != keeping._TRAINER}
+        restart = [sys.executable, "-c", "import os, ringsum; os.remove('stats.pt')"]
+        subprocess.run(restart, env=env, check=True)
+
+    run(work, 1)
 
 
 def a_lone_save_freezes_after_the_stores_answer():

@@ -191,6 +191,17 @@ def test_a_child_that_outlives_its_run_saves_only_if_that_has_finished(run, call
     run("a_child_saves_once_the_next_run_has", call, parent)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="close() sees no exit code")
+def test_a_child_of_a_run_that_exits_1_spoils_no_file_of_the_next(run, tmp_path):
+    run("a_child_saves_once_the_next_run_has", "save", "failed")
+    if (tmp_path / "out/model.safetensors").read_bytes() != b"100":
+        pytest.fail("the child has replaced the next run's file")
+
+
+def test_a_restart_before_the_first_step_may_clear_what_its_set_up_has_saved(run):
+    run("a_restart_clears_what_its_set_up_has_saved")
+
+
 def test_save_pretrained_removes_its_old_shards_and_no_others(run):
     run("save_pretrained_replaces_shards")
 

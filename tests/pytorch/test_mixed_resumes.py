@@ -180,6 +180,12 @@ def test_no_save_before_the_first_pass_is_of_an_older_checkpoint(start, tmp_path
     assert torch.load(tmp_path / "last.pt") == 40 and ends == [SaveFailed] * 3
 
 
+def test_nor_is_one_after_a_dry_run(start, tmp_path):
+    torch.save(40, tmp_path / "last.pt")
+    ends = start((10, 40, 40), "after a dry run, saves")
+    assert torch.load(tmp_path / "last.pt") == 40 and ends == [SaveFailed] * 3
+
+
 @pytest.mark.parametrize("last", [40, 10, None])
 def test_the_worker_with_the_latest_checkpoint_may_save_it_before_then(start, tmp_path, last):
     assert start((40, 40, last), "after, saves")[:2] == [(40, 40.0)] * 2

@@ -380,7 +380,9 @@ def save_file(job: Job, write: Callable[[str], object], name: str) -> None:
         may_ask = job.is_open or (job.model is not None and os.getpid() != calls._pid)
         if why := may_ask and replaced.objection(calls, is_in_doubt):
             raise Error(f"{calls.name} may not save {name}: {why}")
-        draft.sync("" if own_saves._is_hidden(name) else mark_for(name))  # As in `save_model()`.
+        is_nameless = own_saves._is_hidden(name)  # As in `save_model()`.
+        is_nameless |= not calls._set_up.has_ended  # A restart's set-up may make it anew.
+        draft.sync("" if is_nameless else mark_for(name))
         draft.seal()
     except BaseException:
         delete([draft.folder])

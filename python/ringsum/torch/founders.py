@@ -73,9 +73,9 @@ class Start:
             self._given = step, self._digest()
             self._needed = next(iter(parts))
 
-    def loaded_step(self) -> int:
+    def loaded_step(self) -> int | None:
         """For a save that comes before the first pass has compared the workers."""
-        return self._progress.step
+        return self._progress.first_step
 
     def before_pass(self, ring: Ring, collectives: Collectives) -> None:
         """A step would count a gradient of older weights, or keep out a later load unseen.

@@ -8,6 +8,7 @@ import sys
 import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from dataclasses import replace
 from pathlib import Path
 
@@ -545,6 +546,17 @@ def test_a_link_to_another_runs_link_is_not_followed_to_its_saves(job, tmp_path,
     second.symlink_to("../first/ckpt")
     group.save(folder_of(last="2"), second)
     assert contents(volume) == {"last": "1"}
+
+
+@pytest.mark.parametrize("merge", [False, True])
+def test_nor_to_a_folder_that_has_been_moved_to_where_that_link_was(job, tmp_path, merge):
+    _, (group,) = start(job, 1)
+    volume, first, second = link_to_a_volume(group, tmp_path)
+    first.unlink()
+    second.symlink_to(volume.rename(first))
+    with pytest.raises(SaveFailed, match="another name") if merge else nullcontext():
+        group.save(folder_of(last="2"), second, merge=merge)
+    assert (first / "last").read_text() == "1"
 
 
 def test_launches_may_link_to_one_link_that_leads_to_their_volume(job, tmp_path):

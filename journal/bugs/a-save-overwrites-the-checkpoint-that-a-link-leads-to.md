@@ -46,3 +46,5 @@ The cost: a launch that means to go on through an earlier launch's link has its 
 - *The earlier launch's link has gone, and a file was renamed* (`[goes]`). It was tried to trust a mark whose link no longer exists. That case passed, but a run below a linked parent named `ckpt`, since removed, then had its checkpoint overwritten, which is worse.
 - *The first run saved the whole folder through its link* (`test_a_link_to_another_runs_link_is_not_followed_to_its_saves[folder]`). That mark holds only the link's name. It was tried to trust no such mark through a link to a link.
   That case passed, but launches that share one link to their volume then lost theirs (`test_launches_may_link_to_one_link_that_leads_to_their_volume`). A mark that holds more was not tried.
+
+A folder that has been moved to where the first link was is spared too: `test_nor_to_a_folder_that_has_been_moved_to_where_that_link_was`.

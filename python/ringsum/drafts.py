@@ -276,11 +276,11 @@ def _is_anothers(path: Path, link: Path) -> bool:
 
 
 def _goes_through(link: Path, other: Path) -> bool:
-    """Whether `link` leads to the link `other`, at once or by further ones."""
+    """Whether `link` leads to the name `other`, at once or by further links."""
     with suppress(OSError, RuntimeError):
         for _ in range(_MOST_LINKS):
             link = link.parent / os.readlink(link)
-            if link.is_symlink() and _entry(link) == _entry(other):
+            if _entry(link) == _entry(other):
                 return True
     return False
 

@@ -340,3 +340,47 @@ def test_a_restart_whose_first_step_aborts_is_given_the_same_sum(job):
     crash(rings[1])
     theirs = job.start(train, rings[0])
     assert restart() == theirs.result()
+
+
+def test_a_repeated_max_that_is_interrupted_still_has_its_first_answer(job):
+    def interrupt(*_):
+        del groups[0]._call
+        raise Interrupt
+
+    def train(rank):
+        for turn in range(2):
+            if turn and not rank:
+                groups[0]._call = interrupt
+            for _ in range(2):
+                with contextlib.suppress(Interrupt):
+                    largest = groups[rank].max(5 * rank)
+                    break
+            with contextlib.suppress(ringsum.StepAborted):
+                rings[rank].allreduce(gradient(rings[rank].shapes, rank))
+                return largest
+
+    rings, groups = start(job, 2, straggler_wait=float("inf"))
+    Aborting(rings[0])
+    assert job.each(range(2), train) == [5, 5]
+
+
+def test_a_state_that_has_since_had_a_whole_copy_may_be_set_anew_and_start_a_run(job, monkeypatch):
+    def write_once(access, *args):
+        write(access, *args)
+        raise Interrupt
+
+    def join():
+        joining = job.start(lambda: job.join("w1", {}, workers=1, state=ours))
+        while not joining.done():
+            ring.allreduce({})
+        return joining.exception()
+
+    write, ours = Access.write, [np.zeros(4 << 20, "f"), np.zeros(1, "f")]
+    ring = job.join("w0", {}, workers=1, min_workers=1, state=[ours[0].copy(), np.ones(1, "f")])
+    ring.allreduce({})
+    with monkeypatch.context() as patch:
+        patch.setattr(Access, "write", write_once)
+        assert isinstance(join(), Interrupt)
+    assert join() is None and ours[1] == 1
+    ours[1][:] = 0
+    job.join("w1", {}, workers=1, state=ours, job="next")

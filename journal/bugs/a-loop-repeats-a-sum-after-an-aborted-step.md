@@ -44,3 +44,5 @@ An earlier attempt raised whenever a call lacked such a worker, and ended the lo
 
 **Given up: a `max` that has changed while a worker is frozen or down** (`test_a_max_that_is_repeated_with_a_larger_value_is_the_same_as_on_an_absent_worker`). That worker keeps the first answer.
 Two scripts look the same. In one the `max` is a flag to stop, the missing worker is dead, and the call must return so that the rest can save. In the other it is a scale, the worker will wake, and the call must raise.
+
+A repeat that a signal interrupted forgot its first answer, and so one worker trained with another. It is now put back: `test_a_repeated_max_that_is_interrupted_still_has_its_first_answer`.

@@ -21,3 +21,5 @@ CI found that every later `join` of the process then read its whole state. Only 
 That change is undone. The digest is kept for the life of the process, whatever the name or coordinator, and each test now starts with none. The tester's script is refused in all three cases:
 `test_half_a_copy_starts_no_run_under_another_name_or_after_another_join`. So after such an interrupt, each later `join` that is given no copy reads its whole state once.
 If the interrupted copy had changed no byte, a new run from that very state is refused too, until the process restarts.
+
+The digest is now forgotten once that state has had a whole copy, so that it may be set anew for another job: `test_a_state_that_has_since_had_a_whole_copy_may_be_set_anew_and_start_a_run`.

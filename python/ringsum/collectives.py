@@ -121,12 +121,15 @@ def _repeatable(
         is_save = method.__name__ == "save"
         self._end_interrupted_save((args[1:] or [kwargs.get("path")])[0] if is_save else None)
         before = self._locate(), self._set_up.cursor
+        taken = len(turn.taken) if (turn := self._turn) else 0
         try:
             return method(self, *args, **kwargs)
         except (CollectiveTimeout, SaveFailed, WorkerMissing, exchanges.TooLarge):
             raise
         except BaseException:
             self._place, self._set_up.cursor = before
+            if turn:
+                turn.put_back(taken)
             raise
 
     return call

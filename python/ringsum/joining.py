@@ -89,6 +89,7 @@ def join(
     career = Career(settings, tensors)
     # `ringsum.torch`, which gives the divisor, watches over its model by itself.
     watched = access if divisor is None else None
+    before = watched.digest() if watched and _half_written else None
     try:
         core = _core.Ring(config, access)
     except BaseException:
@@ -96,7 +97,9 @@ def join(
             _half_written.add(digest)
         raise
     try:
-        if _half_written and watched and not core.has_copy() and watched.digest() in _half_written:
+        if before in _half_written and core.has_copy():
+            _half_written.discard(before)
+        elif before in _half_written:
             raise JoinError(
                 f"{settings.name} would start a new run from a state that is half overwritten, "
                 "since an earlier join() was interrupted while it loaded the job's. Restart this "

@@ -25,6 +25,8 @@ class Turn:
         self._unkept: set[Call] = set()
         """Those for whose answer there was no room."""
         self._unkept_due: set[Call] = set()
+        self.taken: list[tuple[list[tuple[bytes, Parts]], tuple[bytes, Parts]]] = []
+        """Each answer that has been repeated, and the list that it was due in."""
 
     def note_tries(self, tries: int, *, has_ended: bool = False) -> None:
         """The ring's count of attempts at a step. That may also end in a `catch_up`."""
@@ -47,7 +49,19 @@ class Turn:
     def earlier(self, call: Call) -> Parts | None:
         """The kept answer itself, whatever values the call has now."""
         due = self._due.get(call)
-        return due.pop(0)[1] if due else None
+        return self._take(due) if due else None
+
+    def put_back(self, count: int) -> None:
+        """All but the first `count` that were taken, since an exception has ended their call."""
+        while len(self.taken) > count:
+            due, answer = self.taken.pop()
+            due.insert(0, answer)
+
+    def _take(self, due: list[tuple[bytes, Parts]]) -> Parts:
+        answer = due[0]
+        self.taken += [(due, answer)]
+        del due[0]
+        return answer[1]
 
     def check_kept(self, name: str, call: Call) -> None:
         if call in self._unkept_due and not self._due.get(call):
@@ -66,4 +80,4 @@ class Turn:
                 "If a step raised, call that again, and not the collectives before it. To agree "
                 "on a stop, use max()"
             )
-        return dict(due.pop(0)[1])
+        return dict(self._take(due))

@@ -307,7 +307,7 @@ def test_a_flag_that_is_set_as_a_step_commits_stops_all_after_that_step(job):
 def test_after_an_interrupted_step_only_a_save_that_came_before_it_is_refused(job, tmp_path):
     (ring,), (group,) = start(job, 1)
     Interrupting(ring)
-    with pytest.raises(ringsum.OutcomeUnknown, match="went back to a save"):
+    with pytest.raises(ringsum.CallMismatch, match="went back to a save"):
         for _ in range(2):
             group.save(file_of("top"), tmp_path / "last")
             with contextlib.suppress(Interrupt):

@@ -6,7 +6,7 @@
 
 **Cause.** The place of a collective followed the ring, which had moved on, though the script had yet to be given the step.
 
-**Fix.** While a step is unclaimed, a call that was made before it is a repeat, and gets its first answer. With other values it raises `CallMismatch`, but for a `max`. A save that the loop goes back to raises `OutcomeUnknown`, as does a loop that goes back a second time.
+**Fix.** While a step is unclaimed, a call that was made before it is a repeat, and gets its first answer. With other values it raises `CallMismatch`, but for a `max`. A save that the loop goes back to raises `CallMismatch`, as does a loop that goes back a second time.
 A call from other lines still belongs after the step, so a save in the handler of Ctrl-C meets those of the workers whose step had returned.
 
 **Test.** `test_a_loop_that_goes_back_after_an_interrupted_step_stays_out_of_the_next` and `test_after_an_interrupted_step_only_a_save_that_came_before_it_is_refused`. The tester's script had no wrong mean in 10 interrupts.
@@ -15,3 +15,5 @@ A call from other lines still belongs after the step, so a save in the handler o
 
 **Attacked** by its finder. A `begin_step()` that the loop went back to marked the next step's top, so a restart was silently given another call's answer. It now marks nothing while the step is unclaimed.
 Test: `test_it_does_not_mark_the_next_steps_top_for_a_restart`.
+
+That refusal was at first an `OutcomeUnknown`, which a loop would catch and meet again for ever. It is now a `CallMismatch`.

@@ -25,7 +25,6 @@ from ringsum.errors import (
     CallMismatch,
     CollectiveTimeout,
     Error,
-    OutcomeUnknown,
     SaveFailed,
     TooFarBehind,
     Unfinished,
@@ -611,8 +610,8 @@ class Collectives:
         turn.note_tries(ring._tries, has_ended=True)
         return turn
 
-    def _went_back(self, kind: str) -> OutcomeUnknown:
-        return OutcomeUnknown(
+    def _went_back(self, kind: str) -> CallMismatch:
+        return CallMismatch(
             f"{self.name} went back to a {kind} from before a step that has ended. Make the "
             "interrupted call again first, or apply the steps of catch_up()"
         )

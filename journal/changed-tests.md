@@ -231,3 +231,4 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | The merge f8d8bbe drops `test_a_half_loaded_model_gives_no_checkpoint_until_its_copy_is_whole` | Two branches had fixed that bug, and the other's fix was kept. | Checked by another, by reading: a test in `test_interrupts.py` demands the same refusal and recovery, and a whole save too. It interrupts a write. An interrupt inside a script's own `loaded()` is not what it checks. |
 | a449ca1, ce6913f, 8bd8351, 912cdc1, 4efa18f, bc0110d: more cases or checks for mixed resumes, a skipped spike, a limited validation, a link and a filled cache | Each came with a fix. | Checked by another, by reading: as strict or stricter. The old cases and assertions stay. The one new expected failure is strict, and in the README. |
 | The stream's resize has its case of five steps back, and the mixed resumes their dropped case and their `Diverged` | The checker of the changed tests asked for these. The first failed, and is fixed. The second is expected to fail. | Stricter, since it only adds. Not checked by another. |
+| d0425a24: a lone load with `ringsum_state` goes on, and the two others raise `Error`, where all three were to raise `Diverged` | It was an expected failure, taken to show that such a load is outvoted. | Checked by another, by running: **the old test was wrong, and the new one is as strict** about who counts and from which weights. The old body gives `OutcomeUnknown`, `Error`, `Error`, and nobody counts, so it failed for the types alone. The new one sets `min_workers=1`, which still lets the two outvote, but leaves the default untested. With real processes and the default, the one waits, the two restart, and the job ends at the right weights. Neither test has a save at step 0, [which does outvote it](bugs/an-early-restart-rolls-the-job-back.md). |

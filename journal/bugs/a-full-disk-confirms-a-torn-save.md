@@ -13,3 +13,5 @@ exited 0 with no checkpoint that loads. `torch.save` and safetensors raise by th
 save is now refused too. With each file 128 KiB longer and the disk to match, both of its cases lose the checkpoint without the fix, and keep it with it.
 
 **Cost.** A save that would have fitted with less than that to spare fails.
+
+**Attacked.** A file and a folder were saved with each amount of room from 60 pages to none. None was torn, where 21 were before. **One gap.** If room comes free before the probe, as when the function deletes a scratch file of 132 KiB, a torn file is still confirmed. No fix was tried.

@@ -14,3 +14,6 @@
 
 **Given up** if the store does not answer, refuses the old secret, or may have come back old. It was tried to let the child wait at a doubtful file, as its parent does. That passed `test_nor_does_a_child_with_no_store`, which is now expected to fail.
 But what a child has written dies with it, so the next child takes that file for another run's. In a plain outage the second of two saves to one name waited, raised in the child, and left the older file, in a job that exited 0.
+
+**Attacked.** 160 children saved in turn while a job trained, and none failed. With the store paused a save took 4 to 8 s, and with it dead no longer than usual. The child of a killed run left the next run's file alone.
+**One gap.** A parent that ends by `sys.exit(1)` closes its ring at exit, which sets the byte, so its child still replaces that file. No fix was tried.

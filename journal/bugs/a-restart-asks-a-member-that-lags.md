@@ -20,3 +20,6 @@ That is fixed for a deletion. A restart also spares any file with a save's mark 
 as `accelerator.save()` does. Its second restart was refused at the file of its first, and so would every later one be. A file system that keeps no mark is [given up too](a-restart-after-the-end-deletes-the-result.md).
 
 **Attacked.** By reading only, which found nothing.
+
+**Attacked again. The rule for deletions has a new fault.** A set-up removes its old file, and writes it anew with `accelerator.save()`. If rank 0 restarts before the first step, it is refused at that removal until its restarts are used up, and the job exits 1.
+It finished before, and does if the kill comes after that step.

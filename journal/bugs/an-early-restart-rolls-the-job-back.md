@@ -51,3 +51,8 @@ A lone load with `ringsum_state` was thought to be outvoted by workers that load
 Before, they raised, as they still do with no dry run or no kill. A resume from step 1 was not tried.
 
 That is fixed: the first worker's part confirms only the first step as it was then. Test: `test_nor_does_it_if_the_first_worker_is_lost_after_a_dry_run`.
+
+**The save's step was attacked.** Saves after the first step, and restarts that come straight to a save, were not refused. **Two gaps.** After a dry run no step is offered, so rank 0 saves step 10 though the others have loaded 40.
+And if one worker alone loads step 43, and the others save at step 0, its check of the first model meets their save. It alone raises `CallMismatch`, and they save step 0 and train on. Neither is new.
+
+**The loss of the first worker after a dry run was tried again.** The others raise, and a resume in which it had the checkpoint finishes.

@@ -11,3 +11,5 @@
 **Test.** `test_no_other_word_gives_leave_to_start_over`.
 
 **Cost.** A launch with `true` is refused as one with no value is. The error says to give `1`.
+
+**Attacked.** The first case is now refused. No script, test or guide here gives leave by another word than those two.

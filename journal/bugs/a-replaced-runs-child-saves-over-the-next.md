@@ -17,3 +17,5 @@ But what a child has written dies with it, so the next child takes that file for
 
 **Open: the child of a run that ends by `sys.exit(1)`.** The close at exit cannot see the code, and takes the run for finished. No fix was tried. Only the native exit handler could tell the child.
 `test_a_child_of_a_run_that_exits_1_spoils_no_file_of_the_next` is expected to fail.
+**Attacked.** 160 children saved in turn while a job trained, and none failed. With the store paused a save took 4 to 8 s, and with it dead no longer than usual. The child of a killed run left the next run's file alone.
+**One gap.** A parent that ends by `sys.exit(1)` closes its ring at exit, which sets the byte, so its child still replaces that file. No fix was tried.

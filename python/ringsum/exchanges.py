@@ -16,6 +16,7 @@ MAX_BYTES = 1 << 28
 """Of all members' contributions to one collective, since every caller holds them all."""
 _PIECE_BYTES = 1 << 23
 """Of all members' contributions to one message."""
+START = "check of the first model"
 LISTENING = "(listening)"
 """The kind of a call that adds nothing. To the others its caller is gone."""
 
@@ -94,6 +95,8 @@ def gather(
     # The fewer are taken to be wrong, or else the newer, so that the job itself goes on.
     oldest_first = sorted(calls, key=lambda name: (calls[name].since, name))
     kind = Counter(calls[name].kind for name in oldest_first).most_common(1)[0][0]
+    if call.kind != START and any(each.kind == START for each in calls.values()):
+        kind = START  # Its caller may have loaded a later checkpoint, so nobody outvotes it.
     parts = {name: part for name, part in parts.items() if calls[name].kind == kind}
     is_first = 2 * sum(calls[name].is_first for name in parts) > len(parts)
     if (total := sum(lengths[name] for name in parts)) > MAX_BYTES:

@@ -15,7 +15,7 @@ import time
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any
 
-from ringsum import _core, sites
+from ringsum import _core, exchanges, sites
 from ringsum.errors import CallMismatch, CollectiveTimeout, Error, JoinError
 from ringsum.exchanges import Answer
 from ringsum.joining import join
@@ -30,7 +30,7 @@ SUFFIX = SET_UP_SUFFIX
 BARRIER = "barrier"
 BUFFERS = "a step's buffers"
 """Their broadcast belongs to a step, which a restarted worker's dry run does not make."""
-START = "check of the first model"
+START = exchanges.START
 """Only the first workers make it."""
 _TOP = "step"
 """The last entry of a log, if the script marks the top of its loop."""

@@ -4,7 +4,7 @@ import threading
 
 import pytest
 import torch
-from ringsum import Error, SaveFailed
+from ringsum import CallMismatch, Error, SaveFailed
 from ringsum.torch import DataParallel, Diverged
 from threaded_job import crash
 
@@ -57,7 +57,7 @@ def start(job, counted, tmp_path):
         try:
             for first in model.steps(step or 0 if "told" in how else model.step, 100):
                 early.append(model.ringsum_state.state_dict())
-                if "saves" in how:
+                if "saves" in how and not ("in tens" in how and first % 10):
                     model.save(first, tmp_path / "last.pt")
                 model(torch.ones(1, 1)).sum().backward()
                 counted.update(model.last_step.members)
@@ -178,6 +178,13 @@ def test_no_save_before_the_first_pass_is_of_an_older_checkpoint(start, tmp_path
     torch.save(40, tmp_path / "last.pt")
     ends = start(steps, "after, saves")
     assert torch.load(tmp_path / "last.pt") == 40 and ends == [SaveFailed] * 3
+
+
+@pytest.mark.parametrize("steps", [(43, None, None), (None, None, 43)], ids=str)
+def test_nor_does_one_outvote_a_worker_whose_later_step_has_no_save(start, tmp_path, steps):
+    torch.save(43, tmp_path / "last.pt")
+    ends = start(steps, "after, saves in tens")
+    assert torch.load(tmp_path / "last.pt") == 43 and ends == [CallMismatch] * 3
 
 
 def test_nor_is_one_after_a_dry_run(start, tmp_path):

@@ -46,3 +46,7 @@ both leave 3, and need 0.5 and 1. The case `halved between` in `test_carrying.py
 
 An attack found that the fix for two optimizers held back one of float32 master copies, so that 24 samples of 28 never trained. Such an optimizer now steps if anything was carried.
 Test: `test_it_does_not_hold_back_an_optimizer_of_master_copies`.
+
+It also found that a script which calls the module's parts directly got hooks too late or never, so that a restart raised `Diverged`, or all lost what they carried. That the script carries is now noted at each pass, and travels in a copy.
+**Open:** the first turn of such a script, which nothing has yet shown to carry. No fix was tried. It would take hooks and copies for every script.
+Test: `test_a_script_that_goes_round_the_wrapper_keeps_what_it_carries_within_a_turn`.

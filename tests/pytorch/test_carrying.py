@@ -63,3 +63,26 @@ def test_it_does_not_hold_back_an_optimizer_of_master_copies(job, wrap):  # noqa
         return master.item()
 
     assert job.each(range(2), train) == [-1, -1]
+
+
+FIRST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no hooks yet")
+
+
+@pytest.mark.parametrize("turn", [pytest.param(0, marks=FIRST), 1])
+def test_a_script_that_goes_round_the_wrapper_keeps_what_it_carries_within_a_turn(job, wrap, turn):  # noqa: F811
+    def train(rank):
+        parts, kept = nn.Sequential(*(nn.Linear(1, 1, bias=False) for _ in "ab")), []
+        fast, slow = (torch.optim.SGD(each.parameters(), 0.0) for each in parts)
+        model = wrap(parts, [fast, slow], rank, 2, bits=32, min_workers=2)
+        for _ in model.steps(2):
+            for weight in (1, 0):
+                model.weigh(weight)
+                sum(each(torch.ones(1)) for each in parts).backward()
+                fast.step()
+                fast.zero_grad()
+            kept.append(parts[1].weight.grad.item())
+            slow.step()
+            slow.zero_grad()
+        return kept[turn]
+
+    assert job.each(range(2), train) == [1, 1]

@@ -38,7 +38,8 @@ class Carrying:
 
     def watch(self) -> None:
         """Only a script that left some optimizer out gets hooks. It may yet clear `.grad`."""
-        if not self._progress.yet_to_update:
+        self._progress.carries |= bool(self._progress.yet_to_update)
+        if not self._progress.carries:
             return
         for layer in self._sharded:  # FSDP calls no hook of a shard's before it adds to it.
             if layer not in self._hooks:

@@ -654,6 +654,7 @@ class DataParallel(nn.Module):
             )
         self._start.before_pass(self.ring, self.collectives)
         self._bystanders.clear()
+        self._progress.carries |= bool(self._progress.yet_to_update)
         self._progress.begin_pass()
         is_first = not self._replica.has_made_a_pass
         self._replica.before_pass(self.ring._reload)
@@ -784,6 +785,8 @@ class DataParallel(nn.Module):
             if self.ring.name not in (*outcome.members, *outcome.skipped):
                 self._note_eviction()
         self._uses.forget()
+        if self._progress.carries:  # The next pass may go round the wrapper, in the same turn.
+            self._carrying.watch()
         self._progress.count(self.ring.last_outcome)
         self.collectives.pin(is_training=self._progress.first_step is None)
         self._weight, self._is_weighed = 1.0, False

@@ -35,6 +35,7 @@ negative if its only loop was over."""
 _COPIED = (
     *("step", "first_step", "saved_step", "source", "in_loop", "passes", "top"),
     *("uses_leader", "uses_save", "has_own_files", "needs_graph", "_has_many_loops"),
+    "carries",
 )
 
 Source = Literal["counting", "script", "ringsum_state", "nowhere"]
@@ -74,6 +75,8 @@ class Progress:
         self.passes_owed = 0
         """How many more the job had made when it gave out this worker's copy."""
         self.uses_leader = self.uses_save = False
+        self.carries = False
+        """A pass has come, or been about to, before every optimizer had applied the last."""
         self.has_own_files = False
         """Rank 0 has taken the model's state between two steps, and not for `save`."""
         self.needs_graph = False

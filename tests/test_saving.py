@@ -240,6 +240,8 @@ from ringsum import drafts
 
 def write(to):
     json.dump("new" * 2000, open(Path(to, "state") if sys.argv[1] == "model" else to, "w"))
+    if sys.argv[1] == "freed":
+        Path("other").unlink()
 
 Path("state").write_text('"old"')
 Path("other").write_bytes(bytes(62 * 4096))
@@ -254,8 +256,11 @@ except OSError as error:
 """
 
 
+FREED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that close")
+
+
 @needs_root
-@pytest.mark.parametrize("kind", ["file", "model"])
+@pytest.mark.parametrize("kind", ["file", "model", pytest.param("freed", marks=FREED)])
 def test_a_full_disk_fails_a_save_whose_function_drops_the_error_of_its_close(out, kind):
     mount = f'mount -t tmpfs -o size=256k small {out} && cd {out} && exec "$@"'
     command = ["unshare", "-m", "sh", "-c", mount, "-", sys.executable, "-c", ON_A_SMALL_DISK, kind]

@@ -15,3 +15,6 @@ save is now refused too. With each file 128 KiB longer and the disk to match, bo
 **Cost.** A save that would have fitted with less than that to spare fails.
 
 **Attacked.** A file and a folder were saved with each amount of room from 60 pages to none. None was torn, where 21 were before. **One gap.** If room comes free before the probe, as when the function deletes a scratch file of 132 KiB, a torn file is still confirmed. No fix was tried.
+
+**Given up, if room comes free before the probe.** The error went to the function's own close and nowhere else. What is left is a file that the function could as well have meant to write, on a disk with room.
+The test's `freed` case is expected to fail.

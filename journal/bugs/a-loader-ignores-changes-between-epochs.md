@@ -28,3 +28,6 @@ It is not compared under a framework, whose hooks may run a batch late after a c
 
 **Given up: to give the restart the right seed** (`test_a_seed_that_is_raised_in_each_epoch_is_right_after_a_load`). Take `seed += 1` in each epoch, and `seed = 1 if epoch >= 2 else 0`, each loaded at the top of epoch 2.
 Both change the sampler's seed from 0 to 1. The first needs 3, and the second 1.
+
+**Attacked.** Of the seed's comparison. **The tester found a new bug:** with `sampler.seed = epoch`, a worker that is paused until it takes a copy in a later epoch raises `Diverged`, and went on before.
+That step is checked with the copy's place and the old epoch's seed. A pause that ends in a replay was right. The new test passed 19 cases of 19 on a crowded core.

@@ -22,3 +22,6 @@ No fix was tried for such a shell behind another, whose script is still killed.
 
 **Given up: forked children** (`test_a_forked_child_does_not_run_the_scripts_handler_of_a_warning`). The attempt passed over processes that have forked and made no `exec`, and that test passed.
 But a script that trains in a forked child, and sets its handler there, then heard nothing, and would make no last save. It was undone.
+
+**Attacked again. The tester found a new hang.** A script with a `multiprocessing.Manager`, and no shell, that saves and then raises the signal again is never reaped or restarted.
+Nor is one whose bash has an EXIT trap and a helper in the background. Both were restarted before. The three new tests ended as marked in six runs each on a crowded core.

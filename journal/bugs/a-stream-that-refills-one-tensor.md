@@ -20,3 +20,5 @@ now peaks at 3.0 GB in a worker, against 1.9 GB at 027e0adf. Batches that cannot
 
 **The slices are fixed.** A plain tensor that is a part of a larger one is now cloned by itself, if it is within three levels of lists, tuples and dicts. That worker peaks at 1.1 GB.
 `test_a_stream_of_slices_is_not_copied_with_all_that_they_are_cut_from` failed without it. Two slices in one batch no longer share memory.
+
+**Attacked again.** Overlapping, transposed, expanded, unfolded, empty, quantized and conjugate slices, with a worker killed: all 380 batches were right, and the restart knew its order again. Nothing was found.

@@ -26,3 +26,6 @@ Only names, numbers and enums are now sorted (`tests/pytorch/test_keyed.py`). Th
 
 **Other holders are fixed.** Any mapping is now sorted, also inside a named tuple or a dataclass: `test_names_are_sorted_whatever_holds_them` failed in all four cases without that.
 One that is no `dict` is made anew from its type, as the frameworks do. As many keys with other names are still paired by position, as under DDP.
+
+**Attacked again.** Under Fabric, a `UserDict`, `BatchEncoding`, `ChainMap`, named tuples and dataclasses come out right in two orders. **The tester found** that a named tuple with a loss and a dict of texts
+now raises `CallMismatch` if the workers have other numbers of texts, though no call is made for those. It was right before.

@@ -31,3 +31,5 @@ Both change the sampler's seed from 0 to 1. The first needs 3, and the second 1.
 
 Comparing the seed made a paused worker raise a false `Diverged` when its copy was of a later epoch. The copy now has the job's seed, which stands until the script has been at that epoch's top.
 Test: `test_a_copy_from_a_later_epoch_has_the_jobs_seed_until_the_script_sets_it`.
+**Attacked.** Of the seed's comparison. **The tester found a new bug:** with `sampler.seed = epoch`, a worker that is paused until it takes a copy in a later epoch raises `Diverged`, and went on before.
+That step is checked with the copy's place and the old epoch's seed. A pause that ends in a replay was right. The new test passed 19 cases of 19 on a crowded core.

@@ -25,3 +25,5 @@ But a script that trains in a forked child, and sets its handler there, then hea
 
 That wait was for the whole group, and so a helper such as a `Manager` or `nvidia-smi -l` hung the launcher. It is now only for the processes that were warned, and are no forks of their parents.
 Test: `test_a_helper_that_was_not_warned_does_not_hold_the_launcher`.
+**Attacked again. The tester found a new hang.** A script with a `multiprocessing.Manager`, and no shell, that saves and then raises the signal again is never reaped or restarted.
+Nor is one whose bash has an EXIT trap and a helper in the background. Both were restarted before. The three new tests ended as marked in six runs each on a crowded core.

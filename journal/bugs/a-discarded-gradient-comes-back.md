@@ -55,3 +55,5 @@ Parameters that no optimizer holds no longer count (the case "a part is trained"
 **A skip by `zero_grad(set_to_none=False)` and then `step()` is fixed.** A step also counts as thrown away if it brought some value other than zero, and no update had any (the case "zeroed before the step").
 A gradient that was zero anyway does not count, or a critic's warm-up would travel as float32 (`test_a_gradient_that_was_zero_anyway_is_not_taken_for_a_discarded_one`).
 **Cost:** each step looks at its smallest gradient twice, which waits for a GPU. That was neither timed nor run on one.
+
+**That fix was attacked** by another, with real processes, and nothing was found. The earlier scripts' skipped spikes stay away, and a GAN with a `GradScaler`, a sparse table and zeroed gradients ended as it did before the fix.

@@ -17,3 +17,6 @@ a checkpoint from before the fix loaded. It was not run on a GPU.
 **Given up** for masks, whose case `mask` is expected to fail at the defaults, and passes at `bits=32`. Nothing says which weights a hook masks, so the attempt had each worker zero the average wherever its own gradient was zero.
 But a zero of one worker's need not be another's, as in an embedding's untouched rows. The workers' weights parted, and that very test raised `Diverged`. To count the members for each value, as for the padding row, would take an exact sum
 of the tensor's size. That is what `tensor_bits=32` costs, and for every tensor it would be the end of compression.
+
+**Attacked** by another, with real processes, and nothing was found. Rows at 0 and at negative places stayed, also in an `EmbeddingBag`, under FSDP, ZeRO, `torch.compile`, `ddp_hook` and the simulated device, and through a restart and a pause.
+A tied table's row still trained, frozen and sparse tables did no harm, and a run resumed from the older code's checkpoint with its residual files lying there.

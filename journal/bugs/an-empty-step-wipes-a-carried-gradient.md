@@ -43,3 +43,7 @@ Each `torch.autograd.grad` of a parameter repeats the copy. By reading, a worker
 both leave 3, and need 0.5 and 1. The case `halved between` in `test_carrying.py` is expected to fail.
 
 **Not covered,** by reading: a sharded model whose layers' outputs are all in objects that PyTorch cannot flatten. It loses what it carried to a step of no weight, as before.
+
+**The second fix was attacked** by another, with real processes. GANs held through a restart, a pause, a copy and `replay()`, with steps of no weight, and through a restart under FSDP, ZeRO and Fabric. Three things broke.
+A void step held back an optimizer of master copies, so 24 of 28 samples never trained, which was not so before. In a script that goes round the wrapper, with several passes to a turn, a restart
+had no hooks in its first turn, and raised `Diverged` if a later pass of it had no weight. And if such a script calls every optimizer by each turn's end, nobody has hooks, so it loses what it carried, as before.

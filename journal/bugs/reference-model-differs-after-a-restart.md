@@ -69,3 +69,5 @@ The search after a look was attacked in turn. No ordinary script was found that 
 fetched a later one, and a clone of that matched nothing. The weights are now sampled again: the case `True` of that test.
 
 **Attack on the sharded clones.** A replica with bfloat16 mixed precision and uneven shards restarted without a false refusal: plain, with a forward pass in its set-up, and with a tracked sharded average.
+
+**Attack on the transposed clones.** A restart that read one was refused. One with a transposed view of a weight, and a transposed clone from before wrapping, was not. Nothing was found.

@@ -50,3 +50,6 @@ Test: `test_it_does_not_hold_back_an_optimizer_of_master_copies`.
 It also found that a script which calls the module's parts directly got hooks too late or never, so that a restart raised `Diverged`, or all lost what they carried. That the script carries is now noted at each pass, and travels in a copy.
 **Open:** the first turn of such a script, which nothing has yet shown to carry. No fix was tried. It would take hooks and copies for every script.
 Test: `test_a_script_that_goes_round_the_wrapper_keeps_what_it_carries_within_a_turn`.
+**The second fix was attacked** by another, with real processes. GANs held through a restart, a pause, a copy and `replay()`, with steps of no weight, and through a restart under FSDP, ZeRO and Fabric. Three things broke.
+A void step held back an optimizer of master copies, so 24 of 28 samples never trained, which was not so before. In a script that goes round the wrapper, with several passes to a turn, a restart
+had no hooks in its first turn, and raised `Diverged` if a later pass of it had no weight. And if such a script calls every optimizer by each turn's end, nobody has hooks, so it loses what it carried, as before.

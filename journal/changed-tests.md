@@ -231,3 +231,5 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | The merge f8d8bbe drops `test_a_half_loaded_model_gives_no_checkpoint_until_its_copy_is_whole` | Two branches had fixed that bug, and the other's fix was kept. | Checked by another, by reading: a test in `test_interrupts.py` demands the same refusal and recovery, and a whole save too. It interrupts a write. An interrupt inside a script's own `loaded()` is not what it checks. |
 | a449ca1, ce6913f, 8bd8351, 912cdc1, 4efa18f, bc0110d: more cases or checks for mixed resumes, a skipped spike, a limited validation, a link and a filled cache | Each came with a fix. | Checked by another, by reading: as strict or stricter. The old cases and assertions stay. The one new expected failure is strict, and in the README. |
 | The stream's resize has its case of five steps back, and the mixed resumes their dropped case and their `Diverged` | The checker of the changed tests asked for these. The first failed, and is fixed. The second is expected to fail. | Stricter, since it only adds. Not checked by another. |
+| a31cbd52: `test_a_max_that_is_repeated_with_a_larger_value_is_the_same_on_all` loses its xfail mark | [It is fixed](bugs/a-loop-repeats-a-sum-after-an-aborted-step.md). | Checked by another: stricter. It has the same body, and fails on the code before. |
+| cbbde4b4: `test_a_sum_in_the_handler_of_an_aborted_step_has_every_callers_part` is replaced by `test_a_sum_and_a_save_in_the_handler_of_an_aborted_step_wait_for_all` | [The fix](bugs/no-save-after-an-aborted-step.md) waits only after the caller's own step was refused. | Checked by another, who ran both. As strict for a handler of `StepAborted`, and more: real aborts, three callers, an exact sum and a save. It fails on the code before. **It is another case, and the old one still fails**, with 1 for 11. The old test was wrong for its name, since its first caller never tried the step, and so made its calls in another order than the second. But a caller whose step raised `OutcomeUnknown` is treated alike, and that has no test. Not in a commit of its own. |

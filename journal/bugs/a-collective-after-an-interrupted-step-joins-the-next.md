@@ -17,3 +17,6 @@ A call from other lines still belongs after the step, so a save in the handler o
 Test: `test_it_does_not_mark_the_next_steps_top_for_a_restart`.
 
 That refusal was at first an `OutcomeUnknown`, which a loop would catch and meet again for ever. It is now a `CallMismatch`.
+
+**Attacked.** Four workers went back to a `max`, a barrier and a sum after some 1,400 interrupted steps, with no second answer. That was with the mends of both of the tester's finds.
+**One is** that a loop which retries `OutcomeUnknown` spins for ever at a save that it went back to, where it used to exit. To raise `CallMismatch` there ends it. [The other](a-loop-repeats-a-sum-after-an-aborted-step.md) is a repeat that is itself interrupted.

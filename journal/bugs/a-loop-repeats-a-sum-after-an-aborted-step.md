@@ -46,3 +46,6 @@ An earlier attempt raised whenever a call lacked such a worker, and ended the lo
 Two scripts look the same. In one the `max` is a flag to stop, the missing worker is dead, and the call must return so that the rest can save. In the other it is a scale, the worker will wake, and the call must raise.
 
 A repeat that a signal interrupted forgot its first answer, and so one worker trained with another. It is now put back: `test_a_repeated_max_that_is_interrupted_still_has_its_first_answer`.
+
+**Attacked again.** With real aborts a repeated `max`, barrier and sum had one answer each. **The tester found** that a repeat which a signal ends forgets the first answer. Made again, that `max` gave 3 where the others had 4, at exit 0.
+Putting the answer back after an exception mends that. An interrupt just before the step is no try at it, so a loop that then goes back makes a new call, which raised `CallMismatch` among four workers.

@@ -19,3 +19,6 @@ The tester's scripts pass with a save, a barrier and a `max`. The simulator's ca
 
 **Still open.** A save after `StepAborted` raises `CallMismatch` if most others' steps go on without raising: `test_a_save_can_be_repeated_though_most_have_gone_on`. No file is harmed. No fix was tried.
 Steps that abort in a view that is not short, as after eight rings in a row have failed, get no wait either. That was not run.
+
+**Attacked.** No endless wait or second answer came of the new wait. Loops with a `max`, a barrier, a sum or a save outlasted a death and a second restart. With two of five killed or frozen at a random time, the handler saved in 11 of 12 runs, and in one all stayed in doubt.
+A handler of `OutcomeUnknown` gets no such wait, and its sum raised `CallMismatch` in each of the 4 runs of 20 that had that error. Call only the step again then.

@@ -232,3 +232,5 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | a449ca1, ce6913f, 8bd8351, 912cdc1, 4efa18f, bc0110d: more cases or checks for mixed resumes, a skipped spike, a limited validation, a link and a filled cache | Each came with a fix. | Checked by another, by reading: as strict or stricter. The old cases and assertions stay. The one new expected failure is strict, and in the README. |
 | The stream's resize has its case of five steps back, and the mixed resumes their dropped case and their `Diverged` | The checker of the changed tests asked for these. The first failed, and is fixed. The second is expected to fail. | Stricter, since it only adds. Not checked by another. |
 | d0425a24: a lone load with `ringsum_state` goes on, and the two others raise `Error`, where all three were to raise `Diverged` | It was an expected failure, taken to show that such a load is outvoted. | Checked by another, by running: **the old test was wrong, and the new one is as strict** about who counts and from which weights. The old body gives `OutcomeUnknown`, `Error`, `Error`, and nobody counts, so it failed for the types alone. The new one sets `min_workers=1`, which still lets the two outvote, but leaves the default untested. With real processes and the default, the one waits, the two restart, and the job ends at the right weights. Neither test has a save at step 0, [which does outvote it](bugs/an-early-restart-rolls-the-job-back.md). |
+| a31cbd52: `test_a_max_that_is_repeated_with_a_larger_value_is_the_same_on_all` loses its xfail mark | [It is fixed](bugs/a-loop-repeats-a-sum-after-an-aborted-step.md). | Checked by another: stricter. It has the same body, and fails on the code before. |
+| cbbde4b4: `test_a_sum_in_the_handler_of_an_aborted_step_has_every_callers_part` is replaced by `test_a_sum_and_a_save_in_the_handler_of_an_aborted_step_wait_for_all` | [The fix](bugs/no-save-after-an-aborted-step.md) waits only after the caller's own step was refused. | Checked by another, who ran both. As strict for a handler of `StepAborted`, and more: real aborts, three callers, an exact sum and a save. It fails on the code before. **It is another case, and the old one still fails**, with 1 for 11. The old test was wrong for its name, since its first caller never tried the step, and so made its calls in another order than the second. But a caller whose step raised `OutcomeUnknown` is treated alike, and that has no test. Not in a commit of its own. |

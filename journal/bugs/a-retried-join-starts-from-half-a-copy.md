@@ -21,3 +21,5 @@ CI found that every later `join` of the process then read its whole state. Only 
 That change is undone. The digest is kept for the life of the process, whatever the name or coordinator, and each test now starts with none. The tester's script is refused in all three cases:
 `test_half_a_copy_starts_no_run_under_another_name_or_after_another_join`. So after such an interrupt, each later `join` that is given no copy reads its whole state once.
 If the interrupted copy had changed no byte, a new run from that very state is refused too, until the process restarts.
+
+**Attacked again**, with a signal in a real copy. That cost is real for a state that begins with a frozen part: even after a retry has had a whole copy, a next job from the fresh state is refused, where it ran before. Nothing is lost.

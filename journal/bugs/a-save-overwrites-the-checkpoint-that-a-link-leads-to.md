@@ -46,3 +46,7 @@ The cost: a launch that means to go on through an earlier launch's link has its 
 - *The earlier launch's link has gone, and a file was renamed* (`[goes]`). It was tried to trust a mark whose link no longer exists. That case passed, but a run below a linked parent named `ckpt`, since removed, then had its checkpoint overwritten, which is worse.
 - *The first run saved the whole folder through its link* (`test_a_link_to_another_runs_link_is_not_followed_to_its_saves[folder]`). That mark holds only the link's name. It was tried to trust no such mark through a link to a link.
   That case passed, but launches that share one link to their volume then lost theirs (`test_launches_may_link_to_one_link_that_leads_to_their_volume`). A mark that holds more was not tried.
+
+**Attacked again. That fix has a new fault.** The earlier testers' scripts and the link tests pass, also under Hugging Face. But if the first run's folder is moved from its volume to where its link was,
+a merge through `second/ckpt -> first/ckpt` overwrites its checkpoint, and so does a whole save if the file was renamed. Before, both kept it. `_goes_through` should count a folder of that name too.
+By reading, a link to another run's link still overwrites its files if that run's folder has been renamed. And a merge through a copy of that link, as `cp -a` makes, now overwrites them, where it raised.

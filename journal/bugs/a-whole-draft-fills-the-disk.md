@@ -11,3 +11,5 @@
 **What changed.** The writer of a failed save logs where each such draft now is: `test_a_failed_save_names_an_earlier_whole_draft_that_takes_room`.
 
 **Test.** `test_a_whole_draft_of_a_preempted_run_blocks_no_later_save`, expected to fail.
+
+**Attacked**, with a planted draft on a real full disk, for a file, a folder and a merge. The last save and the draft were kept, the latest warning named the draft's place, and a save succeeded once that was deleted. No fault was found.

@@ -14,3 +14,5 @@
 
 **Open.** `join` still times out with "the store has answered, but no worker of the job has", and does not name the refused write. By reading, the rendezvous drops that error at its next good read. No fix was tried.
 Expected to fail: `test_a_join_that_times_out_on_a_full_etcd_says_so`.
+
+**Attacked**, on three real members: before, during and after a job, with a wrong, a new and no secret, eight doctors at once, and one member paused or dead. No fault was found, and the job ended well. With no quorum it fails in 5 s. TLS and etcd's users were not tried.

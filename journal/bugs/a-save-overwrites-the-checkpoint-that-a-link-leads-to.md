@@ -48,3 +48,6 @@ The cost: a launch that means to go on through an earlier launch's link has its 
   That case passed, but launches that share one link to their volume then lost theirs (`test_launches_may_link_to_one_link_that_leads_to_their_volume`). A mark that holds more was not tried.
 
 A folder that has been moved to where the first link was is spared too: `test_nor_to_a_folder_that_has_been_moved_to_where_that_link_was`.
+**Attacked again. That fix has a new fault.** The earlier testers' scripts and the link tests pass, also under Hugging Face. But if the first run's folder is moved from its volume to where its link was,
+a merge through `second/ckpt -> first/ckpt` overwrites its checkpoint, and so does a whole save if the file was renamed. Before, both kept it. `_goes_through` should count a folder of that name too.
+By reading, a link to another run's link still overwrites its files if that run's folder has been renamed. And a merge through a copy of that link, as `cp -a` makes, now overwrites them, where it raised.

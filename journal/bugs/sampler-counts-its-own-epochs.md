@@ -23,3 +23,6 @@ Samplers that are in step, and cover only a small part of the data in a pass, ar
 **Given up: passes that share few samples.** With 98 of 9,800 in each pass, under Lightning's wrapper, a restart in the second epoch drew the first one's batches:
 `test_a_restart_does_not_repeat_the_first_pass_of_a_sampler_that_draws_few_of_many`. The attempt dropped the allowance for chance from `_are_in_step`. That test still failed, since such passes have
 next to nothing in common, and samplers that draw by themselves were again taken to be in step, in two cases of their test. It was undone.
+
+**Open too: short passes.** The same allowance lets through a sampler that draws 64 of 96 for three workers and keeps its place, by up to 28 seeds of 200. Under Accelerate, after one restart, a pass then had 50 different
+samples of 64, at exit 0. No other fix was tried. `test_a_sampler_with_short_passes_is_refused_by_an_unlucky_seed_too` is expected to fail.

@@ -231,3 +231,6 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | The merge f8d8bbe drops `test_a_half_loaded_model_gives_no_checkpoint_until_its_copy_is_whole` | Two branches had fixed that bug, and the other's fix was kept. | Checked by another, by reading: a test in `test_interrupts.py` demands the same refusal and recovery, and a whole save too. It interrupts a write. An interrupt inside a script's own `loaded()` is not what it checks. |
 | a449ca1, ce6913f, 8bd8351, 912cdc1, 4efa18f, bc0110d: more cases or checks for mixed resumes, a skipped spike, a limited validation, a link and a filled cache | Each came with a fix. | Checked by another, by reading: as strict or stricter. The old cases and assertions stay. The one new expected failure is strict, and in the README. |
 | The stream's resize has its case of five steps back, and the mixed resumes their dropped case and their `Diverged` | The checker of the changed tests asked for these. The first failed, and is fixed. The second is expected to fail. | Stricter, since it only adds. Not checked by another. |
+| 99a5c3ce, the row above, checked | It was to put back what ee9b6fb and 78ba748 dropped. | Checked by another: as strict as before those two, but for two things. The case of five steps has its old assertion, fails at that commit with 2 samples of 48 lost, and passes now. An older checkpoint must raise `Diverged` again. The lone load came back with its old assertion, as a strict expected failure, which d0425a24 has since replaced. Not put back: a worker with no checkpoint may still raise any `Error`, and the stream still has `max_cuts`, so no test has a bare `max_duration`, which the documents do not promise to follow. |
+| ee9b6fb: the `random.seed(0)` of `test_a_sampler_is_refused_wherever_it_keeps_its_place`, checked again | Was the unseeded test wrong? | Checked by another, over seeds 0 to 199: **the old test was right, and the seed hid [a bug](bugs/sampler-counts-its-own-epochs.md).** 7 of its 12 samplers are not seen to be in step by 2 to 28 seeds each. One such seed was run for each, and gave no refusal at all. The seed stays, since the test would otherwise fail in about one run of four. An unlucky seed is now an expected failure, and in the README. |
+| The other changes to existing tests from 7b28d768 to d9cd52a4, but for d0425a24 and the tests of collectives | Each came with a fix. | Checked by another, by reading: none is laxer. Eight expected failures lose their marks, with the same demands. That of a replaced run's child keeps its mark for a new case with no store. Helpers gain cases whose defaults are the old ones. The simulator's `Wait::new` has the same values. The fixture `no_half_copies` clears only what a process remembers from an earlier test. |

@@ -14,3 +14,7 @@ Numbers and tensors with no dimension are not compared. Tests: `test_a_worker_wh
 
 **Given up**, for the worker's own state, with which it may evaluate, serve a joiner, or write if all are stale. The attempt raised `Unsupported` in place of the warning. That also ended a worker whose callback applies the state
 at its next `on_train_batch_end`, and which is right today. Just after the load the two look the same. So it was undone. `test_a_callback_that_applies_its_state_at_the_start_takes_a_copy` is expected to fail.
+
+**Attack.** Rank 0 was paused, or killed and restarted, with callbacks that load rightly. Lists of tensors of several types passed. **A new bug:** one with tensors both in a dict and in a `deque` or `defaultdict` was called stale,
+since only one side of the comparison had those pickled, and a conjugate view in one ended the worker. Comparing two `sendable` forms mended both in a trial. The cost above is also more than it says: once rank 0 is called stale, checkpoints lack a key
+that a hook adds only on rank 0, at exit 0, and after `fit` two workers are `is_global_zero`. That remains for a callback that applies its state at its next use, whose job was right before.

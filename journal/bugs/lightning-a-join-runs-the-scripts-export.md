@@ -16,3 +16,5 @@ and a restart of rank 1 raised `KeyError`, with two workers and with three. Both
 `test_a_restart_does_not_run_the_export_in_a_save_hook` is expected to fail.
 
 **Also seen.** With such a key, and two workers, a restart of rank 0 raises `KeyError`, since the other's hook adds nothing. That is loud, and was so before.
+
+**Attack.** A job with both hooks started by `ckpt_path="last"` with no checkpoint, then resumed so, and rank 1 was killed a step later. Its restart had the same state as the other. Nothing was found.

@@ -235,3 +235,6 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | a31cbd52: `test_a_max_that_is_repeated_with_a_larger_value_is_the_same_on_all` loses its xfail mark | [It is fixed](bugs/a-loop-repeats-a-sum-after-an-aborted-step.md). | Checked by another: stricter. It has the same body, and fails on the code before. |
 | cbbde4b4: `test_a_sum_in_the_handler_of_an_aborted_step_has_every_callers_part` is replaced by `test_a_sum_and_a_save_in_the_handler_of_an_aborted_step_wait_for_all` | [The fix](bugs/no-save-after-an-aborted-step.md) waits only after the caller's own step was refused. | Checked by another, who ran both. As strict for a handler of `StepAborted`, and more: real aborts, three callers, an exact sum and a save. It fails on the code before. **It is another case, and the old one still fails**, with 1 for 11. The old test was wrong for its name, since its first caller never tried the step, and so made its calls in another order than the second. But a caller whose step raised `OutcomeUnknown` is treated alike, and that has no test. Not in a commit of its own. |
 | ce2427e8: an autouse fixture clears the digests of half copies before each test | A process now keeps them for good, and each test stands for a new process. | Checked by another, who ran the retries' and the transfers' tests without it: it hides a real cost, and no wrong result that was seen. After one interrupted `join`, later joins read their state once more, and so call an unrelated `save_state`. That fails the test that counts each member's bytes, and a `save_state` that raises a signal then ends the whole run, so the later tests were not seen. The changelog records that read. No assertion is weaker, the guard's own tests pass either way, and none can now pass on another's digest. No test pins the cost. Not in a commit of its own. |
+| 99a5c3ce, the row above, checked | It was to put back what ee9b6fb and 78ba748 dropped. | Checked by another: as strict as before those two, but for two things. The case of five steps has its old assertion, fails at that commit with 2 samples of 48 lost, and passes now. An older checkpoint must raise `Diverged` again. The lone load came back with its old assertion, as a strict expected failure, which d0425a24 has since replaced. Not put back: a worker with no checkpoint may still raise any `Error`, and the stream still has `max_cuts`, so no test has a bare `max_duration`, which the documents do not promise to follow. |
+| ee9b6fb: the `random.seed(0)` of `test_a_sampler_is_refused_wherever_it_keeps_its_place`, checked again | Was the unseeded test wrong? | Checked by another, over seeds 0 to 199: **the old test was right, and the seed hid [a bug](bugs/sampler-counts-its-own-epochs.md).** 7 of its 12 samplers are not seen to be in step by 2 to 28 seeds each. One such seed was run for each, and gave no refusal at all. The seed stays, since the test would otherwise fail in about one run of four. An unlucky seed is now an expected failure, and in the README. |
+| The other changes to existing tests from 7b28d768 to d9cd52a4, but for d0425a24 and the tests of collectives | Each came with a fix. | Checked by another, by reading: none is laxer. Eight expected failures lose their marks, with the same demands. That of a replaced run's child keeps its mark for a new case with no store. Helpers gain cases whose defaults are the old ones. The simulator's `Wait::new` has the same values. The fixture `no_half_copies` clears only what a process remembers from an earlier test. |

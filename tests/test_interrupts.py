@@ -16,6 +16,7 @@ import numpy as np
 import pytest
 import ringsum
 import threaded_job
+from ringsum.keeping import keeper
 from ringsum.set_up import SetUp
 from ringsum.state import Access
 from support import Interrupt, Interruption, until
@@ -132,6 +133,40 @@ def test_a_join_that_is_interrupted_raises_the_interrupt_and_can_be_made_again(j
         if not interruption.has_struck:
             break
     assert point > 100
+
+
+def test_an_interrupted_join_that_is_freed_late_leaves_the_next_ones_residual(
+    job: Job, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def join(name: str) -> ringsum.Ring:
+        return job.join(name, workers=1, state=[np.zeros(1, "f")])
+
+    def step(ring: ringsum.Ring) -> None:
+        while not is_done:
+            ring.allreduce(gradient(ring.shapes, 0))
+
+    def count(ring: ringsum.Ring) -> None:
+        while "w1" not in ring.allreduce(gradient(ring.shapes, 1)).members:
+            list(ring.catch_up())
+
+    w0, is_done = join("w0"), False
+    stepping = job.start(step, w0)
+    try:
+        until(lambda: w0.next_step)
+        with monkeypatch.context() as patch, pytest.raises(Interrupt) as first:
+            patch.setattr(keeper, "note_join", Interruption(0).strike)
+            join("w1")
+        second = join("w1")
+        del first
+        gc.collect()
+        count(second)
+        threaded_job.crash(second)
+        count(third := join("w1"))
+        assert third.write_offs == []
+        third.close()
+    finally:
+        is_done = True
+    stepping.result()
 
 
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")

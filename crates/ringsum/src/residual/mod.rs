@@ -238,7 +238,16 @@ impl Residual {
 
     /// Lets the next worker of this name use the files in place.
     pub fn unlock_files(&self) {
+        // We may be dropped long after, and by then that worker's residual would be in them.
+        self.remove_if_blank();
         self.slots.iter().for_each(Slot::unlock);
+    }
+
+    /// A worker that never got into its job leaves nothing of its own behind.
+    fn remove_if_blank(&self) {
+        if self.slots.iter().all(Slot::is_blank) {
+            self.remove_files();
+        }
     }
 
     fn spare(&self) -> usize {
@@ -247,11 +256,8 @@ impl Residual {
 }
 
 impl Drop for Residual {
-    /// A worker that never got into its job leaves nothing of its own behind.
     fn drop(&mut self) {
-        if self.slots.iter().all(Slot::is_blank) {
-            self.remove_files();
-        }
+        self.remove_if_blank();
     }
 }
 

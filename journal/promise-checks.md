@@ -636,3 +636,5 @@ Other testers' reports of the same day name P43, P48, P64, P82 and P96, in uses 
 | P5, P98 | the recognizer's loss | the documents; not exercised |
 
 Nothing here tested a power cut, a real NFS, cuts under PyTorch, `ddp_hook`, a GPU, or a ring of over 18. The plants were not run, and `again` has none. No rule of the earlier checkers changed.
+
+Two of the failures above were traced afterwards: [the four runs of `again`](bugs/an-early-interrupt-makes-a-loops-collectives-anew.md), which are fixed in part, and [a cause of such a write-off](bugs/an-interrupted-join-deletes-the-next-ones-residual.md), which is fixed.

@@ -1,13 +1,14 @@
 """A script that tries again after an exception gets what the others got, or an error."""
 
 import contextlib
+import itertools
 
 import numpy as np
 import pytest
 import ringsum
 from ringsum import retries
 from ringsum.state import Access
-from support import Interrupt
+from support import Interrupt, Interruption
 from test_saving import file_of, start
 from threaded_job import crash, gradient
 
@@ -340,3 +341,56 @@ def test_a_restart_whose_first_step_aborts_is_given_the_same_sum(job):
     crash(rings[1])
     theirs = job.start(train, rings[0])
     assert restart() == theirs.result()
+
+
+def means_around_an_interrupt(job, rings, groups, call, interruption):
+    """One step's mean on two workers, of which the first goes back to it if it is interrupted."""
+
+    def train(rank):
+        ring, guard = rings[rank], contextlib.nullcontext() if rank else interruption
+        last = ring.last_outcome
+        while ring.last_outcome is last:
+            groups[rank].begin_step()
+            mean = groups[rank].mean(10.0 * rank)
+            call(ring, guard)
+            guard = contextlib.nullcontext()
+        return mean
+
+    return job.each(range(2), train)
+
+
+def in_allreduce(ring, guard):
+    gradients = gradient(ring.shapes, 0)
+    with guard:
+        ring.allreduce(gradients)
+
+
+def in_finish(ring, guard):
+    pending = ring.begin()
+    pending.add("gain", np.ones((), np.float32))
+    with guard:
+        pending.finish()
+
+
+def in_catch_up(ring, guard):
+    missed = ring.catch_up()
+    with guard:
+        assert not [*missed]
+    if not getattr(guard, "came_out", False):
+        ring.allreduce(gradient(ring.shapes, 0))
+
+
+@pytest.mark.parametrize("call", [in_allreduce, in_finish, in_catch_up])
+def test_a_loop_that_goes_back_is_given_the_same_mean_wherever_its_step_was_interrupted(job, call):
+    rings, groups = start(job, 2, shapes={"gain": ()}, straggler_wait=float("inf"))
+    for point in itertools.count(1):
+        interruption = Interruption(point)
+        assert means_around_an_interrupt(job, rings, groups, call, interruption) == [5, 5], point
+        if not interruption.has_struck:
+            break
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a second mean")
+def test_a_loop_that_goes_back_is_given_the_same_mean_if_it_was_interrupted_before_its_step(job):
+    rings, groups = start(job, 2, straggler_wait=float("inf"))
+    assert means_around_an_interrupt(job, rings, groups, in_allreduce, Interruption(0)) == [5, 5]

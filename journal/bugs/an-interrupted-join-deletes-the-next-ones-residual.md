@@ -10,6 +10,6 @@ and an exception's traceback, or a compute thread that has yet to wake, can put 
 **Fix.** Files in which nothing was sealed are removed before they are unlocked. The drop then finds that the name is another file's, and leaves it.
 
 **Test.** `test_an_interrupted_join_that_is_freed_late_leaves_the_next_ones_residual` forces the order by keeping the exception. Without the fix it has the same write-off.
-The seed's logs fit this cause, but do not show the order, and 750 restarts that did not force it had not repeated it. So it is not proven that this was that run's cause.
+The seed passed once with the fix. Its logs fit this cause, but do not show the order, and 750 restarts that did not force it had not repeated it. So it is not proven that this was that run's cause.
 
 **Cost.** None.

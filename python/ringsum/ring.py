@@ -135,26 +135,32 @@ class Ring:
             StepAborted: Too few workers are within reach. Nothing changed, so call again.
             OutcomeUnknown: This worker is cut off. Call again with the same gradient.
         """
-        began = time.perf_counter()
-        keeper.note_step()
-        if fault := self._first_fault(gradients):
-            pending = self.begin()
-            pending.refuse(*fault)
-            return pending.finish()
-        arrays = [self._readable(gradients[name]) for name in self._tensors]
-        with self._call():
-            if self._core.unclaimed is None:
-                self._check_start()
-                self._tries += 1
-                if self._is_withheld:
+        try:
+            began = time.perf_counter()
+            keeper.note_step()
+            if fault := self._first_fault(gradients):
+                pending = self.begin()
+                pending.refuse(*fault)
+                return pending.finish()
+            arrays = [self._readable(gradients[name]) for name in self._tensors]
+            with self._call():
+                if self._core.unclaimed is None:
+                    self._check_start()
+                    self._tries += 1
+                    if self._is_withheld:
+                        self._sit_out()
+                    else:
+                        self._sums.begin()
+                        self._core.allreduce(arrays)
+                if self._takes_a_copy():
                     self._sit_out()
-                else:
-                    self._sums.begin()
-                    self._core.allreduce(arrays)
-            if self._takes_a_copy():
-                self._sit_out()
-            self._note_stale()
-        return self._hand_over(self._answer(began))
+                self._note_stale()
+            return self._hand_over(self._answer(began))
+        except Error:
+            raise
+        except BaseException:
+            self._tries += 1  # After an interrupt, the loop may go back to its collectives.
+            raise
 
     def begin(self) -> "Pending":
         """Starts a step whose tensors are handed in as the backward pass yields them.
@@ -214,33 +220,32 @@ class Ring:
             raise Error(f"{self.name} {_CHANGES_ABOVE}")
         self._has_caught_up, self._at_rest = True, None
         while True:
-            began = time.perf_counter()
-            with self._call():
-                unclaimed = self._core.unclaimed
-                if isinstance(unclaimed, _core.RawError) and unclaimed.culprit is None:
-                    self._core.unclaimed = None  # No gradient is waiting to be called stale.
-                if self._core.unclaimed is None:
-                    self._end_set_up()
-                    try:
-                        self._core.next_missed()
-                    except BaseException:
-                        self._tries += 1  # The loop may go back to its collectives.
-                        raise
-                if self._takes_a_copy():
-                    continue
-                if self._core.unclaimed is None:
-                    copied_at = self._core.collective_place()[1]
-                    self._is_starting |= copied_at != self._copied_at
-                    self._copied_at = copied_at
-                    self._note_rest()
-            if self._core.unclaimed is None:
-                return
             try:
+                began = time.perf_counter()
+                with self._call():
+                    unclaimed = self._core.unclaimed
+                    if isinstance(unclaimed, _core.RawError) and unclaimed.culprit is None:
+                        self._core.unclaimed = None  # No gradient is waiting to be called stale.
+                    if self._core.unclaimed is None:
+                        self._end_set_up()
+                        self._core.next_missed()
+                    if self._takes_a_copy():
+                        continue
+                    if self._core.unclaimed is None:
+                        copied_at = self._core.collective_place()[1]
+                        self._is_starting |= copied_at != self._copied_at
+                        self._copied_at = copied_at
+                        self._note_rest()
+                if self._core.unclaimed is None:
+                    return
                 outcome: Step | BadInput = self._hand_over(self._outcome(began))
             except BadInput as refusal:
                 if not refusals:
                     raise
                 outcome = refusal
+            except BaseException:
+                self._tries += 1  # The loop may go back to its collectives.
+                raise
             yield outcome
 
     @property
@@ -684,21 +689,27 @@ class Pending:
 
         Where `allreduce` may be called again after an exception, so may this.
         """
-        began = time.perf_counter()
-        ring = self._open()
-        with ring._call(self._token):
-            if ring._core.unclaimed is None:
-                if self._is_withdrawn:
-                    self._hand_in_again(ring)
-                self._is_withdrawn = True
-                ring._tries += 1
-                ring._core.finish()
-            if ring._takes_a_copy(has_abstained=not self._added):
-                self._added = {}
-                ring._sit_out()
-            ring._note_stale()
-        self._added = {}
-        return ring._hand_over(ring._outcome(began) if self._abstains else ring._answer(began))
+        try:
+            began = time.perf_counter()
+            ring = self._open()
+            with ring._call(self._token):
+                if ring._core.unclaimed is None:
+                    if self._is_withdrawn:
+                        self._hand_in_again(ring)
+                    self._is_withdrawn = True
+                    ring._tries += 1
+                    ring._core.finish()
+                if ring._takes_a_copy(has_abstained=not self._added):
+                    self._added = {}
+                    ring._sit_out()
+                ring._note_stale()
+            self._added = {}
+            return ring._hand_over(ring._outcome(began) if self._abstains else ring._answer(began))
+        except Error:
+            raise
+        except BaseException:
+            self._ring._tries += 1  # As in `allreduce`.
+            raise
 
     def _hand_in_again(self, ring: Ring) -> None:
         ring._begin()

@@ -564,6 +564,24 @@ def test_nor_to_a_folder_that_has_been_moved_to_where_that_link_was(job, tmp_pat
     assert (first / "last").read_text() == "1"
 
 
+def test_a_merge_through_a_copy_of_another_runs_link_spares_its_saves(job, tmp_path):
+    _, (group,) = start(job, 1)
+    volume, first, second = link_to_a_volume(group, tmp_path)
+    second.symlink_to(os.readlink(first))
+    with pytest.raises(SaveFailed, match="another name"):
+        group.save(folder_of(last="2"), second, merge=True)
+    assert (volume / "last").read_text() == "1"
+
+
+@_IS_OPEN
+def test_a_link_to_the_link_of_a_renamed_run_is_not_followed_to_its_saves(job, tmp_path):
+    _, (group,) = start(job, 1)
+    volume, first, second = link_to_a_volume(group, tmp_path)
+    second.symlink_to(first.parent.rename(tmp_path / "baseline") / "ckpt")
+    group.save(folder_of(last="2"), second)
+    assert (volume / "last").read_text() == "1"
+
+
 def test_launches_may_link_to_one_link_that_leads_to_their_volume(job, tmp_path):
     _, (group,) = start(job, 1)
     (volume := tmp_path / "volume").mkdir()

@@ -267,9 +267,8 @@ def _is_anothers(path: Path, link: Path) -> bool:
         is_ours = not name or name == link.name or Path(name).is_relative_to(os.path.abspath(link))
         # Or below a link of that name, as in an earlier launch's folder, unless ours leads to that.
         folder, below, rest = (name or "").rpartition(f"/{link.name}//")
-        if not is_ours and below and not _goes_through(link, theirs := Path(folder + below)):
+        if not is_ours and below and not _goes_through(link, Path(folder + below)):
             is_ours = file.relative_to(path).is_relative_to(rest)
-            is_ours |= os.path.realpath(theirs) == os.path.realpath(link)
         if not is_ours:
             return True
     return False

@@ -1,8 +1,10 @@
 """A collective that was given up, or that a worker slept through, still has only one answer."""
 
+import os
 import signal
 import subprocess
 import sys
+import threading
 
 import numpy as np
 import pytest
@@ -42,6 +44,14 @@ input()
 while True:
     with contextlib.suppress(ringsum.StepAborted, ringsum.OutcomeUnknown):
         ring.allreduce({"w": np.ones(8, np.float32)})
+"""
+
+LEADS_FOUR = """
+import sys, ringsum, numpy as np
+url, state_dir = sys.argv[1:]
+ring = ringsum.join({"w": (8,)}, url, name="w0", state_dir=state_dir, workers=4, min_workers=4)
+while True:
+    ring.allreduce({"w": np.ones(8, np.float32)})
 """
 
 
@@ -189,3 +199,30 @@ def test_a_sum_and_a_save_in_the_handler_of_an_aborted_step_wait_for_all(job, ca
     totals = job.each(range(3), train)
     job.each(rings[:3], crash)
     assert totals == [111] * 3 and np.load(tmp_path / "last.npy") == 111
+
+
+@pytest.mark.xfail(strict=True, raises=ringsum.CallMismatch, reason="only an abort makes it wait")
+def test_a_sum_in_the_handler_of_a_step_in_doubt_waits_for_all(job):
+    """The root dies with every vote. The others are still in that step when w1 makes its sum."""
+    ones, has_ended = {"w": np.ones(8, np.float32)}, threading.Event()
+
+    def train(ring, tries):
+        for _ in range(tries):
+            with pytest.raises(ringsum.OutcomeUnknown):
+                ring.allreduce(ones)
+            if has_ended.is_set():
+                return None
+        return ringsum.Collectives(ring).sum(1)
+
+    command = [sys.executable, "-c", LEADS_FOUR, job.coordinator.url, str(job.state_dir)]
+    with subprocess.Popen(command, env=os.environ | {"RINGSUM_FAILPOINT": "decided@1"}) as root:
+        names, rings = ["w1", "w2", "w3"], []
+        try:
+            rings = job.each(names, lambda it: job.join(it, {"w": (8,)}, workers=4, min_workers=4))
+            job.each(rings, lambda ring: ring.allreduce(ones))
+            calls = [job.start(train, ring, 1 if ring is rings[0] else 5) for ring in rings]
+            assert [call.result(PATIENCE) for call in calls] == [3] * 3
+        finally:
+            has_ended.set()
+            root.kill()
+            job.each(rings, crash)

@@ -32,6 +32,15 @@ def test_a_restart_does_not_run_the_export_in_a_save_hook(tmp_path):
         raise Spoilt
 
 
+@pytest.mark.xfail(strict=True, raises=Spoilt, reason="after the load it looks like a stale one")
+def test_rank_0_still_writes_if_its_callback_applies_a_copy_at_its_next_use(tmp_path):
+    """If another does, the checkpoint lacks whatever a hook adds only on rank 0."""
+    notes = job(tmp_path, "a_total_that_loads", "at its next use")
+    assert notes("missing") == notes("own") == [0, 0, 0]
+    if any(notes("writer")):
+        raise Spoilt
+
+
 def test_a_worker_whose_callback_has_not_taken_a_copy_leaves_the_checkpoint_to_another(tmp_path):
     assert job(tmp_path, "a_total_that_loads", "at the start")("missing") == [0, 0, 0]
 

@@ -11,3 +11,6 @@
 **Test.** `test_a_buffer_that_the_first_pass_makes_is_compared`.
 
 **Cost.** Such a script must run one pass before it wraps. Each step looks at every layer's buffers. With `check_replicas=False` nothing is compared.
+
+**Attacked**, with no fault. Compiled, exported and parametrized layers held. A persistent cache that starts as `None`, and grows with each worker's batch or is skipped by LayerDrop, now raises `Diverged`.
+It gave DDP's weights before. So did a buffer that is only a record. A growing cache with `persistent=False` works, but the error did not say so. A conjugate's view raises in `bytes_of`.

@@ -47,3 +47,6 @@ the commoner. `test_a_mask_that_a_forward_pass_has_set_is_copied_though_replicas
 **Given up: the paused worker's cache.** It is real. One of three workers filled 200 more rows, was paused for 10 s and took a copy. It then made 242 passes on empty rows, and all exited 0.
 If it replays the steps instead, all is right. `test_a_paused_workers_copy_keeps_a_cache_that_it_filled_in_a_step_that_did_not_count` shows the overwriting.
 The attempt took every table that a forward pass has changed for a cache. That run then had no wrong pass, but `MaskThatAForwardPassSets` failed: such a mask must be copied. It was undone.
+
+**Attacked a third time, with one restart.** Since written tables are taken from the copy, a restart's cache is silently wiped if the caches were alike until that step, the donors fill theirs in it,
+and its own batch is the longest. That was right before. To keep ours where it only fills the copy's zeros mended it in a trial.

@@ -11,3 +11,5 @@
 **Test.** `test_a_worker_can_restart_while_trainers_best_score_is_numpys`.
 
 **Cost.** None.
+
+**Attacked**, with one restart. A `float64` held, and so did a `float32` and a tensor with early stopping and no saves. Nothing was found.

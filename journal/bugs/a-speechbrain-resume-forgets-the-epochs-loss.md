@@ -11,3 +11,6 @@
 **Test.** `test_speechbrains_mean_loss_is_of_the_whole_epoch_after_a_resume`.
 
 **Cost.** None. A restarted worker's mean is still of its own batches.
+
+**Attacked**, with two workers. A save at an epoch's last batch, and one after a validation, held. A save in `on_stage_end` for training broke: the next epoch's mean took in the last one's, 7.5 for 5.
+That was right before. To keep the count only inside an epoch, or while its end is owed, mended it in a trial.

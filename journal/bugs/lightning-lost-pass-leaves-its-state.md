@@ -41,3 +41,6 @@ Test: `test_a_lost_validation_leaves_nothing_of_other_hooks_behind`.
 
 **Given up: the third.** One hook cannot be half run. To run it again kept the average for the trained weights, which is worse than a wrong score.
 `test_a_lost_pass_adds_nothing_to_a_total_whose_hook_also_swaps_weights` is expected to fail.
+
+**Attacked again.** The three mended cases hold. But two callbacks of one class share a name, so the second starts even a first pass as a sanity check. If each swaps weights, the trained ones are lost,
+with no fault and exit 0. That dates from the first pairing. To number the calls of one name mended it in a trial.

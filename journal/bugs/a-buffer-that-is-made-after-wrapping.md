@@ -14,3 +14,6 @@
 
 **Attacked**, with no fault. Compiled, exported and parametrized layers held. A persistent cache that starts as `None`, and grows with each worker's batch or is skipped by LayerDrop, now raises `Diverged`.
 It gave DDP's weights before. So did a buffer that is only a record. A growing cache with `persistent=False` works, but the error did not say so. A conjugate's view raises in `bytes_of`.
+
+**So the fix has this cost too**: such scripts, which were right, now end at once. It stays, since the old bug was silent. The error now says to run a pass first, or to give a cache `persistent=False`.
+The test checks that.

@@ -14,3 +14,5 @@
 
 **Attacked**, with two workers. A save at an epoch's last batch, and one after a validation, held. A save in `on_stage_end` for training broke: the next epoch's mean took in the last one's, 7.5 for 5.
 That was right before. To keep the count only inside an epoch, or while its end is owed, mended it in a trial.
+
+That is now the fix. Test: `test_speechbrains_mean_loss_begins_afresh_after_a_resume_between_epochs`.

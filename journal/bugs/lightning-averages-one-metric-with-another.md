@@ -26,3 +26,6 @@ Only names, numbers and enums are now sorted (`tests/pytorch/test_keyed.py`). Th
 
 **Other holders are fixed.** Any mapping is now sorted, also inside a named tuple or a dataclass: `test_names_are_sorted_whatever_holds_them` failed in all four cases without that.
 One that is no `dict` is made anew from its type, as the frameworks do. As many keys with other names are still paired by position, as under DDP.
+
+**A tester found** that this counted a worker's own texts among the keys, though no call is made for them. A named tuple with a loss and each rank's transcripts raised `CallMismatch`, with no fault.
+They no longer count. Test: `test_workers_may_have_other_numbers_of_texts_beside_what_is_reduced`.

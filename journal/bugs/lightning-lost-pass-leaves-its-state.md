@@ -44,3 +44,5 @@ Test: `test_a_lost_validation_leaves_nothing_of_other_hooks_behind`.
 
 **Attacked again.** The three mended cases hold. But two callbacks of one class share a name, so the second starts even a first pass as a sanity check. If each swaps weights, the trained ones are lost,
 with no fault and exit 0. That dates from the first pairing. To number the calls of one name mended it in a trial.
+
+That is now the fix. Test: `test_two_callbacks_of_one_class_both_put_the_trained_weights_back`.

@@ -389,6 +389,35 @@ def speechbrains_mean_loss_after_a_resume():
     assert notes("means") == [[3, 7]] * 2, notes("means")
 
 
+def speechbrains_mean_loss_after_a_resume_between_epochs():
+    from ringsum.integrations.speechbrain import Brain
+    from speechbrain.utils.checkpoints import Checkpointer
+    from speechbrain.utils.epoch_loop import EpochCounter
+
+    def work(_):
+        class Recipe(Brain):
+            def compute_forward(self, batch, stage):
+                if self.optimizer_step == 5 and once("killed"):
+                    die()
+                return self.modules.layer(batch)
+
+            def compute_objectives(self, outputs, batch, stage):
+                return 0 * outputs.sum() + 10 / epochs.current
+
+            def on_stage_end(self, stage, loss, epoch):
+                note("means", [round(loss, 4), self.step])
+                self.checkpointer.save_checkpoint()
+
+        modules, epochs = {"layer": torch.nn.Linear(1, 1)}, EpochCounter(2)
+        options = {"device": "cpu", "noprogressbar": True}
+        saver = Checkpointer("saves", modules | {"epochs": epochs})
+        recipe = Recipe(modules, torch.optim.SGD, {}, options, saver)
+        recipe.fit(epochs, torch.ones(4, 1), train_loader_kwargs={"batch_size": 1})
+
+    assert [forked_jobs.run(work, 1) for _ in range(2)] == [[-9], [0]]
+    assert notes("means") == [[10, 4], [5, 4]], notes("means")
+
+
 def restart_trainer_whose_best_score_is_numpys():
     import numpy as np
     from ringsum.integrations.transformers import Trainer

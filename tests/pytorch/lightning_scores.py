@@ -285,6 +285,43 @@ def other_hooks_in_a_lost_validation(kind):
     assert notes("ends") == [[0, 60]] * 2
 
 
+def two_callbacks_of_one_class():
+    """Each swaps zeros into a weight of its own for the validation. No worker is lost."""
+
+    class Swapping(lightning.Callback):
+        def __init__(self, weight):
+            self.weight, self.other = weight, torch.zeros(())
+
+        def swap(self, trainer, _):
+            if not trainer.sanity_checking:
+                self.weight.data, self.other = self.other, self.weight.data
+
+        on_validation_start = on_validation_end = swap
+
+    class Counting(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.weights = torch.nn.ParameterList(torch.zeros(()) for _ in range(2))
+
+        def training_step(self, batch):
+            return -sum(self.weights)
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), 1.0)
+
+        def validation_step(self, batch):
+            pass
+
+    def work(_):
+        weights = (module := Counting()).weights
+        trainer = trainer_of(*map(Swapping, weights), max_epochs=1, num_sanity_val_steps=0)
+        trainer.fit(module, rows(12), DataLoader(range(10), 5))
+        note("errors", [each.item() - trainer.global_step for each in weights])
+
+    assert run(work, 2, bits=32) == [0, 0]
+    assert notes("errors") == [[0, 0]] * 2, notes("errors")
+
+
 def a_total_that_is_cleared_by_a_hook_that_swaps_weights():
     class Counting(Module):
         def on_validation_epoch_start(self):

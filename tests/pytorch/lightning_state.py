@@ -1,5 +1,6 @@
 """What a Lightning script's callbacks and hooks keep for its checkpoints, when a worker is lost."""
 
+from collections import deque
 from functools import partial
 
 import forked_jobs
@@ -86,11 +87,14 @@ def an_export_and_a_restart():
     assert run(work, 2, restarts=True, min_workers=2) == [0, 0]
 
 
-def a_total_that_loads(when):
+def a_total_that_loads(when, has_deque=False):
     """Rank 0 is paused, and takes a copy."""
 
     class Deferring(Total):
         loaded = None
+
+        def state_dict(self):
+            return super().state_dict() | ({"last": deque([self.total])} if has_deque else {})
 
         def load_state_dict(self, state):
             self.loaded = state["total"].clone()

@@ -57,6 +57,10 @@ def test_speechbrains_mean_loss_is_of_the_whole_epoch_after_a_resume(tmp_path):
     check("framework_state.py", tmp_path, "speechbrains_mean_loss_after_a_resume")
 
 
+def test_speechbrains_mean_loss_begins_afresh_after_a_resume_between_epochs(tmp_path):
+    check("framework_state.py", tmp_path, "speechbrains_mean_loss_after_a_resume_between_epochs")
+
+
 def test_a_worker_can_restart_while_trainers_best_score_is_numpys(tmp_path):
     check("framework_state.py", tmp_path, "restart_trainer_whose_best_score_is_numpys")
 

@@ -38,3 +38,14 @@ def test_names_are_sorted_whatever_holds_them(hold):
     assert seen == [1, 2]
     assert type(result) is type(given)
     assert result == hold({"b": 20, "a": 10}) and repr(given) == repr(hold({"b": 2, "a": 1}))
+
+
+def test_workers_may_have_other_numbers_of_texts_beside_what_is_reduced():
+    def call_of(texts):
+        calls = SimpleNamespace(gather_bytes=lambda _, kind: kinds.append(kind))
+        by_key(calls, lambda it: calls.gather_bytes(b"", "mean") or it, Pair(1.0, texts))
+
+    kinds = []
+    call_of({"a": "yes"})
+    call_of({"b": "no", "c": ["yes", "no"]})
+    assert kinds[0] == kinds[1]

@@ -35,6 +35,10 @@ def test_a_lost_validation_leaves_nothing_of_other_hooks_behind(tmp_path, kind):
     job(tmp_path, "other_hooks_in_a_lost_validation", kind)
 
 
+def test_two_callbacks_of_one_class_both_put_the_trained_weights_back(tmp_path):
+    job(tmp_path, "two_callbacks_of_one_class")
+
+
 def test_a_lost_pass_adds_nothing_to_a_torchmetric_that_no_hook_clears(tmp_path):
     job(tmp_path, "totals_that_no_hook_clears")
 

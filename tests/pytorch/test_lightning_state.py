@@ -41,6 +41,11 @@ def test_rank_0_still_writes_if_its_callback_has_taken_a_copy(tmp_path):
     assert notes("missing") == notes("writer") == [0, 0, 0]
 
 
+def test_rank_0_still_writes_if_its_callback_keeps_tensors_in_a_deque(tmp_path):
+    notes = job(tmp_path, "a_total_that_loads", "at once", "with a deque")
+    assert notes("missing") == notes("writer") == [0, 0, 0]
+
+
 @pytest.mark.xfail(strict=True, raises=Spoilt, reason="on_train_start is not run again")
 def test_a_callback_that_applies_its_state_at_the_start_takes_a_copy(tmp_path):
     if any(job(tmp_path, "a_total_that_loads", "at the start")("own")):

@@ -637,6 +637,7 @@ def test_a_buffer_that_the_first_pass_makes_is_compared(job, wrap, is_alike):
 
     errors = job.errors(range(2), train)
     assert [*map(type, errors)] == [type(None) if is_alike else Diverged] * 2
+    assert is_alike or all("persistent=False" in str(each) for each in errors)
 
 
 class Tables(nn.Linear):

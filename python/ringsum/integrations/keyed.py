@@ -20,7 +20,7 @@ def by_key(calls: Collectives, combine: Callable[[Any], Any], values: Any) -> An
 
     def in_order(each: Any) -> Any:
         if _is_keyed(each):
-            counts.append(len(each))
+            counts.append(sum(not _is_text(each[key]) for key in each))
             keys = sorted(each, key=repr) if all(map(_reads_alike, each)) else each
             return _refilled(each, [(key, in_order(each[key])) for key in keys])
         return _mapped(in_order, each)
@@ -33,6 +33,13 @@ def by_key(calls: Collectives, combine: Callable[[Any], Any], values: Any) -> An
         return combine(values)
     with overriding(calls, gather_bytes=gather):
         return _like(values, combine(ordered))
+
+
+def _is_text(value: object) -> bool:
+    """No call is made for it, so each worker may have its own."""
+    if isinstance(value, list | tuple):
+        return all(map(_is_text, value))
+    return isinstance(value, str)
 
 
 def _reads_alike(key: object) -> bool:

@@ -585,7 +585,9 @@ class _Callbacks:
         """No error, since a callback may rightly apply its state when it next needs it."""
         for each in self._callbacks:
             given = _checksums(states.get(key := each.state_key))
-            if given and key not in self.stale and given != _checksums(each.state_dict()):
+            if not given or key in self.stale:
+                continue
+            if given != _checksums(sendable(each.state_dict())):  # Both lack what is pickled.
                 self.stale.add(key)
                 logger.warning(
                     "%s: %s was given the job's state, and its state_dict() has another, so this "

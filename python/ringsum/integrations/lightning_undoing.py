@@ -30,6 +30,7 @@ class Passes:
     def start(self, run_hooks: Callable[[], None]) -> None:
         """Lightning tells only its profiler which hook it is calling."""
         profiler, self._in = self._trainer.profiler, set[str]()
+        self._calls: list[str] = []
         with overriding(profiler, profile=partial(self._pair_up, profiler.profile, self._hooks())):
             run_hooks()
         with torch.inference_mode(False):  # Training may yet change a copy in place.
@@ -46,7 +47,9 @@ class Passes:
         That hook then starts the next pass as one too, or it would keep the average for the trained
         weights. A pair of hooks that ignores sanity checks thus sees one start and one end."""
         with profile(name) as action:
-            if name not in hooks:
+            self._calls.append(name)
+            is_hook, name = name in hooks, f"{name} {self._calls.count(name)}"  # Two may share one.
+            if not is_hook:
                 yield action
             elif (name, before := self._weights()) in self._put_in:
                 self._in.add(name)

@@ -142,7 +142,7 @@ class Brain(sb.Brain):
                 # A checkpoint of DDP's tells only the epoch.
                 model.step = self.optimizer_step
                 self._loader._resume_in(self._epochs.current)
-            elif is_resumed:
+            elif is_resumed and (self._loader._dealer.position or self._loader._owes_an_end):
                 self._resumed_batches = self.step - self.step % self.grad_accumulation_factor
         model.track(self._saved)
         model.track(_Recipe(self))

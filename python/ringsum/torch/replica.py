@@ -34,7 +34,8 @@ logger = logging.getLogger("ringsum")
 _PARTS = (
     "model.step",
     "weights",
-    "buffers (name any that the forward pass changes in shared_buffers=)",
+    "buffers (name any that the forward pass changes in shared_buffers=; if one is made after "
+    "wrapping, run a pass first, or give it persistent=False if it is a cache)",
     "requires_grad",
     "parameter groups or their settings, such as the learning rate",
     "optimizer state",

@@ -50,3 +50,11 @@ The attempt took every table that a forward pass has changed for a cache. That r
 
 **Attacked a third time, with one restart.** Since written tables are taken from the copy, a restart's cache is silently wiped if the caches were alike until that step, the donors fill theirs in it,
 and its own batch is the longest. That was right before. To keep ours where it only fills the copy's zeros mended it in a trial.
+
+That is now the fix. Test: `test_a_restart_keeps_a_cache_that_the_giver_has_filled_less_far_in_this_step`. It is a guess, and leaves two wrong answers. Both were run with three workers, and exited 0.
+
+- A cache whose empty rows are not zeros is still wiped: 9 wrong passes. No fix was tried. `test_a_restart_keeps_a_cache_whose_empty_rows_are_not_zeros` is expected to fail.
+- A queue of zeros that all fill alike, at a pointer that the copy has, again gets a step's row twice on a restarted worker. One restart ended right, but the queue is then taken for a cache, so a second
+  restart had an empty one: weights of -0.02376 for -0.01678. That was so before written tables were taken from the copy, and right in between.
+  **Given up.** Both forms were built and run, and each breaks one script. In both, a restart's pass adds rows where the copy has zeros: the cache must keep them, and the queue must not.
+  `test_a_restart_does_not_add_this_steps_row_to_a_queue_twice` is expected to fail.

@@ -51,6 +51,38 @@ def test_a_change_that_the_copy_has_of_this_step_is_not_made_twice():
     assert module.table.eq(2).all()
 
 
+def after_a_restart(first, forward, restarts_forward):
+    """The restart's table. Its copy has the giver's pass of this step, and is loaded again."""
+    giver, given = tables_of(first.clone())
+    given.learn(vote := given.vote(0, is_checked=True), vote, 1)
+    forward(giver.table)
+    module, tables = tables_of(first.clone())
+    tables.load_state_dict(copy := given.state_dict())
+    restarts_forward(module.table)
+    tables.note_forward(["table"])
+    tables.load_state_dict(copy)
+    return module.table.tolist()
+
+
+def test_a_restart_keeps_a_cache_that_the_giver_has_filled_less_far_in_this_step():
+    table = after_a_restart(torch.zeros(4), lambda it: it[:1].fill_(7), lambda it: it[:2].fill_(7))
+    assert table == [7, 7, 0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only zeros are taken for empty rows")
+def test_a_restart_keeps_a_cache_whose_empty_rows_are_not_zeros():
+    table = after_a_restart(torch.ones(4), lambda it: it[:1].fill_(7), lambda it: it[:2].fill_(7))
+    assert table == [7, 7, 1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cache")
+def test_a_restart_does_not_add_this_steps_row_to_a_queue_twice():
+    def push(queue):
+        queue[queue.count_nonzero()] = 7
+
+    assert after_a_restart(torch.zeros(4), push, push) == [7, 0, 0, 0]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that it is no cache")
 def test_a_mask_that_a_forward_pass_has_set_is_copied_though_replicas_are_not_checked():
     giver, given = tables_of(torch.ones(4))

@@ -25,7 +25,6 @@ from ringsum.errors import (
     CallMismatch,
     CollectiveTimeout,
     Error,
-    OutcomeUnknown,
     SaveFailed,
     TooFarBehind,
     Unfinished,
@@ -121,12 +120,15 @@ def _repeatable(
         is_save = method.__name__ == "save"
         self._end_interrupted_save((args[1:] or [kwargs.get("path")])[0] if is_save else None)
         before = self._locate(), self._set_up.cursor
+        taken = len(turn.taken) if (turn := self._turn) else 0
         try:
             return method(self, *args, **kwargs)
         except (CollectiveTimeout, SaveFailed, WorkerMissing, exchanges.TooLarge):
             raise
         except BaseException:
             self._place, self._set_up.cursor = before
+            if turn:
+                turn.put_back(taken)
             raise
 
     return call
@@ -161,7 +163,7 @@ class Collectives:
         """For wrappers: from there on a restarted worker's values may count, and it may save."""
         self.may_hold_set_up: Callable[[], Callable[[], bool] | None] = lambda: None
         """For wrappers: a weak method, which says that a restart's state is not fit to be saved."""
-        self.loaded_step: Callable[[], Callable[[], int] | None] = lambda: None
+        self.loaded_step: Callable[[], Callable[[], int | None] | None] = lambda: None
         """For wrappers: a weak method, which gives the step that the script has loaded."""
         self.has_resumed: Callable[[], Callable[[], bool] | None] = lambda: None
         """For wrappers: a weak method, which says that the script has loaded a checkpoint."""
@@ -608,8 +610,8 @@ class Collectives:
         turn.note_tries(ring._tries, has_ended=True)
         return turn
 
-    def _went_back(self, kind: str) -> OutcomeUnknown:
-        return OutcomeUnknown(
+    def _went_back(self, kind: str) -> CallMismatch:
+        return CallMismatch(
             f"{self.name} went back to a {kind} from before a step that has ended. Make the "
             "interrupted call again first, or apply the steps of catch_up()"
         )

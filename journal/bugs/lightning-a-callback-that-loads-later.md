@@ -18,3 +18,6 @@ at its next `on_train_batch_end`, and which is right today. Just after the load 
 **Attack.** Rank 0 was paused, or killed and restarted, with callbacks that load rightly. Lists of tensors of several types passed. **A new bug:** one with tensors both in a dict and in a `deque` or `defaultdict` was called stale,
 since only one side of the comparison had those pickled, and a conjugate view in one ended the worker. Comparing two `sendable` forms mended both in a trial. The cost above is also more than it says: once rank 0 is called stale, checkpoints lack a key
 that a hook adds only on rank 0, at exit 0, and after `fit` two workers are `is_global_zero`. That remains for a callback that applies its state at its next use, whose job was right before.
+
+The false alarm for tensors in a `deque` or `defaultdict` is fixed: both sides are now compared in the form that is sent. Test: `test_rank_0_still_writes_if_its_callback_keeps_tensors_in_a_deque`.
+No fix was tried for a callback that applies its state at its next use.

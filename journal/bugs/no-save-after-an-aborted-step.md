@@ -1,6 +1,6 @@
 # After a real `StepAborted`, a save, a barrier or a `max` raised `CallMismatch` on all
 
-**Fixed**, but for one loud case. The tester of the core found it.
+**Fixed**, but for two loud cases. The tester of the core found it.
 
 **How it showed.** Two of five workers died at `min_workers=4`. The three that were left called `model.save` in the handler of `StepAborted`. All raised "called a save where w1, w2 made no call", and no file was written.
 So did a NumPy loop that went back to a `max`, a barrier or a save. With two survivors, a sum in the handler lacked one's part.
@@ -22,3 +22,5 @@ Steps that abort in a view that is not short, as after eight rings in a row have
 
 **Attacked.** No endless wait or second answer came of the new wait. Loops with a `max`, a barrier, a sum or a save outlasted a death and a second restart. With two of five killed or frozen at a random time, the handler saved in 11 of 12 runs, and in one all stayed in doubt.
 A handler of `OutcomeUnknown` gets no such wait, and its sum raised `CallMismatch` in each of the 4 runs of 20 that had that error. Call only the step again then.
+That is **open**. A call notes only `StepAborted`, so it does not wait for those that are in the step. No fix was tried.
+`test_a_sum_in_the_handler_of_a_step_in_doubt_waits_for_all` is expected to fail. In it the root dies with every vote, and the others go back to the step while one makes its sum.

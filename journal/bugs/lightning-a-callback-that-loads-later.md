@@ -20,7 +20,6 @@ since only one side of the comparison had those pickled, and a conjugate view in
 that a hook adds only on rank 0, at exit 0, and after `fit` two workers are `is_global_zero`. That remains for a callback that applies its state at its next use, whose job was right before.
 
 The false alarm for tensors in a `deque` or `defaultdict` is fixed: both sides are now compared in the form that is sent. Test: `test_rank_0_still_writes_if_its_callback_keeps_tensors_in_a_deque`.
-No fix was tried for a callback that applies its state at its next use.
 
 **Open**, for a callback that applies its state at its next use: `test_rank_0_still_writes_if_its_callback_applies_a_copy_at_its_next_use` is expected to fail. Its state and the checkpoint's are right, but another worker writes.
 The fix stays, since a stale average in the checkpoint was worse: that was a wrong number with no sign, and here the worker warns. No fix was tried for this case.

@@ -61,4 +61,5 @@ A launch's own link and a copy of another run's are the same link to the same fi
 `test_a_file_that_is_renamed_on_a_volume_costs_no_launch_its_link[stays]` and `test_a_launch_may_merge_through_its_own_link_over_an_earlier_ones_file` are expected to fail, as they do at 7b28d768.
 
 **Open.** A link to another run's link still overwrites its files if that run's folder has been renamed, as at 7b28d768. The mark names the old path, which our link does not go through, so the files pass for an earlier launch's.
-No fix was tried. `test_a_link_to_the_link_of_a_renamed_run_is_not_followed_to_its_saves` is expected to fail.
+**Given up.** The attempt took them for another's if the mark's link has gone and ours leads to a link. That passed the test. But launches whose own folders are cleared, and which link to one shared link, look
+the same. The second one's save then replaced its link, and was lost with its folder. It was undone. `test_a_link_to_the_link_of_a_renamed_run_is_not_followed_to_its_saves` is expected to fail.

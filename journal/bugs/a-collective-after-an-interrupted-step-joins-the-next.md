@@ -20,3 +20,6 @@ That refusal was at first an `OutcomeUnknown`, which a loop would catch and meet
 
 **Attacked.** Four workers went back to a `max`, a barrier and a sum after some 1,400 interrupted steps, with no second answer. That was with the mends of both of the tester's finds.
 **One is** that a loop which retries `OutcomeUnknown` spins for ever at a save that it went back to, where it used to exit. To raise `CallMismatch` there ends it. [The other](a-loop-repeats-a-sum-after-an-aborted-step.md) is a repeat that is itself interrupted.
+
+**That was attacked too, and has a cost.** If `begin_step()` comes before the `catch_up()` that takes the interrupted step, the next top has no mark. If most workers are interrupted so, a restart in that round raises `CallMismatch`.
+It finished before, and does with `begin_step()` after `catch_up()`. No fix was tried.

@@ -49,3 +49,5 @@ A repeat that a signal interrupted forgot its first answer, and so one worker tr
 
 **Attacked again.** With real aborts a repeated `max`, barrier and sum had one answer each. **The tester found** that a repeat which a signal ends forgets the first answer. Made again, that `max` gave 3 where the others had 4, at exit 0.
 Putting the answer back after an exception mends that. An interrupt just before the step is no try at it, so a loop that then goes back makes a new call, which raised `CallMismatch` among four workers.
+
+**The putting back was attacked** by reading only, which found nothing.

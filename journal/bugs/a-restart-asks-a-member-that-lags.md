@@ -25,3 +25,6 @@ That fix kept a restart before the first step from deleting what its own set-up 
 Test: `test_a_restart_before_the_first_step_may_clear_what_its_set_up_has_saved`.
 **Attacked again. The rule for deletions has a new fault.** A set-up removes its old file, and writes it anew with `accelerator.save()`. If rank 0 restarts before the first step, it is refused at that removal until its restarts are used up, and the job exits 1.
 It finished before, and does if the kill comes after that step.
+
+**The mark with no name was attacked, and has a fault.** If every worker clears a folder in its set-up, the restart of a rank other than 0 deletes what `accelerator.save()` wrote there before the first step.
+Nobody writes it anew, and the job exits 0. A kill after the first step does the same, since the file is older than that step.

@@ -24,3 +24,5 @@ If the interrupted copy had changed no byte, a new run from that very state is r
 
 The digest is now forgotten once that state has had a whole copy, so that it may be set anew for another job: `test_a_state_that_has_since_had_a_whole_copy_may_be_set_anew_and_start_a_run`.
 **Attacked again**, with a signal in a real copy. That cost is real for a state that begins with a frozen part: even after a retry has had a whole copy, a next job from the fresh state is refused, where it ran before. Nothing is lost.
+
+**The forgetting was attacked** by reading only, which found nothing.

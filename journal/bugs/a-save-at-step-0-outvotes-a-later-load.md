@@ -11,3 +11,5 @@
 **Test.** `test_nor_does_one_outvote_a_worker_whose_later_step_has_no_save`.
 
 **Cost.** If one worker has loaded an older step that has no such save, all raise, where the rest could have gone on.
+
+**Attacked** with resumes of three workers that load after wrapping: with buffers, a `mean`, a slow worker, a kill before the first step, and one worker with no checkpoint. Nothing was found.

@@ -22,3 +22,5 @@ A loop that went back looks like one that calls `begin_step()` and `mean` for ea
 - A `mean` that most workers had passed raised, as a `sum` does. With three workers that gave an error, but with two the answer was still wrong. It also ended a script in which one worker takes one `mean` more, which works today.
 
 An interrupt in `begin` or `add` could be counted, but a script that only repeats its `add` may make a new call from the same line for each tensor. That was not tried.
+
+**Attacked** by reading, and by one job of three processes whose loop went back after SIGINT in `allreduce`. Nothing was found in this fix.

@@ -57,3 +57,5 @@ A save after a dry run was not compared. Now any is, until its writer has applie
 And if one worker alone loads step 43, and the others save at step 0, its check of the first model meets their save. It alone raises `CallMismatch`, and they save step 0 and train on. Neither is new.
 
 **The loss of the first worker after a dry run was tried again.** The others raise, and a resume in which it had the checkpoint finishes.
+
+**That comparison was attacked** with a dry run, a load and a save at the top: with no fault, with a kill before the load, and with one worker that loads nothing. No right save was refused, and no older one was written.

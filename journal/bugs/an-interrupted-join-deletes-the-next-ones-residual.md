@@ -13,3 +13,5 @@ and an exception's traceback, or a compute thread that has yet to wake, can put 
 The seed passed once with the fix. Its logs fit this cause, but do not show the order, and 750 restarts that did not force it had not repeated it. So it is not proven that this was that run's cause.
 
 **Cost.** None.
+
+**Attacked** by reading, and its test was run again. Nothing was found. No `join` of a separate process was interrupted.

@@ -58,3 +58,5 @@ That is now the fix. Test: `test_a_restart_keeps_a_cache_that_the_giver_has_fill
   restart had an empty one: weights of -0.02376 for -0.01678. That was so before written tables were taken from the copy, and right in between.
   **Given up.** Both forms were built and run, and each breaks one script. In both, a restart's pass adds rows where the copy has zeros: the cache must keep them, and the queue must not.
   `test_a_restart_does_not_add_this_steps_row_to_a_queue_twice` is expected to fail.
+
+A last tester restarted a worker whose model has a queue that starts as zeros. The rule for zeros added a row twice, and the weights differed. Leaving out a table that the step before wrote to mends that, if every step writes to it.

@@ -33,3 +33,5 @@ Comparing the seed made a paused worker raise a false `Diverged` when its copy w
 Test: `test_a_copy_from_a_later_epoch_has_the_jobs_seed_until_the_script_sets_it`.
 **Attacked.** Of the seed's comparison. **The tester found a new bug:** with `sampler.seed = epoch`, a worker that is paused until it takes a copy in a later epoch raises `Diverged`, and went on before.
 That step is checked with the copy's place and the old epoch's seed. A pause that ends in a replay was right. The new test passed 19 cases of 19 on a crowded core.
+
+A last tester had a script go back to an earlier epoch's top inside its loop, and then restarted a worker. The copy's seed made it raise a false `Diverged`. Setting `top` at such a load mends that.

@@ -27,3 +27,5 @@ That wait was for the whole group, and so a helper such as a `Manager` or `nvidi
 Test: `test_a_helper_that_was_not_warned_does_not_hold_the_launcher`.
 **Attacked again. The tester found a new hang.** A script with a `multiprocessing.Manager`, and no shell, that saves and then raises the signal again is never reaped or restarted.
 Nor is one whose bash has an EXIT trap and a helper in the background. Both were restarted before. The three new tests ended as marked in six runs each on a crowded core.
+
+A last tester put a Python program with no handler between that shell and the script. The script was taken for a helper, and killed while it saved. Asking that its parent was warned too mends that.

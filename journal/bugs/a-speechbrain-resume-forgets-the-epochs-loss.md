@@ -16,3 +16,5 @@
 That was right before. To keep the count only inside an epoch, or while its end is owed, mended it in a trial.
 
 That is now the fix. Test: `test_speechbrains_mean_loss_begins_afresh_after_a_resume_between_epochs`.
+
+A last tester resumed from saves at the end of training, at the end of validation and at an epoch's last batch. All were right.

@@ -53,3 +53,5 @@ Test: `test_a_script_that_goes_round_the_wrapper_keeps_what_it_carries_within_a_
 **The second fix was attacked** by another, with real processes. GANs held through a restart, a pause, a copy and `replay()`, with steps of no weight, and through a restart under FSDP, ZeRO and Fabric. Three things broke.
 A void step held back an optimizer of master copies, so 24 of 28 samples never trained, which was not so before. In a script that goes round the wrapper, with several passes to a turn, a restart
 had no hooks in its first turn, and raised `Diverged` if a later pass of it had no weight. And if such a script calls every optimizer by each turn's end, nobody has hooks, so it loses what it carried, as before.
+
+A last tester ran two optimizers through the wrapper and round it, with `requires_grad` toggled and with accumulation, each with and without a restart, and found nothing. The change for master copies was only read.

@@ -23,3 +23,5 @@ The false alarm for tensors in a `deque` or `defaultdict` is fixed: both sides a
 
 **Open**, for a callback that applies its state at its next use: `test_rank_0_still_writes_if_its_callback_applies_a_copy_at_its_next_use` is expected to fail. Its state and the checkpoint's are right, but another worker writes.
 The fix stays, since a stale average in the checkpoint was worse: that was a wrong number with no sign, and here the worker warns. No fix was tried for this case.
+
+A last tester read the newest change, ran nothing against it, and found nothing.

@@ -30,3 +30,5 @@ One that is no `dict` is made anew from its type, as the frameworks do. As many 
 **Attacked again.** Under Fabric, a `UserDict`, `BatchEncoding`, `ChainMap`, named tuples and dataclasses come out right in two orders. **The tester found** that a named tuple with a loss and a dict of texts
 now raises `CallMismatch` if the workers have other numbers of texts, though no call is made for those. It was right before.
 They no longer count. Test: `test_workers_may_have_other_numbers_of_texts_beside_what_is_reduced`.
+
+A last tester read the newest change, ran nothing against it, and found nothing.

@@ -46,3 +46,5 @@ Test: `test_a_lost_validation_leaves_nothing_of_other_hooks_behind`.
 with no fault and exit 0. That dates from the first pairing. To number the calls of one name mended it in a trial.
 
 That is now the fix. Test: `test_two_callbacks_of_one_class_both_put_the_trained_weights_back`.
+
+A last tester read the newest change, ran nothing against it, and found nothing.

@@ -28,3 +28,5 @@ It finished before, and does if the kill comes after that step.
 
 **The mark with no name was attacked, and has a fault.** If every worker clears a folder in its set-up, the restart of a rank other than 0 deletes what `accelerator.save()` wrote there before the first step.
 Nobody writes it anew, and the job exits 0. A kill after the first step does the same, since the file is older than that step.
+
+That is fixed: a restart of another rank than 0 spares such a file.

@@ -441,10 +441,15 @@ class _Keeper:
         if path in self._made and not self._scratch.isdisjoint(path.parents):
             return False
         with suppress(OSError):
-            if path.stat().st_mtime > since - _TICK_SECONDS:
+            saved_at = path.stat().st_mtime + _TICK_SECONDS
+            is_marked = path not in self._made and drafts.is_marked(path)
+            is_writer = launcher_rank()[0] in (None, "0")
+            if is_marked and not is_writer and saved_at > (self._founded or since):
+                return True  # Only rank 0 writes anew what the set-up has saved alone.
+            if saved_at > since:
                 if self._began is None:  # What a set-up saves alone has a mark with no name.
                     return path not in self._made and bool(drafts._saved_as(path))
-                return (path not in self._made and drafts.is_marked(path)) or is_checkpoint(path)
+                return is_marked or is_checkpoint(path)
         return False
 
     def _take(self, notes: Notes) -> None:

@@ -673,6 +673,8 @@ def a_restart_clears_what_its_set_up_has_saved():
         accelerator.save({"mean": 0.0}, "stats.pt")
         env = {key: each for key, each in os.environ.items() if key != keeping._TRAINER}
         restart = [sys.executable, "-c", "import os, ringsum; os.remove('stats.pt')"]
+        subprocess.run(restart, env=env | {"RANK": "1"}, check=False)
+        assert os.path.exists("stats.pt"), "only rank 0 would write it anew"
         subprocess.run(restart, env=env, check=True)
 
     run(work, 1)

@@ -278,3 +278,20 @@ def test_a_copy_from_a_later_epoch_has_the_jobs_seed_until_the_script_sets_it(st
     paused, ahead = lanes_in(1), lanes_in(2)
     paused.load_state_dict(ahead.state_dict())
     assert paused.fingerprint() == ahead.fingerprint()
+
+
+def test_a_loop_that_has_gone_back_to_an_earlier_epochs_top_has_the_seed_of_a_restart(start):
+    def fingerprint(goes_back):
+        sampler = DistributedSampler(range(16), 1, 0, drop_last=True)
+        with start(1) as (model,):
+            loader = Loader(model, DataLoader(sampler.dataset, 4, sampler=sampler))
+            first = loader.state_dict()
+            for _ in loader.epochs(2):
+                for batch in loader:
+                    train(model, batch)
+                    if model.step == 5:
+                        loader.load_state_dict(first)
+                    if model.step == (7 if goes_back else 2):
+                        return loader._dealer.fingerprint()
+
+    assert fingerprint(goes_back=True) == fingerprint(goes_back=False)

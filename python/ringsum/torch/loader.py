@@ -341,6 +341,8 @@ class Loader:
             assert self._reader is not None
             self._reader.close()
             self._dealer.resume(state, self._reader.can_name)
+            if self._is_iterating:  # The loop goes on, and comes by no top.
+                self._dealer.top = self._dealer.epoch
         else:
             self._dealer.resume(state)
         self._owes_an_end, self._loaded_hold = state.get("is_ending", False), state.get("rate_hold")

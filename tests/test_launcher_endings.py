@@ -268,6 +268,12 @@ def test_a_warned_script_may_save_though_its_shell_has_an_exit_trap(tmp_path):
     assert (tmp_path / "saved").exists()
 
 
+def test_a_warned_script_may_save_though_another_python_program_runs_it(tmp_path):
+    (tmp_path / "outer.py").write_text("import subprocess, sys; subprocess.run(sys.argv[1:])")
+    warned(tmp_path, f"trap : EXIT; {sys.executable} outer.py")
+    assert (tmp_path / "saved").exists()
+
+
 def test_a_helper_that_was_not_warned_does_not_hold_the_launcher(tmp_path):
     warned(tmp_path, "trap : EXIT; sleep 130 &")
     assert (tmp_path / "saved").exists()

@@ -43,7 +43,7 @@ class Child:
         self.warnings: set[int] = set()
         """The signals that `warn` has sent to the process itself."""
         self.warned: set[int] = set()
-        """The other programs that it has warned, without the forks of any."""
+        """The other programs that it has warned, without their forks."""
 
     def signal(self, number: int) -> None:
         if self.popen.returncode is None:
@@ -63,16 +63,21 @@ class Child:
         """Any other process would die of it, such as a shell in front of the script."""
         names = _names_in_group(self.popen.pid) if self.popen.returncode is None else {}
         others = (pid for pid, name in names.items() if name != _LOADER)
-        # The first process comes last, since it may die of it, and is then reaped at once.
-        for pid in sorted(others, key=self.popen.pid.__eq__):
+        parents = {}
+        for pid in others:
             with suppress(OSError):
                 status = Path(f"/proc/{pid}/status").read_bytes()
                 if int(status.rpartition(b"SigCgt:")[2].split()[0], 16) >> (number - 1) & 1:
-                    if pid == self.popen.pid:
-                        self.warnings.add(number)
-                    elif not _is_a_fork(pid, status):
-                        self.warned.add(pid)
-                    os.kill(pid, number)
+                    parents[pid] = int(status.rpartition(b"PPid:")[2].split()[0])
+        # All is noted first, since the first process may die of it, and is then reaped at once.
+        for pid, parent in parents.items():
+            if pid == self.popen.pid:
+                self.warnings.add(number)
+            elif not (parent in parents and _is_a_fork(pid, parent)):
+                self.warned.add(pid)
+        for pid in parents:
+            with suppress(OSError):
+                os.kill(pid, number)
 
     def has_died_of_a_warning(self) -> bool:
         """As bash does if it has an EXIT trap, for which it catches every fatal signal."""
@@ -82,9 +87,8 @@ class Child:
         return end is not None and end.si_code == os.CLD_KILLED and end.si_status in self.warnings
 
 
-def _is_a_fork(pid: int, status: bytes) -> bool:
+def _is_a_fork(pid: int, parent: int) -> bool:
     """Or another run of its parent's program. Such a helper may never end by itself."""
-    parent = int(status.rpartition(b"PPid:")[2].split()[0])
     with suppress(OSError):
         return os.path.samefile(f"/proc/{pid}/exe", f"/proc/{parent}/exe")
     return False

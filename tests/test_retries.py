@@ -438,3 +438,34 @@ def test_a_state_that_has_since_had_a_whole_copy_may_be_set_anew_and_start_a_run
     assert join() is None and ours[1] == 1
     ours[1][:] = 0
     job.join("w1", {}, workers=1, state=ours, job="next")
+
+
+@pytest.mark.xfail(strict=True, raises=ringsum.CallMismatch, reason="the others mark no top")
+def test_a_restart_finds_the_top_if_the_others_took_an_interrupted_step_from_catch_up(job):
+    def train(ring, steps):
+        group, made = ringsum.Collectives(ring), 0
+        while made < steps:
+            group.begin_step()
+            made += len([*ring.catch_up()]) if ring.behind else 0
+            answer = group.mean(10.0 + ring.next_step)
+            with contextlib.suppress(Interrupt):
+                ring.allreduce({})
+                made += 1
+        return answer
+
+    def join(name):
+        return job.join(name, {}, state=[np.zeros(1, "f")], **settings)
+
+    settings = {"workers": 3, "min_workers": 3, "straggler_wait": float("inf")}
+    rings = job.each(["w0", "w1", "w2"], join)
+    others = [job.start(train, ring, 2) for ring in rings[:2] if Interrupting(ring)]
+    train(rings[2], 1)
+    crash(rings[2])
+    restart = join("w2")
+    try:
+        assert train(restart, 1) == 11
+    except ringsum.CallMismatch:
+        restart.allreduce({})
+        raise
+    finally:
+        assert [each.result() for each in others] == [11, 11]

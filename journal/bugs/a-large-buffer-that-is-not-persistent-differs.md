@@ -60,3 +60,6 @@ That is now the fix. Test: `test_a_restart_keeps_a_cache_that_the_giver_has_fill
   `test_a_restart_does_not_add_this_steps_row_to_a_queue_twice` is expected to fail.
 
 A last tester restarted a worker whose model has a queue that starts as zeros. The rule for zeros added a row twice, and the weights differed. Leaving out a table that the step before wrote to mends that, if every step writes to it.
+
+**That guess is undone, and the cache is given up.** The queue met every restart until it was full, and the cache meets one step. The tester's further rule was not taken: it is one more guess, and leaves both wrong in some steps.
+So the queue's test passes, and both of the cache's are expected to fail.

@@ -69,13 +69,8 @@ class Tables:
         self._filled = {
             k: v for k, v in self._filled.items() if self._loaded.get(k) == before.get(k)
         }
-        # One that this step has written to already has our own pass's change, unless that only
-        # fills what is empty there.
-        theirs = {**theirs} | {
-            k: v
-            for k, v in self._filled.items()
-            if k not in state["written"] or _extends(v, theirs.get(k))
-        }
+        # One that this step has written to already has what our own pass would add.
+        theirs = {**theirs, **{k: v for k, v in self._filled.items() if k not in state["written"]}}
         for name, ours in self._tensors().items():
             if ours.dtype != theirs[name].dtype:
                 setattr(*self._places[name], theirs[name].to(ours.device))
@@ -132,13 +127,6 @@ def _shape(buffer: Tensor | None) -> torch.Size | None:
         return None
     is_expanded = any(n > 1 and not by for n, by in zip(buffer.shape, buffer.stride(), strict=True))
     return None if is_expanded else buffer.shape
-
-
-def _extends(ours: Tensor, theirs: Tensor | None) -> bool:
-    if theirs is None or theirs.dtype != ours.dtype:
-        return False
-    theirs = theirs.to(ours.device)
-    return bool(((theirs == ours) | (theirs == 0)).all())
 
 
 def _checksums(tensors: Mapping[str, Tensor]) -> dict[str, int]:

@@ -64,18 +64,18 @@ def after_a_restart(first, forward, restarts_forward):
     return module.table.tolist()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a queue")
 def test_a_restart_keeps_a_cache_that_the_giver_has_filled_less_far_in_this_step():
     table = after_a_restart(torch.zeros(4), lambda it: it[:1].fill_(7), lambda it: it[:2].fill_(7))
     assert table == [7, 7, 0, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only zeros are taken for empty rows")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a queue")
 def test_a_restart_keeps_a_cache_whose_empty_rows_are_not_zeros():
     table = after_a_restart(torch.ones(4), lambda it: it[:1].fill_(7), lambda it: it[:2].fill_(7))
     assert table == [7, 7, 1, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cache")
 def test_a_restart_does_not_add_this_steps_row_to_a_queue_twice():
     def push(queue):
         queue[queue.count_nonzero()] = 7

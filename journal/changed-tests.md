@@ -238,3 +238,7 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | 99a5c3ce, the row above, checked | It was to put back what ee9b6fb and 78ba748 dropped. | Checked by another: as strict as before those two, but for two things. The case of five steps has its old assertion, fails at that commit with 2 samples of 48 lost, and passes now. An older checkpoint must raise `Diverged` again. The lone load came back with its old assertion, as a strict expected failure, which d0425a24 has since replaced. Not put back: a worker with no checkpoint may still raise any `Error`, and the stream still has `max_cuts`, so no test has a bare `max_duration`, which the documents do not promise to follow. |
 | ee9b6fb: the `random.seed(0)` of `test_a_sampler_is_refused_wherever_it_keeps_its_place`, checked again | Was the unseeded test wrong? | Checked by another, over seeds 0 to 199: **the old test was right, and the seed hid [a bug](bugs/sampler-counts-its-own-epochs.md).** 7 of its 12 samplers are not seen to be in step by 2 to 28 seeds each. One such seed was run for each, and gave no refusal at all. The seed stays, since the test would otherwise fail in about one run of four. An unlucky seed is now an expected failure, and in the README. |
 | The other changes to existing tests from 7b28d768 to d9cd52a4, but for d0425a24 and the tests of collectives | Each came with a fix. | Checked by another, by reading: none is laxer. Eight expected failures lose their marks, with the same demands. That of a replaced run's child keeps its mark for a new case with no store. Helpers gain cases whose defaults are the old ones. The simulator's `Wait::new` has the same values. The fixture `no_half_copies` clears only what a process remembers from an earlier test. |
+| 49e94044: `test_after_an_interrupted_step_only_a_save_that_came_before_it_is_refused` expects `CallMismatch`, where it expected `OutcomeUnknown` | A loop that retries `OutcomeUnknown` [spun for ever at that save](bugs/a-collective-after-an-interrupted-step-joins-the-next.md). | Checked by another, by reading: as strict. It demands one type of error and the same words, and nothing else in it has changed. The old expectation pinned the bug. |
+| 87e5bab6: `test_a_file_that_is_renamed_on_a_volume_costs_no_launch_its_link[stays]` and `test_a_launch_may_merge_through_its_own_link_over_an_earlier_ones_file` become expected failures | The rule that made them pass [lost a checkpoint, and was undone](bugs/a-save-overwrites-the-checkpoint-that-a-link-leads-to.md). | Checked by another, by reading: **laxer.** Two cases that had to pass now must fail. The tests were right, and the bug is open again. Their bodies are the same, both marks are strict and name their exception, and the README lists both. Both came with that rule, after 7b28d768, so no older demand is lost. A new test pins the checkpoint that the rule lost. |
+| 327e287c: `test_a_restart_keeps_a_cache_that_the_giver_has_filled_less_far_in_this_step` becomes an expected failure, and `test_a_restart_does_not_add_this_steps_row_to_a_queue_twice` loses its mark | The guess that zeros are a cache's empty rows [was undone](bugs/a-large-buffer-that-is-not-persistent-differs.md). | Checked by another, by reading: **laxer for the cache**, and stricter for the queue. No body has changed, and a third test has only a new reason. The cache's test is right, and shows **a silent wrong answer that 7b28d768 did not have**. That commit had the queue's in its place. The mark is strict, and the README lists the cache as new in this release. |
+| The other changes to existing tests from d9cd52a4 to 327e287c | Each came with a fix, or shows an open bug. | Checked by another, by reading: none is laxer. The set-up's clearing of its own save also demands that rank 1 spares it, and a late buffer's error must name `persistent=False`: both are stricter. The full disk gains the case `freed`, a strict expected failure, beside its two old ones. `a_total_that_loads` and the mixed resumes' `start` gain options that no older caller gives. The rest are new tests. |

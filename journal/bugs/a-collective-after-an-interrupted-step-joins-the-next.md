@@ -1,6 +1,6 @@
 # A collective after an interrupted step went into the next step's call
 
-**Fixed.** The tester of the core found it, with a random load.
+**Fixed**, with one loud cost that is open. The tester of the core found it, with a random load.
 
 **How it showed.** A signal ended `allreduce` just as its step committed, and the loop went back to a `mean` at its top. That worker's value of step t was averaged with the others' of step t + 1. All had a wrong mean, and the weights differed at exit 0.
 
@@ -16,10 +16,8 @@ A call from other lines still belongs after the step, so a save in the handler o
 **Attacked** by its finder. A `begin_step()` that the loop went back to marked the next step's top, so a restart was silently given another call's answer. It now marks nothing while the step is unclaimed.
 Test: `test_it_does_not_mark_the_next_steps_top_for_a_restart`.
 
-That refusal was at first an `OutcomeUnknown`, which a loop would catch and meet again for ever. It is now a `CallMismatch`.
+**That has a cost, which is open.** A later tester had `begin_step()` come before the `catch_up()` that takes the interrupted step. The next top then has no mark, and if most workers are interrupted so, a restart in that round raises `CallMismatch`.
+It finished before, and does with `begin_step()` after `catch_up()`. No fix was tried. `test_a_restart_finds_the_top_if_the_others_took_an_interrupted_step_from_catch_up` is expected to fail.
 
-**Attacked.** Four workers went back to a `max`, a barrier and a sum after some 1,400 interrupted steps, with no second answer. That was with the mends of both of the tester's finds.
-**One is** that a loop which retries `OutcomeUnknown` spins for ever at a save that it went back to, where it used to exit. To raise `CallMismatch` there ends it. [The other](a-loop-repeats-a-sum-after-an-aborted-step.md) is a repeat that is itself interrupted.
-
-**That was attacked too, and has a cost.** If `begin_step()` comes before the `catch_up()` that takes the interrupted step, the next top has no mark. If most workers are interrupted so, a restart in that round raises `CallMismatch`.
-It finished before, and does with `begin_step()` after `catch_up()`. No fix was tried.
+**Another tester found two faults, and both are fixed.** The refusal of a save was at first an `OutcomeUnknown`, so a loop that retries that error spun for ever, where it used to exit. It is now a `CallMismatch`.
+[The other](a-loop-repeats-a-sum-after-an-aborted-step.md) was a repeat that is itself interrupted. With both mended, four workers went back to a `max`, a barrier and a sum after some 1,400 interrupted steps, with no second answer.

@@ -45,12 +45,10 @@ With the store frozen to the job's end, `write_offs` never listed the drop. Four
 
 Those are fixed, and the tester's scripts are OK: `test_what_an_optimizer_has_applied_is_not_written_off`, and the case "cleared before the step".
 
-Those three are fixed, and the tester's scripts are OK: `test_what_an_optimizer_has_applied_is_not_written_off`, and the case "cleared before the step".
+**Attacked again. The last fix had a new fault.** If some parameters were in no optimizer, and so kept their `.grad`, a skipped spike was not written off, and moved the trained weights by 2,100 steps. It was 1 before.
+A spike that is skipped by `zero_grad(set_to_none=False)` and `step()` came back, as it did before.
 
-**Attacked again. The last fix has a new fault.** If some parameters are in no optimizer, and so keep their `.grad`, a skipped spike is not written off, and moved the trained weights by 2,100 steps. It was 1 before.
-A spike that is skipped by `zero_grad(set_to_none=False)` and `step()` comes back, as it did before.
-
-Parameters that no optimizer holds no longer count (the case "a part is trained").
+The first is fixed: parameters that no optimizer holds no longer count (the case "a part is trained").
 
 **A skip by `zero_grad(set_to_none=False)` and then `step()` is fixed.** A step also counts as thrown away if it brought some value other than zero, and no update had any (the case "zeroed before the step").
 A gradient that was zero anyway does not count, or a critic's warm-up would travel as float32 (`test_a_gradient_that_was_zero_anyway_is_not_taken_for_a_discarded_one`).

@@ -1,6 +1,6 @@
 # A full disk confirmed a torn save, and the last good one was removed
 
-**Fixed.** The tester of the operator's tools found it.
+**Fixed**, and **given up** if room comes free before the save has looked. The tester of the operator's tools found it.
 
 **How it showed.** The disk filled in a file's last block. `np.save`, and `json.dump(x, open(path, "w"))`, raised nothing. `save` confirmed the file and removed the one before, and the job
 exited 0 with no checkpoint that loads. `torch.save` and safetensors raise by themselves.
@@ -14,7 +14,7 @@ save is now refused too. With each file 128 KiB longer and the disk to match, bo
 
 **Cost.** A save that would have fitted with less than that to spare fails.
 
-**Attacked.** A file and a folder were saved with each amount of room from 60 pages to none. None was torn, where 21 were before. **One gap.** If room comes free before the probe, as when the function deletes a scratch file of 132 KiB, a torn file is still confirmed. No fix was tried.
+**Attacked.** A file and a folder were saved with each amount of room from 60 pages to none. None was torn, where 21 were before. **One gap.** If room comes free before the probe, as when the function deletes a scratch file of 132 KiB, a torn file is still confirmed.
 
-**Given up, if room comes free before the probe.** The error went to the function's own close and nowhere else. What is left is a file that the function could as well have meant to write, on a disk with room.
+**Given up** for that gap, by reasoning. No fix was tried. The error went to the function's own close and nowhere else. What is left is a file that the function could as well have meant to write, on a disk with room.
 The test's `freed` case is expected to fail.

@@ -1,5 +1,7 @@
 # A large buffer with `persistent=False` differed between workers, unseen
 
+**Fixed in part.** **Given up** for four cases, each silent: a table that changes its shape, a mask with `check_replicas=False`, a paused worker's cache, and a restart's cache that the others fill in that very step.
+
 **How it showed.** A tester of the clients found it. With workers seeded by rank, each kept its own random projection, and
 the loss stayed at 198 where DDP's reached 0. A restarted worker trained on with a pruning mask of ones. Both exited 0.
 
@@ -31,9 +33,9 @@ an evaluation on one worker; complex, boolean, transposed and overlapping tables
 - A cache that is filled before the wrapping, and further by one worker's evaluation, raises `Diverged`, which is the cost above.
 
 Three of those are fixed (`tests/pytorch/test_tables.py`). A copy that is loaded again leaves what the forward pass has filled, and with no checks a table that has moved is a cache.
-With `broadcast_buffers=False` each rank keeps its own. A conjugate's view is left alone. By reading, a paused worker's later copy can still wipe what it filled in a step that did not count.
+With `broadcast_buffers=False` each rank keeps its own. A conjugate's view is left alone. A paused worker's later copy can still wipe what it filled in a step that did not count, as told below.
 
-**Attacked again, with one restart. Three cases are silently wrong.** A mask that a forward pass sets once is copied, as meant. `broadcast_buffers=False` and conjugates were only read.
+**Attacked again, with one restart. Three cases were silently wrong.** A mask that a forward pass sets once is copied, as meant. `broadcast_buffers=False` and conjugates were only read.
 
 - A table that every forward pass changes alike is changed twice in the first step of a restart, and then passes for a cache. To keep what was filled through a second fetch caused that.
 - With accumulation, what a second micro-batch adds to a cache is still wiped, since only the first change is noted.
@@ -44,22 +46,22 @@ Tests: `test_a_change_that_the_copy_has_of_this_step_is_not_made_twice` and `tes
 
 **Given up: the third.** Both forms have been built and run. With no comparison, a mask that a pass has set and a cache that it has filled look the same. To copy both overwrote a worker's own cache, which is
 the commoner. `test_a_mask_that_a_forward_pass_has_set_is_copied_though_replicas_are_not_checked` is expected to fail.
-**Given up: the paused worker's cache.** It is real. One of three workers filled 200 more rows, was paused for 10 s and took a copy. It then made 242 passes on empty rows, and all exited 0.
+
+**Given up: the paused worker's cache.** One of three workers filled 200 more rows, was paused for 10 s and took a copy. It then made 242 passes on empty rows, and all exited 0.
 If it replays the steps instead, all is right. `test_a_paused_workers_copy_keeps_a_cache_that_it_filled_in_a_step_that_did_not_count` shows the overwriting.
 The attempt took every table that a forward pass has changed for a cache. That run then had no wrong pass, but `MaskThatAForwardPassSets` failed: such a mask must be copied. It was undone.
 
 **Attacked a third time, with one restart.** Since written tables are taken from the copy, a restart's cache is silently wiped if the caches were alike until that step, the donors fill theirs in it,
-and its own batch is the longest. That was right before. To keep ours where it only fills the copy's zeros mended it in a trial.
+and its own batch is the longest. That was right before. But before, a queue that all fill alike got a step's row twice on a restarted worker.
 
-That is now the fix. Test: `test_a_restart_keeps_a_cache_that_the_giver_has_filled_less_far_in_this_step`. It is a guess, and leaves two wrong answers. Both were run with three workers, and exited 0.
+**Given up: that restart's cache.** The attempt kept ours where it only fills the copy's zeros. That mended the tester's case, and left two wrong answers. Both were run with three workers, and exited 0.
 
-- A cache whose empty rows are not zeros is still wiped: 9 wrong passes. No fix was tried. `test_a_restart_keeps_a_cache_whose_empty_rows_are_not_zeros` is expected to fail.
-- A queue of zeros that all fill alike, at a pointer that the copy has, again gets a step's row twice on a restarted worker. One restart ended right, but the queue is then taken for a cache, so a second
-  restart had an empty one: weights of -0.02376 for -0.01678. That was so before written tables were taken from the copy, and right in between.
-  **Given up.** Both forms were built and run, and each breaks one script. In both, a restart's pass adds rows where the copy has zeros: the cache must keep them, and the queue must not.
-  `test_a_restart_does_not_add_this_steps_row_to_a_queue_twice` is expected to fail.
+- A cache whose empty rows are not zeros was still wiped: 9 wrong passes. No fix was tried for that.
+- A queue of zeros that all fill alike, at a pointer that the copy has, again got a step's row twice. One restart ended right, but the queue was then taken for a cache, so a second
+  restart had an empty one: weights of -0.02376 for -0.01678. Another tester restarted a worker with such a queue too, and the weights differed.
 
-A last tester restarted a worker whose model has a queue that starts as zeros. The rule for zeros added a row twice, and the weights differed. Leaving out a table that the step before wrote to mends that, if every step writes to it.
+So the attempt was undone. In both scripts a restart's pass adds rows where the copy has zeros: the cache must keep them, and the queue must not. The queue met every restart until it was full, and the cache meets one step.
+That tester's further rule, to leave out a table that the step before wrote to, mends the queue if every step writes to it. It was not taken: it is one more guess, and leaves both wrong in some steps.
 
-**That guess is undone, and the cache is given up.** The queue met every restart until it was full, and the cache meets one step. The tester's further rule was not taken: it is one more guess, and leaves both wrong in some steps.
-So the queue's test passes, and both of the cache's are expected to fail.
+`test_a_restart_does_not_add_this_steps_row_to_a_queue_twice` passes. `test_a_restart_keeps_a_cache_that_the_giver_has_filled_less_far_in_this_step` and
+`test_a_restart_keeps_a_cache_whose_empty_rows_are_not_zeros` are expected to fail.

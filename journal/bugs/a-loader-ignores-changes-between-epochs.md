@@ -1,5 +1,7 @@
 # A Loader ignored what the script changed between epochs
 
+**Fixed**, but for a seed that the script raises in each epoch. To follow that through a restart is **given up**, and under a framework or with another class of sampler it is **open**, and silent.
+
 **How it showed.** A tester of the clients found it. With SortaGrad, whose sampler turns `shuffle` on after the first epoch,
 every epoch was sorted. A new `collate_fn` and a larger `batch_sampler.batch_size` were ignored too.
 
@@ -29,9 +31,10 @@ It is not compared under a framework, whose hooks may run a batch late after a c
 **Given up: to give the restart the right seed** (`test_a_seed_that_is_raised_in_each_epoch_is_right_after_a_load`). Take `seed += 1` in each epoch, and `seed = 1 if epoch >= 2 else 0`, each loaded at the top of epoch 2.
 Both change the sampler's seed from 0 to 1. The first needs 3, and the second 1.
 
-Comparing the seed made a paused worker raise a false `Diverged` when its copy was of a later epoch. The copy now has the job's seed, which stands until the script has been at that epoch's top.
-Test: `test_a_copy_from_a_later_epoch_has_the_jobs_seed_until_the_script_sets_it`.
-**Attacked.** Of the seed's comparison. **The tester found a new bug:** with `sampler.seed = epoch`, a worker that is paused until it takes a copy in a later epoch raises `Diverged`, and went on before.
-That step is checked with the copy's place and the old epoch's seed. A pause that ends in a replay was right. The new test passed 19 cases of 19 on a crowded core.
+**The seed's comparison was attacked, and had a new bug.** With `sampler.seed = epoch`, a worker that was paused until it took a copy in a later epoch raised a false `Diverged`, and went on before.
+That step was checked with the copy's place and the old epoch's seed. A pause that ends in a replay was right. The new test passed 19 cases of 19 on a crowded core.
 
-A last tester had a script go back to an earlier epoch's top inside its loop, and then restarted a worker. The copy's seed made it raise a false `Diverged`. Setting `top` at such a load mends that.
+That is fixed. The copy now has the job's seed, which stands until the script has been at that epoch's top: `test_a_copy_from_a_later_epoch_has_the_jobs_seed_until_the_script_sets_it`.
+
+**That fix had a new bug too.** Another tester had a script go back to an earlier epoch's top inside its loop, and then restarted a worker, which raised a false `Diverged`.
+That is fixed: such a load now counts as that epoch's top (`test_a_loop_that_has_gone_back_to_an_earlier_epochs_top_has_the_seed_of_a_restart`). No attack on that change is recorded.

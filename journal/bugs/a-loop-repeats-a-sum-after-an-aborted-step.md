@@ -1,6 +1,6 @@
 # After `StepAborted`, a loop's `continue` made a second sum on only some workers
 
-**Fixed.** A tester suspected it from reading.
+**Fixed**, and **given up** for a `max` that changes while a worker is frozen or down. A tester suspected it from reading.
 
 **How it showed.** Four workers summed a count at the top of the loop. Two froze, and the step raised on the others, which went back to the top. Their second sum was 10, the first had been 40, and the weights differed at exit 0.
 
@@ -14,13 +14,13 @@ The first case now gives 40 on all, also with a save and a barrier at the top.
 
 **Cost.** A loop that goes on with a new batch, and sums something of it before the step, raises. Outside the wrappers a collective walks the stack up to twice more, and keeps a digest until the next step.
 
-**Attacked**, with three workers, `min_workers=3` and one killed. **The fix has two new faults**, and each script works without it.
+**Attacked**, with three workers, `min_workers=3` and one killed. **The fix had two new faults**, and each script worked without it.
 
 - After the place has gone back, a new save lands on an earlier one. To the same path it returns and writes nothing, and to another it raises `CallMismatch`. A second save in the handler of `StepAborted` is not written either.
 - A flag to stop, agreed by `max` at the top of the loop, raises `CallMismatch` once a signal has set it. So a job that lacks workers and is then preempted makes no last save.
 
-**That fix is replaced.** Nothing goes back to an earlier place now. `retries.py` keeps up to 16 MB of a turn's answers, and gives them again without a call. A save, a barrier and a `max` are always made anew, as before,
-so a `max` that is repeated may still lack a frozen worker's part. Both of the tester's scripts are OK: `test_a_job_whose_steps_abort_can_agree_to_stop_and_save_anew`.
+**That fix is replaced.** Nothing goes back to an earlier place now. `retries.py` keeps up to 16 MB of a turn's answers, and gives them again without a call. A save, a barrier and a `max` are made anew, as before,
+so a `max` that is repeated could still lack a frozen worker's part, until the change below. Both of the tester's scripts are OK: `test_a_job_whose_steps_abort_can_agree_to_stop_and_save_anew`.
 
 **Attacked again. A stop that is agreed by `broadcast` or `sum` no longer works while steps abort.** The worker whose flag has changed raises `CallMismatch`, and the other is given the old answer and goes on.
 At 027e0adf both stopped and saved. Sums that change in each turn were right around a step with a NaN. More than 16 MB of answers was not tried.
@@ -45,9 +45,7 @@ An earlier attempt raised whenever a call lacked such a worker, and ended the lo
 **Given up: a `max` that has changed while a worker is frozen or down** (`test_a_max_that_is_repeated_with_a_larger_value_is_the_same_as_on_an_absent_worker`). That worker keeps the first answer.
 Two scripts look the same. In one the `max` is a flag to stop, the missing worker is dead, and the call must return so that the rest can save. In the other it is a scale, the worker will wake, and the call must raise.
 
-A repeat that a signal interrupted forgot its first answer, and so one worker trained with another. It is now put back: `test_a_repeated_max_that_is_interrupted_still_has_its_first_answer`.
+**Attacked again.** With real aborts a repeated `max`, barrier and sum had one answer each. **The tester found** that a repeat which a signal ended forgot the first answer. Made again, that `max` gave 3 where the others had 4, at exit 0.
+An interrupt just before the step is no try at it, so a loop that then goes back makes a new call, which raised `CallMismatch` among four workers. That has [a file of its own](an-early-interrupt-makes-a-loops-collectives-anew.md).
 
-**Attacked again.** With real aborts a repeated `max`, barrier and sum had one answer each. **The tester found** that a repeat which a signal ends forgets the first answer. Made again, that `max` gave 3 where the others had 4, at exit 0.
-Putting the answer back after an exception mends that. An interrupt just before the step is no try at it, so a loop that then goes back makes a new call, which raised `CallMismatch` among four workers.
-
-**The putting back was attacked** by reading only, which found nothing.
+The first is fixed: the answer is put back after an exception (`test_a_repeated_max_that_is_interrupted_still_has_its_first_answer`). That was attacked by reading only, which found nothing.

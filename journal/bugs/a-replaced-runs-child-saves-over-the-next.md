@@ -1,6 +1,6 @@
 # A replaced run's forked child saved over the next run's file
 
-**Fixed.** **Given up** for a child that also cannot reach the store.
+**Fixed.** **Given up** for a child that also cannot reach the store. **Open** for the child of a run that ends by `sys.exit(1)`.
 
 **How it showed.** In a test, left by the developer of [a child's save](save-model-raises-in-a-forked-child.md). The child of a run that had been replaced called `accelerator.save()` or `save_model()`, and replaced the next run's file.
 
@@ -15,7 +15,7 @@
 **Given up** if the store does not answer, refuses the old secret, or may have come back old. It was tried to let the child wait at a doubtful file, as its parent does. That passed `test_nor_does_a_child_with_no_store`, which is now expected to fail.
 But what a child has written dies with it, so the next child takes that file for another run's. In a plain outage the second of two saves to one name waited, raised in the child, and left the older file, in a job that exited 0.
 
-**Open: the child of a run that ends by `sys.exit(1)`.** The close at exit cannot see the code, and takes the run for finished. No fix was tried. Only the native exit handler could tell the child.
-`test_a_child_of_a_run_that_exits_1_spoils_no_file_of_the_next` is expected to fail.
 **Attacked.** 160 children saved in turn while a job trained, and none failed. With the store paused a save took 4 to 8 s, and with it dead no longer than usual. The child of a killed run left the next run's file alone.
-**One gap.** A parent that ends by `sys.exit(1)` closes its ring at exit, which sets the byte, so its child still replaces that file. No fix was tried.
+
+**Open: the child of a run that ends by `sys.exit(1)`**, which that tester found. The close at exit cannot see the code, takes the run for finished, and sets the byte, so the child still replaces that file.
+No fix was tried. Only the native exit handler could tell the child. `test_a_child_of_a_run_that_exits_1_spoils_no_file_of_the_next` is expected to fail.

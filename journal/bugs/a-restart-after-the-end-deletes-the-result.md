@@ -1,6 +1,6 @@
 # A restart after the job's end deleted its result, and the launcher exited 0
 
-**Fixed**.
+**Fixed**. **Given up** on a file system that keeps no mark, and for pruning when all restart, which is loud.
 
 **How it showed.** In the check of promises. Rank 0 died two steps before the end, and was restarted. The others saved the result and closed. Its set-up's `rmtree(out, ignore_errors=True)` then took the
 result and every checkpoint. It did so too when the others had closed after `SaveFailed`.

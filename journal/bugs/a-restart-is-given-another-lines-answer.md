@@ -1,6 +1,6 @@
 # A restart's collective was given the answer to another line's call
 
-**Fixed**, for a script that has not been edited. Found by a tester of the core.
+**Fixed**, for a script that has not been edited. **Given up** after an edit, and after a join in another thread. Found by a tester of the core.
 
 **How it showed.** A restart skipped a warm-up loop, and its `mean` after that loop got the answer to the loop's first. Or it found a checkpoint, took another branch, and
 its broadcast got the other branch's seed, under PyTorch too. Its gradients counted, and all exited 0 with a result of 10423 in place of 90.

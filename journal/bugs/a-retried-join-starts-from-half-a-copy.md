@@ -16,13 +16,13 @@
 
 CI found that every later `join` of the process then read its whole state. Only that worker's next one does now.
 
-**Attacked again**, with a signal in a real copy. A plain retry is refused each time. One under another name, or after a join with no state, now starts a run from half a copy. Both were refused before that last change.
+**Attacked again**, with a signal in a real copy. A plain retry is refused each time. One under another name, or after a join with no state, then started a run from half a copy. Both were refused before that last change.
 
 That change is undone. The digest is kept for the life of the process, whatever the name or coordinator, and each test now starts with none. The tester's script is refused in all three cases:
-`test_half_a_copy_starts_no_run_under_another_name_or_after_another_join`. So after such an interrupt, each later `join` that is given no copy reads its whole state once.
+`test_half_a_copy_starts_no_run_under_another_name_or_after_another_join`. So after such an interrupt, each later `join` reads its whole state once.
 If the interrupted copy had changed no byte, a new run from that very state is refused too, until the process restarts.
 
-The digest is now forgotten once that state has had a whole copy, so that it may be set anew for another job: `test_a_state_that_has_since_had_a_whole_copy_may_be_set_anew_and_start_a_run`.
-**Attacked again**, with a signal in a real copy. That cost is real for a state that begins with a frozen part: even after a retry has had a whole copy, a next job from the fresh state is refused, where it ran before. Nothing is lost.
+**Attacked again**, with a signal in a real copy. That cost was real for a state that begins with a frozen part: even after a retry had had a whole copy, a next job from the fresh state was refused, where it ran before. Nothing was lost.
 
-**The forgetting was attacked** by reading only, which found nothing.
+That is fixed. The digest is now forgotten once that state has had a whole copy, so that it may be set anew for another job: `test_a_state_that_has_since_had_a_whole_copy_may_be_set_anew_and_start_a_run`.
+That was attacked by reading only, which found nothing.

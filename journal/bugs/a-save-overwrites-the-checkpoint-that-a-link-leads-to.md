@@ -1,6 +1,6 @@
 # A save overwrote the checkpoint that its name led to
 
-**Fixed** for what `save` has written. **Given up** for a file with no mark. **Open** for the cases at the end. Found by a tester of [the fix that caused it](a-save-replaces-a-link-to-a-volume.md).
+**Fixed** for what `save` has written. **Given up** for a file with no mark. **Given up** too for a link to another run's link in two cases, and for a launch's own link to a volume in two, all told below. **Open** for `accelerator.save()`, `save_model()` and `save_pretrained`, which follow every link. Found by a tester of [the fix that caused it](a-save-replaces-a-link-to-a-volume.md).
 
 **How it showed.** A save to `out/best.pt -> ../steps/9.pt` overwrote step 9, which had been confirmed. A merge did so through any link.
 
@@ -37,29 +37,26 @@ The case of a link above both runs is fixed: the rest of the mark must be the fi
 **Attacked again. That has a cost.** A marked file that was renamed on the volume, or copied by `shutil.copy2`, now counts as a save of another name. A later launch with its own link replaces that link in silence, and the volume keeps the old model. A merge raises.
 And as before, if `first/ckpt` is itself a link to a volume, a save through `second/ckpt -> first/ckpt` overwrites the marked files of the first run.
 
-Both were fixed where the mark names the earlier link, and the first fix was later undone, as told at the end. If that link still leads where ours does, the file is ours under any name, also in a merge. If ours leads to that link itself, the file is another run's.
-The tester's five cases are right. Tests: `test_a_file_that_is_renamed_on_a_volume_costs_no_launch_its_link[stays]` and the three after it.
-The cost: a launch that means to go on through an earlier launch's link has its own link replaced, or raises in a merge or on another file system. It should link to the volume.
+Both were fixed where the mark names the earlier link, by two rules. The first was later undone: if that link still leads where ours does, the file is ours under any name, also in a merge.
+The second stays: if ours leads to that link itself, the file is another run's (`test_a_link_to_another_runs_link_is_not_followed_to_its_saves[file]`). With both, the tester's five cases were right.
+The cost of the second: a launch that means to go on through an earlier launch's link has its own link replaced, or raises in a merge or on another file system. It should link to the volume.
 
-**Given up**, for two cases, each with an expected failure.
+**Attacked again. That fix had a new fault.** The earlier testers' scripts and the link tests passed, also under Hugging Face. But if the first run's folder was moved from its volume to where its link had been,
+a merge through `second/ckpt -> first/ckpt` overwrote its checkpoint, and so did a whole save if the file was renamed. Before, both kept it.
+That is fixed, and that tester's script is OK: `test_nor_to_a_folder_that_has_been_moved_to_where_that_link_was`.
 
-- *The earlier launch's link has gone, and a file was renamed* (`[goes]`). It was tried to trust a mark whose link no longer exists. That case passed, but a run below a linked parent named `ckpt`, since removed, then had its checkpoint overwritten, which is worse.
-- *The first run saved the whole folder through its link* (`test_a_link_to_another_runs_link_is_not_followed_to_its_saves[folder]`). That mark holds only the link's name. It was tried to trust no such mark through a link to a link.
-  That case passed, but launches that share one link to their volume then lost theirs (`test_launches_may_link_to_one_link_that_leads_to_their_volume`). A mark that holds more was not tried.
-
-A folder that has been moved to where the first link was is spared too: `test_nor_to_a_folder_that_has_been_moved_to_where_that_link_was`.
-**Attacked again. That fix has a new fault.** The earlier testers' scripts and the link tests pass, also under Hugging Face. But if the first run's folder is moved from its volume to where its link was,
-a merge through `second/ckpt -> first/ckpt` overwrites its checkpoint, and so does a whole save if the file was renamed. Before, both kept it. `_goes_through` should count a folder of that name too.
-It does now, and that tester's script is OK.
-
-**A part of that fix is undone.** A merge through a copy of another run's link, as `cp -a` makes, overwrote that run's files, where at 7b28d768 it raised. Both were run.
-The cause was the rule that a file is ours under any name if its link still leads where ours does. That rule lost a checkpoint, and the bug that it had cured lost none, so it is gone.
+**The first rule is undone.** A merge through a copy of another run's link, as `cp -a` makes, overwrote that run's files, where at 7b28d768 it raised. Both were run.
+That rule lost a checkpoint, and the bug that it had cured lost none.
 Test: `test_a_merge_through_a_copy_of_another_runs_link_spares_its_saves`. A save of the whole folder through such a copy still replaces files that were not renamed, as through any launch's own link.
 
-**Given up**, again, for what that rule had cured. A launch with its own link to a volume replaces the link if a file there was renamed, and its merge over an earlier launch's file raises.
-A launch's own link and a copy of another run's are the same link to the same files, and the first wants them replaced while the second wants them kept. The rule was the attempt.
-`test_a_file_that_is_renamed_on_a_volume_costs_no_launch_its_link[stays]` and `test_a_launch_may_merge_through_its_own_link_over_an_earlier_ones_file` are expected to fail, as they do at 7b28d768.
+**Given up**, for these cases, each with an expected failure.
 
-**Open.** A link to another run's link still overwrites its files if that run's folder has been renamed, as at 7b28d768. The mark names the old path, which our link does not go through, so the files pass for an earlier launch's.
-**Given up.** The attempt took them for another's if the mark's link has gone and ours leads to a link. That passed the test. But launches whose own folders are cleared, and which link to one shared link, look
-the same. The second one's save then replaced its link, and was lost with its folder. It was undone. `test_a_link_to_the_link_of_a_renamed_run_is_not_followed_to_its_saves` is expected to fail.
+- *What the first rule had cured.* A launch with its own link to a volume replaces the link if a file there was renamed, and its merge over an earlier launch's file raises.
+  A launch's own link and a copy of another run's are the same link to the same files, and the first wants them replaced while the second wants them kept. The rule was the attempt.
+  `test_a_file_that_is_renamed_on_a_volume_costs_no_launch_its_link[stays]` and `test_a_launch_may_merge_through_its_own_link_over_an_earlier_ones_file` are expected to fail, as they do at 7b28d768.
+- *The earlier launch's link has gone, and a file was renamed* (that first test's case `[goes]`). It was tried to trust a mark whose link no longer exists. That case passed, but a run below a linked parent named `ckpt`, since removed, then had its checkpoint overwritten, which is worse.
+- *The first run saved the whole folder through its link* (`test_a_link_to_another_runs_link_is_not_followed_to_its_saves[folder]`). That mark holds only the link's name. It was tried to trust no such mark through a link to a link.
+  That case passed, but launches that share one link to their volume then lost theirs (`test_launches_may_link_to_one_link_that_leads_to_their_volume`). A mark that holds more was not tried.
+- *A link to the link of a run whose folder has been renamed* still overwrites that run's files, as at 7b28d768. The mark names the old path, which our link does not go through, so the files pass for an earlier launch's.
+  The attempt took them for another's if the mark's link has gone and ours leads to a link. That passed the test. But launches whose own folders are cleared, and which link to one shared link, look
+  the same. The second one's save then replaced its link, and was lost with its folder. It was undone. `test_a_link_to_the_link_of_a_renamed_run_is_not_followed_to_its_saves` is expected to fail.

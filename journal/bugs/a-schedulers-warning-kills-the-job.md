@@ -1,6 +1,6 @@
 # SIGUSR1 to `ringsum run` killed every worker, with no save
 
-**Fixed.** A tester suspected it from reading.
+**Fixed** for the launcher. **Given up** for forked children, which hear the signal too. **Open** for a bash with `trap ... EXIT`, which still dies of it. A tester suspected it from reading.
 
 **How it showed.** The launcher died of the signal, which is Slurm's usual warning of a time limit. Its janitor then killed the workers.
 
@@ -12,20 +12,22 @@
 
 **Cost.** A script that has no handler, or has yet to set it, hears nothing, and goes on. The signal does not stop restarts.
 
-**Attacked.** A script behind a plain shell heard SIGUSR1 and went on. **A shell with `trap ... EXIT` still dies of it, and its worker with it**, since bash then catches every fatal signal.
+**Attacked.** A script behind a plain shell heard SIGUSR1 and went on. **A shell with `trap ... EXIT` died of it, and its worker with it**, since bash then catches every fatal signal.
 The children of a forked `multiprocessing.Pool` inherit the handler and run it too, with the state as of the fork.
 
-**The script now outlives such a shell.** If the worker's first process has died of a warning that it was sent, the worker lasts until its whole group has ended, as after a SIGTERM:
-`test_a_warned_script_may_save_though_its_shell_has_an_exit_trap`, which failed without that. A helper that never ends then holds the worker until the launcher is stopped.
-The shell still dies, and the worker ends with 138 (`test_a_warning_does_not_kill_a_shell_that_has_an_exit_trap`). A shell with `trap ... USR1` as well catches the same signals, and must be sent it.
+**The script now outlives such a shell.** If the worker's first process has died of a warning that it was sent, the worker lasts a while longer:
+`test_a_warned_script_may_save_though_its_shell_has_an_exit_trap`, which failed without that. At first it lasted until its whole group had ended, as after a SIGTERM.
+
+**Attacked again. The tester found a new hang.** A script with a `multiprocessing.Manager`, and no shell, that saved and then raised the signal again was never reaped or restarted.
+Nor was one whose bash had an EXIT trap and a helper in the background. Both were restarted before. The three new tests ended as marked in six runs each on a crowded core.
+
+That is fixed. The wait is now only for the processes that were warned, and are no forks of their parents: `test_a_helper_that_was_not_warned_does_not_hold_the_launcher`.
+
+**That fix had a new fault.** Another tester put a Python program with no handler between that shell and the script. The script was taken for a helper, and killed while it saved.
+That is fixed: a process counts as a fork only if its parent was warned too (`test_a_warned_script_may_save_though_another_python_program_runs_it`). No attack on that change is recorded.
+
+**Open.** The shell still dies, and the worker ends with 138 (`test_a_warning_does_not_kill_a_shell_that_has_an_exit_trap`, expected to fail). A shell with `trap ... USR1` as well catches the same signals, and must be sent it.
 No fix was tried for such a shell behind another, whose script is still killed.
 
 **Given up: forked children** (`test_a_forked_child_does_not_run_the_scripts_handler_of_a_warning`). The attempt passed over processes that have forked and made no `exec`, and that test passed.
 But a script that trains in a forked child, and sets its handler there, then heard nothing, and would make no last save. It was undone.
-
-That wait was for the whole group, and so a helper such as a `Manager` or `nvidia-smi -l` hung the launcher. It is now only for the processes that were warned, and are no forks of their parents.
-Test: `test_a_helper_that_was_not_warned_does_not_hold_the_launcher`.
-**Attacked again. The tester found a new hang.** A script with a `multiprocessing.Manager`, and no shell, that saves and then raises the signal again is never reaped or restarted.
-Nor is one whose bash has an EXIT trap and a helper in the background. Both were restarted before. The three new tests ended as marked in six runs each on a crowded core.
-
-A last tester put a Python program with no handler between that shell and the script. The script was taken for a helper, and killed while it saved. Asking that its parent was warned too mends that.

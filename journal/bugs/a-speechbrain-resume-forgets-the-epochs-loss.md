@@ -13,8 +13,8 @@
 **Cost.** None. A restarted worker's mean is still of its own batches.
 
 **Attacked**, with two workers. A save at an epoch's last batch, and one after a validation, held. A save in `on_stage_end` for training broke: the next epoch's mean took in the last one's, 7.5 for 5.
-That was right before. To keep the count only inside an epoch, or while its end is owed, mended it in a trial.
+That was right before.
 
-That is now the fix. Test: `test_speechbrains_mean_loss_begins_afresh_after_a_resume_between_epochs`.
+That is fixed: the count is kept only inside an epoch, or while its end is owed. Test: `test_speechbrains_mean_loss_begins_afresh_after_a_resume_between_epochs`.
 
-A last tester resumed from saves at the end of training, at the end of validation and at an epoch's last batch. All were right.
+**Attacked again.** Another tester resumed from saves at the end of training, at the end of validation and at an epoch's last batch. All were right.

@@ -1,6 +1,6 @@
 # After one restart of the store, a run from step 0 could overwrite an unfinished run's checkpoint
 
-**Fixed.** A tester of operations found it.
+**Fixed**, and **given up** if the one member that knew has died. A tester of operations found it.
 
 **How it showed.** The coordinator was restarted at step 50, or etcd wiped. The ring restored its view, and confirmed 80 more saves. All workers were killed at
 step 840. A relaunch that did not resume wrote step 10 over that, and exited 0.
@@ -18,7 +18,7 @@ whoever took it, and write it again if it is missing.
 read that after the next step, the word was lost. So the member whose write told the store now keeps the note up too, at one more read in 2 s
 (`test_so_it_is_by_the_member_that_took_it_if_no_watcher_has_learnt_of_it`).
 
-**Left.** A store that forgets once the job is dead knows nothing of it, as before. So it is if the one member that knew has died, and the store forgets
+**Left.** A store that forgets once the job is dead knows nothing of it, [as before](a-backup-hides-an-unfinished-run.md). So it is if the one member that knew has died, and the store forgets
 before a watcher has read that word after the next step. A tester of the fix showed that the next launch starts from step 0 (`test_so_it_is_if_the_member_that_took_it_has_died`, expected to fail).
 A watcher does not adopt word from the round under way, since that may yet be withdrawn, and putting it back would refuse a launch that has no checkpoint.
 

@@ -15,8 +15,8 @@
 
 **Not covered.** A sampler that refills one array or tensor of indices. That has not been run.
 
-**Attacked.** No wrong batch was found. With a worker killed, a stream that refills gave the same counts as one that does not. The copy of a slice takes its whole storage, so a stream of slices of one 400 MB tensor
-now peaks at 3.0 GB in a worker, against 1.9 GB at 027e0adf. Batches that cannot be copied raised before too. The copy of a sampler's list was only read.
+**Attacked.** No wrong batch was found. With a worker killed, a stream that refills gave the same counts as one that does not. The copy of a slice took its whole storage, so a stream of slices of one 400 MB tensor
+then peaked at 3.0 GB in a worker, against 1.9 GB at 027e0adf. Batches that cannot be copied raised before too. The copy of a sampler's list was only read.
 
 **The slices are fixed.** A plain tensor that is a part of a larger one is now cloned by itself, if it is within three levels of lists, tuples and dicts. That worker peaks at 1.1 GB.
 `test_a_stream_of_slices_is_not_copied_with_all_that_they_are_cut_from` failed without it. Two slices in one batch no longer share memory.

@@ -1,5 +1,7 @@
 # At a resume, the gradient of a worker that found no checkpoint counted
 
+**Fixed**, and **open** for a worker that loads after a dry run.
+
 **How it showed.** All loaded weights and optimizer after wrapping, but one worker found no file. It raised `Diverged`, but only once
 the first step had committed with its gradient, and the others saved 116.67 in place of 100. A tester of the operator's tools found it.
 

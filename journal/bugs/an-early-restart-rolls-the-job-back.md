@@ -1,5 +1,7 @@
 # A restart that read its checkpoint early put the next run back
 
+**Fixed in part.** **Given up** if no worker of the first step has read the later checkpoint, and for a file that the script writes itself before that step.
+
 **How it showed.** Rank 0 restarted and read step 10. The others saved step 40, were killed too, and read that. All three founded a
 run from rank 0's state, and overwrote step 40 with step 20. With `model.steps(start, stop)` the two set step 40 on step 10's weights,
 or on fresh ones, outvoted rank 0, and exited 0. A tester of the operator's tools found all three forms.
@@ -30,7 +32,7 @@ nor which file is loaded. The NumPy interface knows no step at `join`, and is un
 do not make it, so it met their first collective. With a barrier or a save at the top of the loop, the one worker that had step 40 raised `CallMismatch`, and the two others trained from 0 and saved that over it. Without the change all three raise, and the file stays.
 A gather by every worker [was tried earlier](a-worker-with-no-checkpoint-counts.md).
 
-**Attacked.** The first cases now raise on all workers, and the checkpoint stays. One form is left. Weights are loaded before wrapping and the step is set
+**Attacked.** The first cases now raise on all workers, and the checkpoint stays. One form was left. Weights are loaded before wrapping and the step is set
 after it, and rank 0 finds no checkpoint and also dies before its first gradient. If the store shows no unfinished run, the others go on from step 40
 with its fresh weights, overwrite the checkpoint, and exit 0. If it shows one, the check ends a correct resume too: rank 0 alone loads the weights, and is
 paused for 10 s before its first pass. That worked before. A kill or a pause while the first model spreads did no harm.
@@ -47,15 +49,16 @@ CI found that this ended a job whose optimizer is never called, at a later loss 
 A lone load with `ringsum_state` was thought to be outvoted by workers that load nothing. It is not: the ring ends those, and the one that loaded waits for their restarts, or goes on if `min_workers` lets it.
 `test_a_lone_load_with_the_rings_state_is_not_outvoted_by_workers_that_load_nothing` had failed only for the type of their error, and now expects that.
 
-**Attacked again. That last change has a new fault.** A dry run at step 0 settles it too. If rank 0 has found no checkpoint and dies after the dry run, the others train its fresh weights from step 40, save them, and exit 0.
+**Attacked again. That last change had a new fault.** A dry run at step 0 settles it too. If rank 0 has found no checkpoint and dies after the dry run, the others train its fresh weights from step 40, save them, and exit 0.
 Before, they raised, as they still do with no dry run or no kill. A resume from step 1 was not tried.
 
 That is fixed: the first worker's part confirms only the first step as it was then. Test: `test_nor_does_it_if_the_first_worker_is_lost_after_a_dry_run`.
 
-A save after a dry run was not compared. Now any is, until its writer has applied a step. Test: `test_nor_is_one_after_a_dry_run`.
-**The save's step was attacked.** Saves after the first step, and restarts that come straight to a save, were not refused. **Two gaps.** After a dry run no step is offered, so rank 0 saves step 10 though the others have loaded 40.
-And if one worker alone loads step 43, and the others save at step 0, its check of the first model meets their save. It alone raises `CallMismatch`, and they save step 0 and train on. Neither is new.
-
 **The loss of the first worker after a dry run was tried again.** The others raise, and a resume in which it had the checkpoint finishes.
+
+**The save's step was attacked.** Saves after the first step, and restarts that come straight to a save, were not refused. **There were two gaps**, and neither was new. After a dry run no step was offered, so rank 0 saved step 10 though the others had loaded 40.
+And a save at step 0 outvoted the one worker that had loaded step 43, [which is fixed](a-save-at-step-0-outvotes-a-later-load.md).
+
+The first is fixed too: any save is compared, until its writer has applied a step. Test: `test_nor_is_one_after_a_dry_run`.
 
 **That comparison was attacked** with a dry run, a load and a save at the top: with no fault, with a kill before the load, and with one worker that loads nothing. No right save was refused, and no older one was written.

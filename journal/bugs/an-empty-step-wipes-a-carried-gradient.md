@@ -1,6 +1,6 @@
 # A step with no gradient wiped what a script had accumulated without `no_sync()`
 
-**Fixed.**
+**Fixed**. **Given up** for a carried gradient that is scaled between two passes. **Open** for the first turn of a script that goes round the wrapper.
 
 **How it showed.** A tester suspected it from reading. A script with a `Loader` updated after every second `backward()`. Rank 0 of six died in the second, which made
 that step void. The 48 samples of the first had been reported as counted, and moved no weight. The job exited 0. So it went on three workers, when the only one with a batch died.
@@ -44,14 +44,13 @@ both leave 3, and need 0.5 and 1. The case `halved between` in `test_carrying.py
 
 **Not covered,** by reading: a sharded model whose layers' outputs are all in objects that PyTorch cannot flatten. It loses what it carried to a step of no weight, as before.
 
-An attack found that the fix for two optimizers held back one of float32 master copies, so that 24 samples of 28 never trained. Such an optimizer now steps if anything was carried.
-Test: `test_it_does_not_hold_back_an_optimizer_of_master_copies`.
-
-It also found that a script which calls the module's parts directly got hooks too late or never, so that a restart raised `Diverged`, or all lost what they carried. That the script carries is now noted at each pass, and travels in a copy.
-**Open:** the first turn of such a script, which nothing has yet shown to carry. No fix was tried. It would take hooks and copies for every script.
-Test: `test_a_script_that_goes_round_the_wrapper_keeps_what_it_carries_within_a_turn`.
 **The second fix was attacked** by another, with real processes. GANs held through a restart, a pause, a copy and `replay()`, with steps of no weight, and through a restart under FSDP, ZeRO and Fabric. Three things broke.
 A void step held back an optimizer of master copies, so 24 of 28 samples never trained, which was not so before. In a script that goes round the wrapper, with several passes to a turn, a restart
-had no hooks in its first turn, and raised `Diverged` if a later pass of it had no weight. And if such a script calls every optimizer by each turn's end, nobody has hooks, so it loses what it carried, as before.
+had no hooks in its first turn, and raised `Diverged` if a later pass of it had no weight. And if such a script called every optimizer by each turn's end, nobody had hooks, so it lost what it carried, as before.
 
-A last tester ran two optimizers through the wrapper and round it, with `requires_grad` toggled and with accumulation, each with and without a restart, and found nothing. The change for master copies was only read.
+The first is fixed: such an optimizer now steps if anything was carried (`test_it_does_not_hold_back_an_optimizer_of_master_copies`).
+So are the other two, from the second turn on. That the script carries is now noted at each pass, and travels in a copy: `test_a_script_that_goes_round_the_wrapper_keeps_what_it_carries_within_a_turn`.
+
+**Open:** the first turn of such a script, which nothing has yet shown to carry. No fix was tried. It would take hooks and copies for every script. That test's case `[0]` is expected to fail.
+
+**Attacked again.** Another tester ran two optimizers through the wrapper and round it, with `requires_grad` toggled and with accumulation, each with and without a restart, and found nothing. The change for master copies was only read.

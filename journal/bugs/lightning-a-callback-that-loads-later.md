@@ -1,6 +1,6 @@
 # A Lightning callback that applies its state in `on_train_start` stays stale after a copy
 
-**Fixed for the checkpoint, and open for the worker's own state.** The tester of the clients found it.
+**Fixed** for the checkpoint, and **given up** for the worker's own state. The fix has a false alarm that is **open**. The tester of the clients found it.
 
 **How it showed.** Rank 0 was paused for longer than history lasts. Its callback stored the copy's average, and never applied it. The final checkpoint had 31.27 for 37.24, at exit 0.
 
@@ -16,12 +16,11 @@ Numbers and tensors with no dimension are not compared. Tests: `test_a_worker_wh
 at its next `on_train_batch_end`, and which is right today. Just after the load the two look the same. So it was undone. `test_a_callback_that_applies_its_state_at_the_start_takes_a_copy` is expected to fail.
 
 **Attack.** Rank 0 was paused, or killed and restarted, with callbacks that load rightly. Lists of tensors of several types passed. **A new bug:** one with tensors both in a dict and in a `deque` or `defaultdict` was called stale,
-since only one side of the comparison had those pickled, and a conjugate view in one ended the worker. Comparing two `sendable` forms mended both in a trial. The cost above is also more than it says: once rank 0 is called stale, checkpoints lack a key
+since only one side of the comparison had those pickled, and a conjugate view in one ended the worker. The cost is also more than is said above: once rank 0 is called stale, checkpoints lack a key
 that a hook adds only on rank 0, at exit 0, and after `fit` two workers are `is_global_zero`. That remains for a callback that applies its state at its next use, whose job was right before.
 
-The false alarm for tensors in a `deque` or `defaultdict` is fixed: both sides are now compared in the form that is sent. Test: `test_rank_0_still_writes_if_its_callback_keeps_tensors_in_a_deque`.
+The false alarm for tensors in a `deque` or `defaultdict` is fixed: both sides are now compared in the form that is sent, which in the tester's trial mended the conjugate view too. Test: `test_rank_0_still_writes_if_its_callback_keeps_tensors_in_a_deque`.
+Another tester read that change, ran nothing against it, and found nothing.
 
 **Open**, for a callback that applies its state at its next use: `test_rank_0_still_writes_if_its_callback_applies_a_copy_at_its_next_use` is expected to fail. Its state and the checkpoint's are right, but another worker writes.
 The fix stays, since a stale average in the checkpoint was worse: that was a wrong number with no sign, and here the worker warns. No fix was tried for this case.
-
-A last tester read the newest change, ran nothing against it, and found nothing.

@@ -1,6 +1,6 @@
 # A join or a resume ran the export in Lightning's `on_save_checkpoint`
 
-**Fixed for a resume, and open for a join.** The tester of the clients found it.
+**Fixed** for a resume, and **given up** for a join. The tester of the clients found it.
 
 **How it showed.** A module's hook added a key, and on rank 0 also exported the weights. Rank 1 restarted at step 25, and the export of the best model, of step 10, then had step 25's weights.
 With no fault, a resume overwrote it too.

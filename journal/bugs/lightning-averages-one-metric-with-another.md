@@ -1,5 +1,7 @@
 # After a restart, Lightning averaged one logged value with another
 
+**Fixed**, and **given up** for a script's own loop over a dict.
+
 **How it showed.** A tester of the clients logged a name only from the second epoch on, and killed a worker. `val_loss` was then 11.0 where it is 1.5, and the wrong checkpoint was kept. Exit 0.
 
 **Cause.** Lightning reduces at an epoch's end in the order in which that process first logged the names, and all our reductions were of one kind.
@@ -28,7 +30,7 @@ Only names, numbers and enums are now sorted (`tests/pytorch/test_keyed.py`). Th
 One that is no `dict` is made anew from its type, as the frameworks do. As many keys with other names are still paired by position, as under DDP.
 
 **Attacked again.** Under Fabric, a `UserDict`, `BatchEncoding`, `ChainMap`, named tuples and dataclasses come out right in two orders. **The tester found** that a named tuple with a loss and a dict of texts
-now raises `CallMismatch` if the workers have other numbers of texts, though no call is made for those. It was right before.
-They no longer count. Test: `test_workers_may_have_other_numbers_of_texts_beside_what_is_reduced`.
+raised `CallMismatch` if the workers had other numbers of texts, though no call is made for those. It was right before.
+That is fixed: texts no longer count. Test: `test_workers_may_have_other_numbers_of_texts_beside_what_is_reduced`.
 
-A last tester read the newest change, ran nothing against it, and found nothing.
+Another tester read that change, ran nothing against it, and found nothing.

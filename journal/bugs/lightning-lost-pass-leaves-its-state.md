@@ -1,5 +1,7 @@
 # A Lightning evaluation that lost a worker left its state behind
 
+**Fixed in part**, for TorchMetrics and for weights that a hook swaps. **Given up** for all else that a lost pass leaves, after the attempt below.
+
 **How it showed.** A tester of the clients killed one worker in a pass. An EMA's weights stayed in the model, and training went on from them. `test()` counted 100 samples of 60. A partial score stayed the module's best. All exited 0.
 
 **Cause.** The lost pass was ended as a sanity check, and the script's hooks were trusted to clear everything. Under DDP a sanity check comes only before training, and is one from start to end.
@@ -27,7 +29,7 @@ By reasoning, a TorchMetric that is divided by a plain count, where no hook clea
 **Still open.** All else that a lost pass leaves: a plain total that no hook clears, and a best score, a scheduler's step or a file from a hook that does not look at `sanity_checking`.
 `test_a_lost_pass_adds_nothing_to_totals_that_no_hook_clears`, `test_a_lost_validation_sets_no_best_and_no_rate_of_the_modules` and `test_a_lost_validations_hook_writes_no_file_by_a_partial_score` are expected to fail.
 
-**Attacked again, with a kill in a validation.** A `MetricCollection` is taken back. These were right under the first fix, and are not under the second:
+**Attacked again, with a kill in a validation.** A `MetricCollection` is taken back. These were right under the first fix, and were not under the second:
 
 - Two hooks change the weights in turn. The first is run again, and training goes on from wrong weights. Exit 0.
 - A hook exchanges the model and a frozen average by their attributes. It does so twice, and the next step raises.
@@ -42,9 +44,7 @@ Test: `test_a_lost_validation_leaves_nothing_of_other_hooks_behind`.
 **Given up: the third.** One hook cannot be half run. To run it again kept the average for the trained weights, which is worse than a wrong score.
 `test_a_lost_pass_adds_nothing_to_a_total_whose_hook_also_swaps_weights` is expected to fail.
 
-**Attacked again.** The three mended cases hold. But two callbacks of one class share a name, so the second starts even a first pass as a sanity check. If each swaps weights, the trained ones are lost,
-with no fault and exit 0. That dates from the first pairing. To number the calls of one name mended it in a trial.
+**Attacked again.** The three mended cases held. But two callbacks of one class share a name, so the second started even a first pass as a sanity check. If each swapped weights, the trained ones were lost,
+with no fault and exit 0. That dated from the first pairing.
 
-That is now the fix. Test: `test_two_callbacks_of_one_class_both_put_the_trained_weights_back`.
-
-A last tester read the newest change, ran nothing against it, and found nothing.
+That is fixed: the calls of one name are numbered. Test: `test_two_callbacks_of_one_class_both_put_the_trained_weights_back`. Another tester read that change, ran nothing against it, and found nothing.

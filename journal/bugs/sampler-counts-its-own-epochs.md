@@ -1,5 +1,7 @@
 # A sampler that counts its own passes fell out of step
 
+**Fixed**, and **given up** for passes that share few samples. **Open** for short passes.
+
 **How it showed.** After one restart, that worker's share overlapped the others' in every later epoch. After a stall
 over an epoch's end, it raised `Diverged`.
 

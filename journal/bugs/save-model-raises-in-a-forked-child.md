@@ -1,6 +1,6 @@
 # `accelerator.save_model()` raises in a forked child
 
-**Fixed.** A tester of [the same fix for `accelerator.save()`](a-replaced-run-saves-over-the-next.md#attack) found it. It is older than that fix, which is no worse.
+**Fixed.** A tester of [the same fix for `accelerator.save()`](a-replaced-run-saves-over-the-next.md#attacked) found it. It is older than that fix, which is no worse.
 
 **How it showed.** The child raised "a ring does not survive a fork", and wrote no model. Its parent did not look at its exit code, and the job exited 0.
 

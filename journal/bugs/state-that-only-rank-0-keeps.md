@@ -1,6 +1,6 @@
 # Checkpointed state that only rank 0 keeps up is lost with it
 
-**Open.** The tester of the clients found it.
+**Given up.** The tester of the clients found it.
 
 **How it showed.** A Lightning callback updated an average of the weights only `if trainer.is_global_zero`. Rank 0 died at step 30 of 40. The job exited 0, its checkpoint had an
 average of 0.0 for 23.44, and the rotation had removed the last right one. By reading, Accelerate's registered objects and SpeechBrain's recoverables are alike.

@@ -1,6 +1,6 @@
 # The doctor passed an etcd that was over its quota
 
-**Fixed.** Found by a tester of the operator's tools.
+**Fixed** for the doctor, and **open** for the error of `join`. Found by a tester of the operator's tools.
 
 **How it showed.** Under etcd's NOSPACE alarm no job could start, and `ringsum doctor` said "ok store" and exited 0.
 

@@ -1,6 +1,6 @@
 # Under Trainer and Accelerate, `save_pretrained` and what `on_save` adds were not confirmed
 
-**Fixed** for a `PreTrainedModel`'s `save_pretrained`, and for a writer that is lost in `on_save`. Other writes remain [files of the script's own](a-stalled-writer-spoils-a-newer-checkpoint.md).
+**Fixed** for a `PreTrainedModel`'s `save_pretrained`, and for a writer that is lost in `on_save`. Other writes remain [files of the script's own](a-stalled-writer-spoils-a-newer-checkpoint.md), and are **given up**.
 
 ## How it showed
 

@@ -638,3 +638,25 @@ Other testers' reports of the same day name P43, P48, P64, P82 and P96, in uses 
 Nothing here tested a power cut, a real NFS, cuts under PyTorch, `ddp_hook`, a GPU, or a ring of over 18. The plants were not run, and `again` has none. No rule of the earlier checkers changed.
 
 Two of the failures above were traced afterwards: [the four runs of `again`](bugs/an-early-interrupt-makes-a-loops-collectives-anew.md), which are fixed in part, and [a cause of such a write-off](bugs/an-interrupted-join-deletes-the-next-ones-residual.md), which is fixed.
+
+## 2027-01-06, the first PyTorch checker, unchanged, at 7e1c683
+
+The checker from which `tests/promises/training` descends was run as it was first written, and failed 70 of 154 runs. Their records were judged again, to their ends, with its first three rules below corrected.
+No job was run for this. A run may be in two rows.
+
+| runs | it said | what the record shows | |
+|--:|---|---|---|
+| 38 | `gradient`, `samples` | All accumulate. It gave no weight to a worker with any repeat in its step, but "their gradient is taken back, so the step is DDP's" ([data](../docs/data.md)). | right |
+| 22 | `weights` | A step with no members, in which "the weights and the optimizer's state stay as they are" ([PyTorch](../docs/pytorch.md)). It made an update. | right |
+| 9 | `resume` | "A checkpoint from an epoch's last step resumes at that epoch's end" (data). It expected the next epoch. | right |
+| 2 | `raised`, `agreement` | A reader died between a validation and its sum. "Uncaught, that ends the job, which resumes from its checkpoint" (data). It did, and all agreed on the new set-up's broadcast, which the checker compared with the old one's. | right |
+| 1 | `raised` | A stalled leader that goes to replace a later leader's file "raises `ringsum.Error`" ([collectives](../docs/collectives.md#the-leader)). | right |
+| 2 | `raised` | Rank 0 died in the set-up before its broadcast, and its restart raised `JoinError`. Both jobs then finished. | known issue |
+
+With those rules 65 runs pass, and the other five fail only by the errors of the last three rows. Over 6,298 steps the weights have plain PyTorch's bits, and at 32 bits no gradient is off by more than 5e-7.
+Two rules were made stricter for this: a refused step excuses only the samples that were offered in it, and a share for each worker that offered none, and the buffers of a step that was repeated after Ctrl-C are worked out too.
+No other sample is missing beyond `lost`. Two streams that resumed on other workers repeated some, within `lost`, which is a known issue. In the 14 runs at 2 bits the gradients were only compared by direction, with no limit.
+
+**One new bug showed, which neither checker looks for.** With a sampler of the script's own, a worker whose task has no batch left is a member of weight 0, to say so. If all of a step's members are such, `last_step.members` is not empty,
+and the optimizer applies its momentum and decay to a gradient of zero, alike on all. That is the rest of [an announced restart's bug](bugs/an-announced-restart-moves-the-weights.md). It happened once in each of four runs,
+near an epoch's end: 4410806 and 4411004 after faults, 4410807 after a refused step, and 4411006 after a resume on fewer workers. Those seeds were not run again.

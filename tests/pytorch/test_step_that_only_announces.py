@@ -1,5 +1,7 @@
 """A step in which a worker only says that it has restarted has no gradient."""
 
+import contextlib
+
 import torch
 from ringsum.torch import DataParallel, Loader
 from torch.utils.data import DataLoader
@@ -23,3 +25,37 @@ def test_a_step_that_only_announces_a_restart_moves_no_weight(job):
     finally:
         model.close()
     assert moved == [False]
+
+
+class Shard:
+    """A batch sampler that hides its rank."""
+
+    def __init__(self, batches):
+        self.batches = batches
+
+    def __iter__(self):
+        return iter([[at] for at in range(self.batches)])
+
+
+def test_nor_does_one_that_only_finds_that_a_resumed_epoch_has_no_batch_left(job):
+    def run(batches, state=None):
+        module = torch.nn.Linear(2, 2)
+        optimizer = torch.optim.AdamW(module.parameters())
+        place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+        model = DataParallel(module, optimizer, name="w0", workers=1, job=str(batches), **place)
+        plain = DataLoader(torch.ones(6, 2), batch_sampler=Shard(batches))
+        loader, moved, states = Loader(model, plain, is_whole=False), [], []
+        with contextlib.closing(model):
+            if state:
+                loader.load_state_dict(state)
+            for batch in loader:
+                before = module.weight.detach().clone()
+                model(batch).sum().backward()
+                optimizer.step()
+                optimizer.zero_grad()
+                states.append(loader.state_dict())
+                if not loader.counted:
+                    moved.append(not torch.equal(before, module.weight))
+        return moved, states
+
+    assert run(4, run(6)[1][3])[0] == [False]

@@ -772,7 +772,12 @@ class Loader:
             notes = (
                 dealer.read(step.sums["(notes)"]) if step else dict.fromkeys(self._last_ones, LAST)
             )
-            self._model._announced = {name for name in notes if dealer.says_only(notes[name])}
+            is_empty = step is not None and not step.sums["(weight)"][0]
+            self._model._announced = {
+                name
+                for name, note in notes.items()
+                if dealer.says_only(note) or (is_empty and note)
+            }
             if step:
                 dealer.keep_marks(step.sums["(notes)"])
             dealer.advance(members, skipped, notes)

@@ -1,0 +1,13 @@
+# A step that only said that a lane had ended moved the weights
+
+**Fixed.** A tester found it in the records of the training audit, in 4 runs of 70.
+
+**How it showed.** With a sampler of the script's own, every member of a step had no batch left, as after a resume on other workers. The gradient was zero, and the optimizer still applied its momentum and decay, alike on all.
+
+**Cause.** Such a worker is a member of weight 0, to carry its note. Only those that [announce a restart](an-announced-restart-moves-the-weights.md) or are seeking were left out of `last_step.members`.
+
+**Fix.** In a step of no weight, every worker with a note is left out, and so the optimizer is held back.
+
+**Test.** `test_nor_does_one_that_only_finds_that_a_resumed_epoch_has_no_batch_left`.
+
+**Cost.** An epoch's last step in which the script itself gives `weigh(0)` on all is held back too.

@@ -37,4 +37,5 @@ That step was checked with the copy's place and the old epoch's seed. A pause th
 That is fixed. The copy now has the job's seed, which stands until the script has been at that epoch's top: `test_a_copy_from_a_later_epoch_has_the_jobs_seed_until_the_script_sets_it`.
 
 **That fix had a new bug too.** Another tester had a script go back to an earlier epoch's top inside its loop, and then restarted a worker, which raised a false `Diverged`.
-That is fixed: such a load now counts as that epoch's top (`test_a_loop_that_has_gone_back_to_an_earlier_epochs_top_has_the_seed_of_a_restart`). No attack on that change is recorded.
+That is fixed: such a load now counts as that epoch's top (`test_a_loop_that_has_gone_back_to_an_earlier_epochs_top_has_the_seed_of_a_restart`).
+Another tester went back to an earlier epoch's top, middle and last step, and to a step of the same epoch, and then killed a worker. Nothing was raised, and all ended with the same weights.

@@ -28,3 +28,5 @@ That is fixed. Such a file's mark now has no name, and before the first step ran
 Nobody wrote it anew, and the job exited 0. A kill after the first step did the same, since the file is older than that step.
 
 That is fixed: any rank but 0 spares each marked file that was written since the ring formed. The same test checks that. No attack on that change is recorded.
+
+Another tester killed rank 0, and then rank 1, before and after the first step. The file was there at the end of all four jobs.

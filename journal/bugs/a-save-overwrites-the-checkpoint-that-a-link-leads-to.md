@@ -60,3 +60,5 @@ Test: `test_a_merge_through_a_copy_of_another_runs_link_spares_its_saves`. A sav
 - *A link to the link of a run whose folder has been renamed* still overwrites that run's files, as at 7b28d768. The mark names the old path, which our link does not go through, so the files pass for an earlier launch's.
   The attempt took them for another's if the mark's link has gone and ours leads to a link. That passed the test. But launches whose own folders are cleared, and which link to one shared link, look
   the same. The second one's save then replaced its link, and was lost with its folder. It was undone. `test_a_link_to_the_link_of_a_renamed_run_is_not_followed_to_its_saves` is expected to fail.
+
+Another tester read the change for a merge through a copy of another run's link, and reran its four cases. The first run's save was kept in all. No new case was run.

@@ -31,3 +31,5 @@ No fix was tried for such a shell behind another, whose script is still killed.
 
 **Given up: forked children** (`test_a_forked_child_does_not_run_the_scripts_handler_of_a_warning`). The attempt passed over processes that have forked and made no `exec`, and that test passed.
 But a script that trains in a forked child, and sets its handler there, then heard nothing, and would make no last save. It was undone.
+
+Another tester read the wait for a script that another Python program runs, and reran its case, as a subprocess and as a fork. Both saved. No new case was run.

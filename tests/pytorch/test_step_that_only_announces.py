@@ -2,6 +2,7 @@
 
 import contextlib
 
+import pytest
 import torch
 from ringsum.torch import DataParallel, Loader
 from torch.utils.data import DataLoader
@@ -59,3 +60,29 @@ def test_nor_does_one_that_only_finds_that_a_resumed_epoch_has_no_batch_left(job
         return moved, states
 
     assert run(4, run(6)[1][3])[0] == [False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the update is held back")
+def test_an_update_after_an_empty_step_applies_a_sum_that_the_script_has_kept(job):
+    def run(batches, state=None):
+        module = torch.nn.Linear(1, 1, bias=False)
+        torch.nn.init.zeros_(module.weight)
+        optimizer = torch.optim.SGD(module.parameters(), 1.0)
+        place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+        model = DataParallel(module, optimizer, name="w0", workers=1, job=str(batches), **place)
+        plain = DataLoader(torch.ones(6, 1), batch_sampler=Shard(batches))
+        loader, total, states = Loader(model, plain, is_whole=False), torch.zeros(1, 1), []
+        with contextlib.closing(model):
+            if state:
+                loader.load_state_dict(state[0])
+                total = state[1]
+            for batch in loader:
+                model(batch).sum().backward()
+                total = total + module.weight.grad
+                optimizer.zero_grad()
+                states.append((loader.state_dict(), total))
+            module.weight.grad = total
+            optimizer.step()
+        return module.weight.item(), states
+
+    assert run(4, run(6)[1][3])[0] == -4

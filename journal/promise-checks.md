@@ -660,3 +660,46 @@ No other sample is missing beyond `lost`. Two streams that resumed on other work
 **One new bug showed, which neither checker looks for.** With a sampler of the script's own, a worker whose task has no batch left is a member of weight 0, to say so. If all of a step's members are such, `last_step.members` is not empty,
 and the optimizer applies its momentum and decay to a gradient of zero, alike on all. That is the rest of [an announced restart's bug](bugs/an-announced-restart-moves-the-weights.md). It happened once in each of four runs,
 near an epoch's end: 4410806 and 4411004 after faults, 4410807 after a refused step, and 4411006 after a resume on fewer workers. Those seeds were not run again.
+
+## 2027-01-06, at db0b7c6
+
+The round's final code: 259 runs, 5,100 faults and 60,419 steps, begun within 12 minutes, with 18 jobs on 12 busy cores. Seeds were drawn from 932611081 on.
+
+| kind | runs | faults | also |
+|---|--:|--:|---|
+| `sum` | 26 | 628 | |
+| `talk` | 26 | 651 | 114,562 answers, of which 1,249 were large; 1,310 saves |
+| `again` | 26 | 484 | 1,087 retries; 68,628 answers; 1,883 saves |
+| `training` | 51 | 698 | |
+| `saves` | 78 | 1,595 | 1,390 just before a call on the disk, with 78 deaths of all and 74 requeues; 5,950 checkpoints read |
+| `scenes` | 52 | 1,044 | |
+
+No step, gradient or collective was given wrongly, and no save was lost. **Three runs failed:**
+
+| run | what happened | what it is |
+|---|---|---|
+| `again` 932611127 | A save went on without a worker that was cut off. Both members were then killed, and the job never went on. The save is there. | P4, P37. The known issue of answers that die with a short view. |
+| `sum` 932611242 | A restart's first `load_state_dict`, after a `catch_up()`, called the state's methods. That is meant, since it fetches the job's model again, but it is not among the four calls that may. No harm was seen. | **P49. New.** |
+| `sum` 932611262 | A worker missed the step after a load. Its `catch_up()` read that step into the sums, dropped it for a copy, and yielded nothing. So the last step's sums changed in silence, though the script had begun no step. | **P17. New.** |
+
+Each new one was then shown three times with separate processes, and passed three times without its trigger. The code behind both was there at 7b28d76. The first led to a third, also shown three times:
+if Ctrl-C strikes in such a load, its repeat is taken for a real one, and that worker raises "other bits" and is evicted (**P16**).
+
+Three more jobs ended aloud, as X6 allows. The known issues that showed were workers that come back too late, own files (8 runs), streams (3), the last epoch of Lightning and Trainer (10), and a validation under Accelerate (1).
+
+### Verdicts that change
+
+They are against those of 7b28d76, and rest on these runs and a reading of the known issues. Every test that is expected to fail still failed in the full CI at 327e287, and none was run here.
+
+| promises | were | are | why |
+|---|---|---|---|
+| P25 | broken | kept | a cause of that write-off is fixed, though not proven to be that run's, and it held here |
+| P16, P17, P49 | kept | broken | the three findings above |
+| P43 | kept in part | broken | `join` blames the workers for an etcd that is over its quota |
+| P64 | kept in part | broken | a buffer that is not persistent and changes its shape may differ, and nothing raises |
+| P75 | kept in part | broken | with `sampler.seed += 1`, a restart has another order than the job |
+
+The last three were wrong at 7b28d76 too. The findings of that check are fixed but for what the known issues list, and each of its other 41 broken promises is still broken, by a known issue or as worded.
+
+**In all, 32 are kept, 24 kept in part and 47 broken.** None is left as not exercised, but P28, P45 and P51 rest on the last check's single jobs, and P5 and P98 are broken by the documents alone.
+The plants and reproducers were not run, and no rule of a checker changed. What the last check did not cover, this one did not either.

@@ -102,4 +102,5 @@ version of the store, and time for an absent worker to replace one end of a cut.
 
 One script, of a blocked donor, never reached the state that it was named for. Only its planted bug showed that.
 
-At 027e0ad, 756,000 fresh schedules had two failures. Both were [the checker's](bugs/the-checker-counts-a-member-that-missed-the-retry.md), and pass now. No million has run since.
+At 027e0ad, 756,000 fresh schedules had two failures. Both were [the checker's](bugs/the-checker-counts-a-member-that-missed-the-retry.md), and pass now.
+On the protocol's last form, that of fae8953, **1,020,000 fresh schedules had no failure**: 340,000 of each of the three kinds, from 1,506,000,000 past its first seed.

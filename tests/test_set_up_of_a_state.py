@@ -5,6 +5,7 @@ import itertools
 import numpy as np
 import pytest
 import ringsum
+from support import Interrupt
 from threaded_job import crash
 
 SHAPES = {"w": (4,)}
@@ -154,3 +155,28 @@ def test_a_worker_that_is_late_for_a_rollback_does_not_replay_over_a_newer_file(
     rings[1].load_state_dict(rings[1].state_dict())
     training = job.start(train_until_counted, rings[0], weights[0], "w1")
     assert train_until_counted(rings[1], weights[1], "w1", call) == training.result()
+
+
+def test_a_restarts_first_load_may_be_interrupted_and_made_again(job):
+    saved, training = start_donor(job, form="bytes", step_timeout=2)
+    weights, interrupts = np.zeros(4), []
+
+    def save():
+        if interrupts:
+            raise interrupts.pop()
+        return weights.tobytes()
+
+    def load(raw):
+        weights[...] = np.frombuffer(raw)
+
+    settings = {"save_state": save, "load_state": load, "workers": 1, "step_timeout": 2}
+    ring = job.join("w1", SHAPES, bits=32, **settings)
+    while ring.last_outcome is None:
+        for step in ring.catch_up():
+            weights += step.sums["w"]
+    weights[...] = -1
+    interrupts.append(Interrupt)
+    with pytest.raises(Interrupt):
+        ring.load_state_dict(saved)
+    ring.load_state_dict(saved)
+    assert train_until_counted(ring, weights, "w1") == training.result()

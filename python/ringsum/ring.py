@@ -335,10 +335,10 @@ class Ring:
             logger.warning("%s: the job is running, so it overrides the checkpoint", self.name)
             if self._state is None:
                 self._state, self._at_join = self._model, self._at_rest
-            self._may_be_resuming, self._at_rest = False, None
             if self._state and self._may_have_changed(self._state):
                 self._reload()
                 self._at_join = self._state.digest()
+            self._may_be_resuming, self._at_rest = False, None  # Last, for a call that is repeated.
             return
         self._check_nothing_unclaimed()
         is_of_now = state.get("step", self.next_step) == self.next_step

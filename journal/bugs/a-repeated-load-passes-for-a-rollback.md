@@ -1,0 +1,14 @@
+# A restart's first load, repeated after Ctrl-C, was taken for a rollback
+
+**Fixed.** Found by the check of the promises (P16).
+
+**How it showed.** A NumPy restart called `catch_up()`, and then `load_state_dict`, which is ignored there. Ctrl-C struck in that call, and the script made it again.
+At its next step the worker raised "other bits".
+
+**Cause.** The call noted that the first load was over before it had fetched the job's model, so the repeat was a second load.
+
+**Fix.** It notes that last.
+
+**Test.** `test_a_restarts_first_load_may_be_interrupted_and_made_again`. Two processes and a real SIGINT showed it too, and no longer do.
+
+**Attacked**, by its author. An interrupt at each of that call's 110 points left the job's weights.

@@ -1,11 +1,12 @@
 """What a script does to its state after `join` never leaves one worker with other weights."""
 
 import itertools
+import threading
 
 import numpy as np
 import pytest
 import ringsum
-from support import Interrupt
+from support import Interrupt, until
 from threaded_job import crash
 
 SHAPES = {"w": (4,)}
@@ -155,6 +156,54 @@ def test_a_worker_that_is_late_for_a_rollback_does_not_replay_over_a_newer_file(
     rings[1].load_state_dict(rings[1].state_dict())
     training = job.start(train_until_counted, rings[0], weights[0], "w1")
     assert train_until_counted(rings[1], weights[1], "w1", call) == training.result()
+
+
+@pytest.fixture
+def interrupt_at(caplog):
+    """Has the log raise once, as a signal handler might, at a line with those words."""
+    awaited = []
+
+    def strike(record):
+        if awaited and awaited[0] in record.getMessage():
+            awaited.clear()
+            raise Interrupt
+        return True
+
+    caplog.handler.addFilter(strike)
+    yield awaited.append
+    caplog.handler.removeFilter(strike)
+
+
+def miss_a_step(job, is_after_a_load):
+    """w1 misses one step, after a load or as its first. w0 takes no other until the event is set."""
+    weights = np.zeros((2, 4))
+    settings = {"workers": 2, "min_workers": 1, "step_timeout": 2, "history": 1000}
+    rings = job.each(range(2), lambda i: join(job, f"w{i}", weights[i], **settings))
+    if is_after_a_load:
+        job.each(range(2), lambda i: train_until_counted(rings[i], weights[i], f"w{i}"))
+        job.each(rings, lambda ring: ring.load_state_dict(ring.state_dict()))
+    train_until_counted(rings[0], weights[0], "w0")
+    until(lambda: rings[1].behind)
+    is_level = threading.Event()
+
+    def give_a_copy_and_train():
+        while not is_level.wait(0.01):
+            assert not list(rings[0].catch_up())
+        return train_until_counted(rings[0], weights[0], "w1")
+
+    return job.start(give_a_copy_and_train), is_level, rings[1], weights[1]
+
+
+@pytest.mark.parametrize("is_after_a_load", [False, True])
+def test_an_interrupt_loses_no_step_that_is_dropped_for_a_copy(job, interrupt_at, is_after_a_load):
+    training, is_level, ring, weights = miss_a_step(job, is_after_a_load)
+    interrupt_at("late for a load" if is_after_a_load else "overrides the script's state")
+    with pytest.raises(Interrupt):
+        list(ring.catch_up())
+    missed = list(ring.catch_up())
+    is_level.set()
+    assert not missed
+    assert train_until_counted(ring, weights, "w1") == training.result()
 
 
 def test_a_restarts_first_load_may_be_interrupted_and_made_again(job):

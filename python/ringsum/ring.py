@@ -491,13 +491,15 @@ class Ring:
         if is_copy or is_idle or self.name in step.members or not step.members:
             self._state, self._is_load_unproven = None, False
             return False
-        self._core.unclaimed = None
         if self._is_load_unproven:
             logger.warning("%s: it was late for a load, so it takes the job's state", self.name)
+        is_spoilt = self._is_load_unproven or self._must_override()
+        # No call may come between these, or an interrupt would lose the step and fetch no copy.
+        self._core.unclaimed = None
+        if is_spoilt:
             self._core.reload()
-            self._is_load_unproven = False
-            return True
-        return self._override()
+        self._state, self._is_load_unproven = None, False
+        return is_spoilt
 
     def _sit_out(self) -> None:
         """Gets a step for a call whose gradient must not count."""
@@ -506,11 +508,15 @@ class Ring:
         self._core.finish()
 
     def _override(self) -> bool:
+        if is_spoilt := self._must_override():
+            self._core.reload()
+        self._state = None
+        return is_spoilt
+
+    def _must_override(self) -> bool:
         is_spoilt = self._state is not None and self._may_have_changed(self._state)
         if is_spoilt:
             logger.warning("%s: the job is running, so it overrides the script's state", self.name)
-            self._core.reload()
-        self._state = None
         return is_spoilt
 
     def _holds_set_up(self) -> bool:

@@ -1,0 +1,13 @@
+# An interrupt made a NumPy worker drop a step, and fetch no copy in its place
+
+**Fixed.** Found by reading, while [the sums of such a step](a-dropped-step-overwrites-the-sums.md) were being fixed.
+
+**How it showed.** A worker missed its first step, or the one after a load, and was interrupted in `catch_up()`. It made the call again, and trained on with weights that lacked that step. Nothing raised.
+
+**Cause.** It dropped the step, logged a warning, and only then asked for a copy. An interrupt in between left no trace, unless another step had been missed too.
+
+**Fix.** No call comes between the drop and the request.
+
+**Test.** `test_an_interrupt_loses_no_step_that_is_dropped_for_a_copy`.
+
+**Attacked**, by its author. An interrupt at each of that call's 74 points left the job's weights, in both cases.

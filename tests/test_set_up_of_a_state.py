@@ -175,7 +175,7 @@ def interrupt_at(caplog):
 
 
 def miss_a_step(job, is_after_a_load):
-    """w1 misses one step, after a load or as its first. w0 takes no other until the event is set."""
+    """w1 misses its first step, or one after a load. w0 takes no other until the event is set."""
     weights = np.zeros((2, 4))
     settings = {"workers": 2, "min_workers": 1, "step_timeout": 2, "history": 1000}
     rings = job.each(range(2), lambda i: join(job, f"w{i}", weights[i], **settings))
@@ -192,6 +192,14 @@ def miss_a_step(job, is_after_a_load):
         return train_until_counted(rings[0], weights[0], "w1")
 
     return job.start(give_a_copy_and_train), is_level, rings[1], weights[1]
+
+
+def test_a_step_that_is_dropped_for_a_copy_leaves_the_last_sums_alone(job):
+    training, is_level, ring, weights = miss_a_step(job, is_after_a_load=True)
+    sums, missed = ring.last_outcome.sums["w"], list(ring.catch_up())
+    is_level.set()
+    assert not missed and sums.tolist() == [2] * 4
+    assert train_until_counted(ring, weights, "w1") == training.result()
 
 
 @pytest.mark.parametrize("is_after_a_load", [False, True])

@@ -226,10 +226,7 @@ class Ring:
                     unclaimed = self._core.unclaimed
                     if isinstance(unclaimed, _core.RawError) and unclaimed.culprit is None:
                         self._core.unclaimed = None  # No gradient is waiting to be called stale.
-                    if self._core.unclaimed is None:
-                        self._end_set_up()
-                        self._core.next_missed()
-                    if self._takes_a_copy():
+                    if not self._read_missed():
                         continue
                     if self._core.unclaimed is None:
                         copied_at = self._core.collective_place()[1]
@@ -477,6 +474,20 @@ class Ring:
         """Fetches the job's model again if the script has written over it, and says if it has."""
         return not self._is_first and self._override()
 
+    def _read_missed(self) -> bool:
+        """Leaves any next missed outcome unclaimed. False if a copy has come in place of it."""
+        try:
+            if self._core.unclaimed is None:
+                self._end_set_up()
+                self._sums.put_back()
+                if self._is_load_unproven:  # Only a step that has been read is known to be missed.
+                    self._sums.set_aside()
+                self._core.next_missed()
+            return not self._takes_a_copy()
+        finally:
+            if self._unclaimed_step() is None:
+                self._sums.put_back()
+
     def _takes_a_copy(self, *, has_abstained: bool = False) -> bool:
         """A first worker that has missed its first step may have loaded what was saved since.
 
@@ -495,7 +506,7 @@ class Ring:
             logger.warning("%s: it was late for a load, so it takes the job's state", self.name)
         is_spoilt = self._is_load_unproven or self._must_override()
         # No call may come between these, or an interrupt would lose the step and fetch no copy.
-        self._core.unclaimed = None
+        self._core.unclaimed, self._sums.is_dropped = None, True
         if is_spoilt:
             self._core.reload()
         self._state, self._is_load_unproven = None, False

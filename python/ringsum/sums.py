@@ -17,16 +17,33 @@ class Sums:
         self._by_name = by_name
         self._steps_begun = 0
         """Since the last one was delivered."""
+        self._has_delivered = False
+        self._aside: Array | None = None
+        self.is_dropped = False
+        """The buffer holds a step that the caller will never be given."""
 
     def omit(self, names: Set[str]) -> None:
         self._by_name = {name: sums for name, sums in self._by_name.items() if name not in names}
 
     def begin(self) -> None:
         self._steps_begun += 1
+        self._aside, self.is_dropped = None, False
 
     def deliver(self) -> dict[str, Array]:
-        self._steps_begun = 0
+        self._steps_begun, self._has_delivered = 0, True
+        self._aside, self.is_dropped = None, False
         return dict(self._by_name)
+
+    def set_aside(self) -> None:
+        """Copies the sums that the caller may still read, before a step that may be dropped."""
+        if self._has_delivered and self._steps_begun == 0:
+            self._aside = self._buffer.copy()
+
+    def put_back(self) -> None:
+        """Undoes a dropped step, if there was one, and frees the copy."""
+        if self.is_dropped and self._aside is not None:
+            self._buffer[...] = self._aside
+        self._aside, self.is_dropped = None, False
 
     def is_overwritten(self, values: Array | np.generic, streamed_as: str | None = None) -> bool:
         """Whether these values are sums that may no longer be those that were delivered."""

@@ -1,0 +1,15 @@
+# A step that `catch_up()` dropped for a copy overwrote the last step's sums
+
+**Fixed.** Found by the check of the promises (P17).
+
+**How it showed.** A NumPy worker missed the step after `load_state_dict(ring.state_dict())`. Its `catch_up()` yielded nothing, and yet the last step's `sums` had changed from 2 to 1.
+
+**Cause.** Such a worker [takes a copy in place of a replay](a-replay-rolls-back-to-a-newer-file.md). It learns that it has missed the step by reading it, and every step is read into the same memory.
+
+**Fix.** Between such a load and the next step, `catch_up()` sets the sums aside, and puts them back if it drops a step. Asking `behind` first would not do, since a worker that has just woken does not know.
+
+**Test.** `test_a_step_that_is_dropped_for_a_copy_leaves_the_last_sums_alone`. Two processes showed it too, and no longer do.
+
+**Cost.** That call holds a copy of the sums, 4 bytes a value, even on a worker that has missed nothing. No other call does, nor one before the worker's first step, nor any under PyTorch.
+
+**Attacked**, by its author. After an interrupt at each of that call's 74 points, its repeat left the sums as they were.

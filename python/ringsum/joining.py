@@ -55,8 +55,9 @@ def join(
         exact: Tensors to sum uncompressed, such as a loss or a count of frames.
         state: The model and optimizer, for a worker that is new or too far behind: a list of
             arrays that the trainer updates in place, or a `SharedState`. It is touched only on the
-            caller's thread, inside `join`, `finish`, `allreduce` or `catch_up`. Without it, a
-            worker that joins a running job simply starts at its current step.
+            caller's thread, inside `join`, `finish`, `allreduce` or `catch_up`, and in a restart's
+            set-up also inside `load_state_dict` or a save. Without it, a worker that joins a
+            running job simply starts at its current step.
         options: See `Compression`, `Network`, `Timeouts` and `Recovery` in `ringsum.options`.
 
     Raises:

@@ -13,7 +13,7 @@
 **Cost.** Such a script must run one pass before it wraps. Each step looks at every layer's buffers. With `check_replicas=False` nothing is compared.
 
 **Attacked**, with no fault. Compiled, exported and parametrized layers held. A persistent cache that starts as `None`, and grows with each worker's batch or is skipped by LayerDrop, now raises `Diverged`.
-It gave DDP's weights before. So did a buffer that is only a record. A growing cache with `persistent=False` works, but the error did not say so. A conjugate's view raises in `bytes_of`, which is loud, and has no fix or test.
+It gave DDP's weights before. So did a buffer that is only a record. A growing cache with `persistent=False` works, but the error did not say so. A conjugate's view raises in `bytes_of`, which is loud, and [still open](a-buffer-that-is-a-conjugates-view.md).
 
 **So the fix has this cost too**: such scripts, which were right, now end at once. It stays, since the old bug was silent. The error now says to run a pass first, or to give a cache `persistent=False`.
 The test checks that.

@@ -640,6 +640,21 @@ def test_a_buffer_that_the_first_pass_makes_is_compared(job, wrap, is_alike):
     assert is_alike or all("persistent=False" in str(each) for each in errors)
 
 
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="a lazy view has no bytes of its own")
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_buffer_may_be_a_conjugates_view(job, wrap, is_late):
+    def train(rank):
+        module, phase = Tables(1), torch.full([3], 1j).conj()
+        module.register_buffer("phase", None if is_late else phase)
+        model = wrap(module, torch.optim.SGD(module.parameters()), rank, 2)
+        module.phase = phase
+        with contextlib.closing(model):
+            for _ in model.steps(2):
+                model(torch.ones(WIDTH)).sum().backward()
+
+    job.each(range(2), train)
+
+
 class Tables(nn.Linear):
     def __init__(self, size):
         super().__init__(WIDTH, WIDTH)

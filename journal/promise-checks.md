@@ -684,6 +684,7 @@ No step, gradient or collective was given wrongly, and no save was lost. **Three
 
 Each new one was then shown three times with separate processes, and passed three times without its trigger. The code behind both was there at 7b28d76. The first led to a third, also shown three times:
 if Ctrl-C strikes in such a load, its repeat is taken for a real one, and that worker raises "other bits" and is evicted (**P16**).
+Since this check, [P17's](bugs/a-dropped-step-overwrites-the-sums.md) and [P16's](bugs/a-repeated-load-passes-for-a-rollback.md) have been fixed, with [another of P16](bugs/an-interrupt-drops-a-step-and-fetches-no-copy.md). [P49's](bugs/a-restarts-load-calls-the-states-methods.md) stays, and the documents now say so.
 
 Three more jobs ended aloud, as X6 allows. The known issues that showed were workers that come back too late, own files (8 runs), streams (3), the last epoch of Lightning and Trainer (10), and a validation under Accelerate (1).
 

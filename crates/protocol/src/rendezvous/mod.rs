@@ -168,7 +168,7 @@ impl Rendezvous {
             Query::Enrol { config, .. } if self.is_hosting && config != self.config.digest() => {
                 let why =
                     "was refused, since its tensors or settings differ; its own error says how";
-                self.roster.refuse(format!("{} {why}", from.name), now);
+                self.roster.refuse(&from.name, format!("{} {why}", from.name), now);
                 Reply::OtherConfig(self.config.clone())
             }
             Query::Enrol { leftover, replaces, .. } if self.is_hosting => {

@@ -19,6 +19,8 @@ pub struct Roster {
     participants: BTreeMap<String, (Founder, Duration)>,
     /// Why a worker was last refused.
     pub conflict: Option<String>,
+    /// That worker's name.
+    refused: String,
     pub last_run: Option<Doubt>,
     /// When a worker last came, or was refused.
     arrival: Duration,
@@ -30,10 +32,12 @@ impl Roster {
         match self.participants.get(&name).map(|(founder, _)| founder.worker.clone()) {
             Some(bearer) if bearer == new.worker => {}
             Some(bearer) if Some(bearer.incarnation) != replaces => {
-                self.refuse(format!("two workers are named {name}"), now);
+                self.refuse(&name, format!("two workers are named {name}"), now);
                 return Reply::NameTaken(bearer);
             }
             Some(_) => (self.arrival, self.conflict) = (now, None),
+            // Its earlier process may have been dropped since it was refused.
+            None if name == self.refused => (self.arrival, self.conflict) = (now, None),
             None => self.arrival = now,
         }
         self.participants.insert(name, (new, now));
@@ -41,8 +45,8 @@ impl Roster {
         Reply::Enrolled { present: self.len(), conflict, given_up, last_run: self.last_run.clone() }
     }
 
-    pub fn refuse(&mut self, why: String, now: Duration) {
-        (self.conflict, self.arrival) = (Some(why), now);
+    pub fn refuse(&mut self, name: &str, why: String, now: Duration) {
+        (self.refused, self.conflict, self.arrival) = (name.to_owned(), Some(why), now);
     }
 
     pub fn has_given_up(&self, now: Duration) -> bool {
@@ -67,5 +71,28 @@ impl Roster {
 
     pub fn founders(&self) -> Vec<Founder> {
         self.participants.values().map(|(founder, _)| founder.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn founder(name: &str, incarnation: u64) -> Founder {
+        let (name, address) = (name.to_owned(), ([127, 0, 0, 1], 1).into());
+        Peer { name, rack: String::new(), address, incarnation: Incarnation(incarnation) }.into()
+    }
+
+    #[test]
+    fn a_restart_settles_its_conflict_though_its_first_process_has_been_dropped() {
+        let (mut roster, every) = (Roster::default(), Duration::from_secs(2));
+        let now = ENROLMENTS_MISSED * every;
+        roster.enrol(founder("w1", 1), None, Duration::ZERO);
+        assert!(matches!(roster.enrol(founder("w1", 2), None, now), Reply::NameTaken(_)));
+        roster.drop_the_gone(&founder("w0", 0).worker, every, now);
+        roster.enrol(founder("w2", 3), None, now);
+        assert!(roster.has_given_up(now + AFTER_CONFLICT), "another's arrival settles nothing");
+        roster.enrol(founder("w1", 2), Some(Incarnation(1)), now);
+        assert!(!roster.has_given_up(now + AFTER_CONFLICT));
     }
 }

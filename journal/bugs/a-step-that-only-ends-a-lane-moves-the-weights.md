@@ -15,5 +15,9 @@
 **Attacked.** Another tester resumed from 2 workers on 3, before and after the fix: a stream and a sampler with accumulation, a GradScaler, a scheduler and three optimizers, and streams under Lightning, Trainer and Accelerate,
 which also ran with no fault and with rank 0 killed. No weight moved in that step, and the frameworks' checkpoints were written. Replicas refuse a Loader.
 
-**Open, and widened by this fix.** A script that sums several steps' averages in a tensor of its own loses that sum if it updates straight after such a step. It already did after a restart's empty step.
-No fix was tried. `test_an_update_after_an_empty_step_applies_a_sum_that_the_script_has_kept` is expected to fail, and passes without this fix.
+**This fix had widened another bug.** A script that sums several steps' averages in a tensor of its own lost that sum if it updated straight after such a step. It already did after a restart's empty step.
+
+That is fixed. An update is no longer held back if its `.grad` holds finite values other than zero, and some optimizer has not been called since the step before, or this is a run's first step. The second condition travels in a copy. It keeps
+the hold for a script that updates in every step, and adds a decay to `.grad`. Tests: `test_an_update_after_an_empty_step_applies_a_sum_that_the_script_has_kept`, `test_it_holds_back_no_sum_that_the_script_has_kept_itself`.
+
+**Cost,** by reasoning. A script that adds a decay or noise to `.grad` makes that update, alike on all, after an empty step that is a run's first or follows an unapplied one. Nothing tells it from a kept sum.

@@ -65,6 +65,30 @@ def test_it_does_not_hold_back_an_optimizer_of_master_copies(job, wrap):  # noqa
     assert job.each(range(2), train) == [-1, -1]
 
 
+@pytest.mark.parametrize(
+    ("habit", "moved"), [("keeps a sum", -1), ("adds a decay", 0), ("divides by zero", 0)]
+)
+def test_it_holds_back_no_sum_that_the_script_has_kept_itself(job, wrap, habit, moved):  # noqa: F811
+    def train(rank):
+        module = nn.Linear(1, 1, bias=False)
+        nn.init.zeros_(weight := module.weight)
+        optimizer = torch.optim.SGD([weight], 1.0)
+        model = wrap(module, optimizer, rank, 2, bits=32, min_workers=2)
+        for model._is_idle in (False, False, True):
+            before = weight.item()
+            model(torch.ones(1)).backward()
+            if model.step != 2 or habit == "adds a decay":
+                if model.step == 3:
+                    weight.grad += 1
+                    weight.grad /= float(habit != "divides by zero")
+                optimizer.step()
+            optimizer.zero_grad()
+        assert not model.last_step.members
+        return weight.item() - before
+
+    assert job.each(range(2), train) == [moved] * 2
+
+
 FIRST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no hooks yet")
 
 

@@ -2,7 +2,6 @@
 
 import contextlib
 
-import pytest
 import torch
 from ringsum.torch import DataParallel, Loader
 from torch.utils.data import DataLoader
@@ -62,7 +61,6 @@ def test_nor_does_one_that_only_finds_that_a_resumed_epoch_has_no_batch_left(job
     assert run(4, run(6)[1][3])[0] == [False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the update is held back")
 def test_an_update_after_an_empty_step_applies_a_sum_that_the_script_has_kept(job):
     def run(batches, state=None):
         module = torch.nn.Linear(1, 1, bias=False)

@@ -52,6 +52,8 @@ class Guard:
         """The last step had no member, so `.grad` holds zeros that must not move the weights."""
         self._carriers: Sequence[Optimizer] = ()
         """But these have earlier steps' gradients to apply."""
+        self._on_all: Callable[[bool], bool] | None = None
+        """Asks this worker's processes. None unless the script may have kept such gradients."""
         self._summed = set(summed)
         self._hidden: dict[torch.Tensor, torch.Tensor | None] = {}
         self._undo: _Snapshot | None = None
@@ -88,10 +90,22 @@ class Guard:
             self._undo.restore()
             self._undo = None
 
-    def note_step(self, is_empty: bool, carriers: Sequence[Optimizer]) -> None:
+    def note_step(
+        self, is_empty: bool, carriers: Sequence[Optimizer], on_all: Callable[[bool], bool] | None
+    ) -> None:
         """An update that raised has left its traces here."""
         self.is_empty, self._hidden, self._undo, self._depth = is_empty, {}, None, 0
-        self._carriers = carriers
+        self._carriers, self._on_all = carriers, on_all
+
+    def _is_given_a_sum(self, optimizer: Optimizer) -> bool:
+        """Not what comes of dividing an empty step's zeros by their norm, or by no frames."""
+        if self._on_all is None:
+            return False
+        held = (p.grad for group in optimizer.param_groups for p in group["params"])
+        shards = (private.local(each) for each in held if each is not None)
+        values = [each.coalesce().values() if each.is_sparse else each for each in shards]
+        is_finite = self._on_all(all(each.isfinite().all() for each in values))
+        return is_finite and not self._on_all(not any(each.any() for each in values))
 
     def _hold(self, optimizer: Optimizer) -> None:
         """PyTorch's own optimizers pass over a `.grad` that is None. Any other may crash on it, so
@@ -107,7 +121,8 @@ class Guard:
 
     def _check(self, optimizer: Optimizer) -> None:
         self._depth += 1
-        if self.is_empty and not self.objection and optimizer not in self._carriers:
+        is_idle = self.is_empty and not self.objection and optimizer not in self._carriers
+        if is_idle and not self._is_given_a_sum(optimizer):
             self._hold(optimizer)
         if (objection := self.objection) is DRY_RUN:
             return optimizer.zero_grad()

@@ -777,7 +777,9 @@ class DataParallel(nn.Module):
         if self._listener is not None and self._progress.in_loop and not is_told_later:
             self._listener(outcome)
         self.last_step = _without(outcome, self._announced) if isinstance(outcome, Step) else None
-        self._guard.note_step(self.last_step is not None and not self.last_step.members, carriers)
+        is_empty = self.last_step is not None and not self.last_step.members
+        on_all = self._replica.on_all if self._progress.owes_an_update else None
+        self._guard.note_step(is_empty, carriers, on_all)
         if isinstance(outcome, Step):
             self._note_own_files(outcome)
             is_training = self._progress.first_step is None and not self._guard.is_empty

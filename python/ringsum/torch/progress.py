@@ -35,7 +35,7 @@ negative if its only loop was over."""
 _COPIED = (
     *("step", "first_step", "saved_step", "source", "in_loop", "passes", "top"),
     *("uses_leader", "uses_save", "has_own_files", "needs_graph", "_has_many_loops"),
-    "carries",
+    *("carries", "owes_an_update"),
 )
 
 Source = Literal["counting", "script", "ringsum_state", "nowhere"]
@@ -77,6 +77,8 @@ class Progress:
         self.uses_leader = self.uses_save = False
         self.carries = False
         """A pass has come, or been about to, before every optimizer had applied the last."""
+        self.owes_an_update = True
+        """Some optimizer has not been called since the last step, which may be an earlier run's."""
         self.has_own_files = False
         """Rank 0 has taken the model's state between two steps, and not for `save`."""
         self.needs_graph = False
@@ -163,6 +165,7 @@ class Progress:
 
     def count(self, outcome: Step | BadInput | None) -> None:
         due = set(self._optimizers if isinstance(outcome, Step) else ())
+        self.owes_an_update |= bool(due)
         now = *self._counts_after_a_pass(), outcome, due, None
         # One assignment, which not even a second Ctrl-C can cut in two.
         self.step, self.passes, self.last_outcome, self.yet_to_update, self.carried = now
@@ -292,6 +295,8 @@ class Progress:
                 logger.warning("model.step counts from 0, since %s", _NO_STEP)
             self.first_step = self.saved_step = None
             self.source, self.is_new = "counting", False
+        if self.yet_to_update == {optimizer}:
+            self.owes_an_update = False
         self.yet_to_update.discard(optimizer)
 
 

@@ -51,6 +51,7 @@ had no hooks in its first turn, and raised `Diverged` if a later pass of it had 
 The first is fixed: such an optimizer now steps if anything was carried (`test_it_does_not_hold_back_an_optimizer_of_master_copies`).
 So are the other two, from the second turn on. That the script carries is now noted at each pass, and travels in a copy: `test_a_script_that_goes_round_the_wrapper_keeps_what_it_carries_within_a_turn`.
 
-**Open:** the first turn of such a script, which nothing has yet shown to carry. No fix was tried. It would take hooks and copies for every script. That test's case `[0]` is expected to fail.
+**The first turn of such a script**, which nothing has yet shown to carry, is fixed too. A script that has not called the wrapper gets the hooks at its first step. They copy nothing unless some optimizer has yet to apply the last step.
+That test's case `[0]` was expected to fail. It costs such a script one Python call for each parameter in each pass, and a copy if it calls `torch.autograd.grad` between `backward()` and its update.
 
 **Attacked again.** Another tester ran two optimizers through the wrapper and round it, with `requires_grad` toggled and with accumulation, each with and without a restart, and found nothing. The change for master copies was only read.

@@ -89,10 +89,7 @@ def test_it_holds_back_no_sum_that_the_script_has_kept_itself(job, wrap, habit, 
     assert job.each(range(2), train) == [moved] * 2
 
 
-FIRST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no hooks yet")
-
-
-@pytest.mark.parametrize("turn", [pytest.param(0, marks=FIRST), 1])
+@pytest.mark.parametrize("turn", [0, 1])
 def test_a_script_that_goes_round_the_wrapper_keeps_what_it_carries_within_a_turn(job, wrap, turn):  # noqa: F811
     def train(rank):
         parts, kept = nn.Sequential(*(nn.Linear(1, 1, bias=False) for _ in "ab")), []

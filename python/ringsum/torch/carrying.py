@@ -36,10 +36,13 @@ class Carrying:
         """No pass has added to what was kept, so the script may yet clear or change it."""
         return self._progress.carried is self._kept and not self._is_added_to
 
-    def watch(self) -> None:
-        """Only a script that left some optimizer out gets hooks. It may yet clear `.grad`."""
+    def watch(self, *, is_last_chance: bool = False) -> None:
+        """A script that left some optimizer out gets hooks. It may yet clear `.grad`.
+
+        So does one that goes round the wrapper, since nothing else comes before its next pass.
+        """
         self._progress.carries |= bool(self._progress.yet_to_update)
-        if not self._progress.carries:
+        if not (self._progress.carries or is_last_chance):
             return
         for layer in self._sharded:  # FSDP calls no hook of a shard's before it adds to it.
             if layer not in self._hooks:

@@ -787,8 +787,8 @@ class DataParallel(nn.Module):
             if self.ring.name not in (*outcome.members, *outcome.skipped):
                 self._note_eviction()
         self._uses.forget()
-        if self._progress.carries:  # The next pass may go round the wrapper, in the same turn.
-            self._carrying.watch()
+        # The next pass may go round the wrapper, in the same turn.
+        self._carrying.watch(is_last_chance=not self._is_called)
         self._progress.count(self.ring.last_outcome)
         self.collectives.pin(is_training=self._progress.first_step is None)
         self._weight, self._is_weighed = 1.0, False

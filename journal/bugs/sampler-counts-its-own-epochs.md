@@ -1,6 +1,6 @@
 # A sampler that counts its own passes fell out of step
 
-**Fixed**, and **given up** for passes that share few samples. **Open** for short passes.
+**Fixed**, under a framework also for passes that are short or share few samples.
 
 **How it showed.** After one restart, that worker's share overlapped the others' in every later epoch. After a stall
 over an epoch's end, it raised `Diverged`.
@@ -22,9 +22,15 @@ sketches are now twice as long, and more must be in common: none of 600 since.
 `test_samplers_that_draw_by_themselves_are_not_taken_to_split_the_data`, in `tests/pytorch/test_right_data_variants.py`.
 Samplers that are in step, and cover only a small part of the data in a pass, are now more often let through.
 
-**Given up: passes that share few samples.** With 98 of 9,800 in each pass, under Lightning's wrapper, a restart in the second epoch drew the first one's batches:
+**At first given up: passes that share few samples.** With 98 of 9,800 in each pass, under Lightning's wrapper, a restart in the second epoch drew the first one's batches:
 `test_a_restart_does_not_repeat_the_first_pass_of_a_sampler_that_draws_few_of_many`. The attempt dropped the allowance for chance from `_are_in_step`. That test still failed, since such passes have
 next to nothing in common, and samplers that draw by themselves were again taken to be in step, in two cases of their test. It was undone.
 
-**Open too: short passes.** The same allowance lets through a sampler that draws 64 of 96 for three workers and keeps its place, by up to 28 seeds of 200. Under Accelerate, after one restart, a pass then had 50 different
-samples of 64, at exit 0. No other fix was tried. `test_a_sampler_with_short_passes_is_refused_by_an_unlucky_seed_too` is expected to fail.
+**Short passes.** The same allowance lets through a sampler that draws 64 of 96 for three workers and keeps its place, by up to 28 seeds of 200. Under Accelerate, after one restart, a pass then had 50 different
+samples of 64, at exit 0: `test_a_sampler_with_short_passes_is_refused_by_an_unlucky_seed_too`.
+
+**Both are fixed**, with no allowance for chance. Where Accelerate's or Lightning's wrapper cuts a random sampler, each worker also draws rank 0's share in a child. If all get the same batches, and no sample is seen in two shares,
+they split one order. Such a sampler is then given a seed for each epoch, or refused if it keeps state. Both tests pass, and the second's sampler was refused by 25 seeds of 25.
+
+**Cost.** One more pass in a child when the loader is made. A sampler that draws few of many has other batches than under DDP. One whose generator cannot be seeded, as in a closure, is now refused, as it was with long passes.
+By hand, under both wrappers, a `WeightedRandomSampler` of full length, samplers with a seed for each worker, and one with a fresh generator for each pass were treated as before.

@@ -131,7 +131,6 @@ class Sparse:
         return iter(self.generator.sample(range(100 * SAMPLES), SAMPLES))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not seen to be in step")
 def test_a_restart_does_not_repeat_the_first_pass_of_a_sampler_that_draws_few_of_many():
     agree, passes = agreed(Sparse, "of many"), []
     for epoch in range(2):

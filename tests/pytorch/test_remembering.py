@@ -175,7 +175,6 @@ def test_a_sampler_is_refused_wherever_it_keeps_its_place(kind):
         agreed(KEEPING[kind], "accelerate")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is not seen to be in step")
 def test_a_sampler_with_short_passes_is_refused_by_an_unlucky_seed_too():
     random.seed(18)
     with pytest.raises(Unsupported, match="from one pass to the next"):

@@ -52,6 +52,7 @@ _KEEPS = (
     "a restart would put out of step. Have its __iter__ keep nothing, and go by a number that "
     "set_epoch() is given and keeps as `epoch`"
 )
+_FRAMEWORKS = ("accelerate", "lightning", "lightning_fabric", "pytorch_lightning")
 _END = object()
 _NOT_SEEN = {"first": 0, "again": 1, "other": 2, "remembers": False, "counts": 0, "sketches": []}
 
@@ -136,6 +137,8 @@ class Reader:
             ours["first"] = zlib.crc32(repr(cut).encode())
         elif not collectives._set_up.is_complete:
             ours |= shards.in_a_child(self._try_out)
+            if may_seed and ours["sketches"] and self._is_cut_by_a_framework():
+                ours["as_rank_0"] = self._digest_in_a_child(None, {}, 0)
             is_sized = is_whole is None and hasattr(self._loader.dataset, "__len__")
             ours["rows"] = shards.digest(self._loader.dataset) if is_sized else 0
             if (indices := ours.pop("indices")) and is_whole is None and self._ranked is None:
@@ -145,7 +148,8 @@ class Reader:
         if any(each["accumulation"] != accumulation for each in theirs.values()):
             raise Unsupported("the workers' loaders differ in accumulation")
         seed = None
-        if may_seed and _are_in_step([x["sketches"] for x in theirs.values() if x["sketches"]]):
+        drawn = [each for each in theirs.values() if each["sketches"]]
+        if may_seed and (_are_in_step([x["sketches"] for x in drawn]) or _cut_one_order(drawn)):
             theirs, workers = compare(
                 collectives, ours | self._try_seeds(has_looked, ours["counts"])
             )
@@ -162,6 +166,11 @@ class Reader:
             self._check_order(layout, collectives.name, theirs[collectives.name]["first"])
         size = max(each["batch_size"] for each in theirs.values())
         return replace(layout, batch_size=size, seed=seed)
+
+    def _is_cut_by_a_framework(self) -> bool:
+        """Its rank then only picks a share of the order that the script's sampler has drawn."""
+        module = type(self._ranked[0]).__module__ if self._ranked else ""
+        return module.partition(".")[0] in _FRAMEWORKS
 
     def _stated_size(self) -> int:
         """Of its batches, if no `len()` tells. Only its ratio to a checkpoint's is used."""
@@ -755,3 +764,14 @@ def _are_in_step(sketches: Sequence[Sequence[Sequence[int]]]) -> bool:
     # Workers that each draw a few samples of many have some in common by chance.
     chance = min(_SKETCHED // 2, sum(len(second) for _, second in sketches) // 4)
     return across > max(4, chance) + 4 * within
+
+
+def _cut_one_order(said: Sequence[Mapping[str, Any]]) -> bool:
+    """Whether all would give rank 0 the same batches, and no sample is seen in two shares.
+
+    That shows them to be in step even if two passes have too little in common for `_are_in_step`.
+    """
+    digests = {each.get("as_rank_0") for each in said}
+    samples = [sample for each in said for sample in each["sketches"][0]]
+    is_one = len(said) > 1 and len(digests) == 1 and None not in digests
+    return is_one and len({*samples}) == len(samples)

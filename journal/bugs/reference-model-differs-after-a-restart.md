@@ -25,7 +25,9 @@ whole's: `test_a_restart_that_clones_its_shards_is_refused_if_it_reads_them`.
 A matrix is also compared in its transposed order: `test_a_restart_cannot_read_a_transposed_clone_of_the_weights_of_now`.
 
 **Given up:** a copy that is gathered from shards. The attempt matched this process's rows of any tensor of the whole's size. A restart that read a `full_tensor()` then raised, as it should. But so did one whose set-up
-only made a forward pass under `no_grad()`, or called `unshard()`, since FSDP's own gathered weights are such copies. So it was undone. No fix was tried for other permutations.
+only made a forward pass under `no_grad()`, or called `unshard()`, since FSDP's own gathered weights are such copies. So it was undone.
+
+A copy of up to five dimensions is now compared in every order of them, by 64 values of each: `test_nor_one_that_is_permuted_in_three_dimensions`. With 100 convolutions of one size and Adam's state, that search took 1.1 s.
 
 **Given up:** a copy that is a part or in NumPy, and a loop whose top ringsum does not see. A search for arrays among the referents of every object was tried. It finds
 globals, but misses a function's local dict of them, and also finds what a loop that logs histograms of a bfloat16 model leaves behind. So to raise would bar that script's

@@ -331,6 +331,16 @@ def test_a_restart_cannot_read_a_transposed_clone_of_the_weights_of_now(job, wra
                 anchor.sum()
 
 
+def test_nor_one_that_is_permuted_in_three_dimensions(job, wrap):
+    with running(job, wrap):
+        model, optimizer = wrap(2, 2)
+        anchor = model.module.weight.detach().view(2, 4, -1).permute(2, 0, 1).contiguous()
+        with contextlib.closing(model):
+            next(train(model, optimizer) for _ in model.steps(10**9))
+            with pytest.raises(Unsupported, match="before wrapping"):
+                anchor.sum()
+
+
 def test_a_restart_may_hold_the_weights_of_now_in_a_checkpoint_or_in_its_loop(job, wrap, tmp_path):
     with running(job, wrap):
         model, optimizer = wrap(2, 2)

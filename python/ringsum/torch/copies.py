@@ -7,9 +7,10 @@ import gc
 import weakref
 from collections.abc import Iterable
 from contextlib import suppress
-from itertools import accumulate
+from itertools import accumulate, permutations
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 
@@ -17,6 +18,8 @@ from ringsum.torch import private
 from ringsum.torch.support import Unsupported
 
 _VALUES_SAMPLED = 64
+_MOST_DIMENSIONS = 5
+"""Of a copy that is compared in every order of them, as a Conv3d's weight has."""
 
 _Tensors = weakref.WeakValueDictionary[int, Tensor]
 
@@ -137,13 +140,13 @@ class Copies:
         # FSDP keeps its unsharded parameters, and frees their memory.
         if not (other.is_floating_point() and other.untyped_storage().nbytes()):
             return None
-        forms = [other.detach(), *([other.detach().t()] if other.ndim == 2 else [])]
-        flat = [each.reshape(-1) for each in forms]
+        flat, permuted = other.detach().reshape(-1), _permuted_samples(other.detach())
         for name, place, now in self._given.get(other.numel(), ()):
-            for found in (_sample(values[place]) for values in flat):
-                is_own = torch.equal(found, self._own[name].to(found.dtype))
-                if found.any() and not is_own and torch.equal(found, now.to(found.dtype)):
-                    return name
+            is_whole = place == slice(0, len(flat))
+            found = permuted if is_whole else _sample(flat[place])[None]
+            theirs, own = now.to(other.dtype), self._own[name].to(other.dtype)
+            if (found == theirs).all(1).any() and theirs.any() and not torch.equal(theirs, own):
+                return name
         return None
 
 
@@ -193,3 +196,13 @@ def _memory(tensor: Tensor) -> int:
 def _sample(weight: Tensor) -> Tensor:
     values: Tensor = private.local(weight).detach().reshape(-1)
     return values[:: 1 + len(values) // _VALUES_SAMPLED].to("cpu", copy=True)
+
+
+def _permuted_samples(tensor: Tensor) -> Tensor:
+    """A row with the `_sample` of each order of its dimensions."""
+    values = tensor.squeeze()
+    if not 2 <= values.ndim <= _MOST_DIMENSIONS:
+        return _sample(values)[None]
+    places = np.arange(0, values.numel(), 1 + values.numel() // _VALUES_SAMPLED)
+    forms = (values.permute(order) for order in permutations(range(values.ndim)))
+    return torch.stack([each[np.unravel_index(places, each.shape)] for each in forms]).cpu()

@@ -65,3 +65,7 @@ That tester's further rule, to leave out a table that the step before wrote to, 
 
 `test_a_restart_does_not_add_this_steps_row_to_a_queue_twice` passes. `test_a_restart_keeps_a_cache_that_the_giver_has_filled_less_far_in_this_step` and
 `test_a_restart_keeps_a_cache_whose_empty_rows_are_not_zeros` are expected to fail.
+
+**One more attempt, for both caches.** Each worker kept a clone of its tables as the last step had left them, and gave that out, so that a restart's own pass came on top of no other. Both tests then passed, as did the queue that finds its first empty row.
+But a queue with a pointer in a persistent buffer broke, in a test of `Tables` alone. The copy has that pointer after the giver's pass, so the restart wrote the next row and lacked this step's: `[0, 7, 0, 0]` for `[7, 0, 0, 0]`. It is right without the attempt,
+and is the usual queue, so the attempt was undone. It also doubled the tables' memory. By reasoning, an error is no better: the first test and the queue's show `Tables` the very same values, so it would bar every such queue's restart.

@@ -24,7 +24,10 @@ a slow worker in the first pass, with the right weights. So did plain scripts, a
 
 **After a dry run, a majority that loaded nothing went on without one that did**, from step 0, since the ring keeps a minority's load out of the step and so out of the vote. That is fixed. A first worker that has set a later step
 since its last pass notes that in the store, before its gradient. If a step lacks some first workers, its members read their notes, and raise if one is later (`test_nor_is_it_by_workers_that_load_nothing_after_a_dry_run`).
-It costs each worker one write in such a resume, and up to 16 reads if a first step lacks a worker. With no store, or if that worker is skipped before it has come to its pass, it is as before (`test_nor_is_it_then_if_the_store_is_down`, expected to fail). No fix was tried for that.
+It costs each worker one write in such a resume, and up to 16 reads if a first step lacks a worker. With no store, or if that worker is skipped before it has come to its pass, it is as before (`test_nor_is_it_then_if_the_store_is_down`, expected to fail).
+
+**Given up: with no store.** The attempt raised if a step after a dry run lacked a first worker, and the store could not be read. That test then passed. But a right run from step 0 that lost one worker of three after its dry run, with no store,
+raised on both others, and goes on without the attempt. That ends a job which must survive, so it was undone. By reasoning, to wait for the store is no use, since the note was never written. What tells the two apart is why the worker was evicted, which the core only logs.
 
 **The note in the store was attacked.** A lone load after a dry run ended all three workers, on rank 0 or 2, with `ringsum_state`, and when it took 4 s. A right resume finished with the store dead, or paused, which cost about 6 s more.
 With `straggler_wait=1` and a load of 4 s, the others went on from step 0, saved, and exited 0, as is said above.

@@ -227,9 +227,8 @@ def test_a_stream_of_slices_is_not_copied_with_all_that_they_are_cut_from(job, s
     assert at == 11
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new seed")
 def test_a_seed_that_is_raised_in_each_epoch_is_right_after_a_load(start):
-    """A restart takes the job's place by such a load. Its order then differs from the others'."""
+    """A restart takes the job's place by such a load."""
 
     def run(state=None):
         sampler, batches, states = DistributedSampler(range(16), 1, 0), [], []
@@ -247,6 +246,43 @@ def test_a_seed_that_is_raised_in_each_epoch_is_right_after_a_load(start):
 
     batches, states = run()
     assert run(states[5])[0] == batches[6:]
+
+
+class Seeded(DistributedSampler):
+    def __iter__(self):
+        return iter(random.Random(self.seed).sample(range(16), 16))
+
+
+NO_TOP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no top has noted the seed")
+AWAY = {"a load": 3, "a copy": 3, "a load, then a new seed": 101}
+
+
+@pytest.mark.parametrize(
+    "how", [*AWAY, *(pytest.param(x, marks=NO_TOP) for x in ("between epochs", "a framework"))]
+)
+def test_a_worker_that_leaves_epochs_out_has_the_jobs_raised_seed(start, how):
+    def run(state=None):
+        sampler, states = Seeded(range(16), 1, 0), []
+        with start(1) as (model,):
+            plain = DataLoader(sampler.dataset, 4, sampler=sampler)
+            loader = endless(model, plain) if how == "a framework" else Loader(model, plain)
+            if state and how != "a copy":
+                loader.load_state_dict(state)
+                sampler.seed += 100 * (how == "a load, then a new seed")
+            first = loader.epoch
+            for epoch in range(first, 3) if how == "a framework" else loader.epochs(3):
+                sampler.seed += 1
+                if state and how == "a copy" and not epoch:
+                    loader._dealer.load_state_dict(state)
+                    continue
+                for batch in islice(loader, 4) if how == "a framework" else loader:
+                    train(model, batch)
+                    states.append(loader.state_dict())
+                states.append(loader.state_dict())
+        return sampler.seed, states
+
+    state = run()[1][9 if how == "between epochs" else 11]
+    assert run(state)[0] == AWAY.get(how, 3)
 
 
 @pytest.mark.parametrize("shuffle", [True, False])

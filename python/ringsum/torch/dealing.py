@@ -246,6 +246,8 @@ class Dealer:
         """The script has not said which epoch is its last, so any may be."""
         self.repeated_calls: list[int] = []
         """For a restarted worker: the set-up's calls that have come again at an epoch's top."""
+        self.top_seed: list[int] = []
+        """An epoch, the sampler's first seed, and the one that it had at that epoch's top."""
         self.counts_apart = False
         """The job began its first epoch without asking which that was, and so counts them."""
 
@@ -417,6 +419,7 @@ class Dealer:
             "unproven": sorted(self._unproven),
             "repeated_calls": list(self.repeated_calls),
             "counts_apart": self.counts_apart,
+            "top_seed": [*self.top_seed],
             "tries": [list(each) for each in self._tries.items()],
             "misses": [list(each) for each in self._misses.items()],
             "voids": self._voids,
@@ -447,6 +450,7 @@ class Dealer:
         self._misses, self.surplus = dict(state["misses"]), state["surplus"]
         self._unproven, self._voids = set(state.get("unproven", ())), state.get("voids", 0)
         self.repeated_calls = list(state.get("repeated_calls", ()))
+        self.top_seed = [*state.get("top_seed", ())]
         self.counts_apart, self.lost = state.get("counts_apart", False), state.get("let_go", 0)
         self._epoch_began = state.get("epoch_began", self.steps - self.position)
 

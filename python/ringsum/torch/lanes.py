@@ -124,6 +124,8 @@ class Lanes:
         self.is_open_ended = False
         self.repeated_calls: list[int] = []
         """For a restarted worker: the set-up's calls that have come again at an epoch's top."""
+        self.top_seed: list[int] = []
+        """An epoch, the sampler's first seed, and the one that it had at that epoch's top."""
         self.counts_apart = False
         """The job began its first epoch without asking which that was, and so counts them."""
         self.shuffling: Callable[[], object] = tuple
@@ -365,6 +367,7 @@ class Lanes:
             "workers": [*self.workers],
             "repeated_calls": [*self.repeated_calls],
             "counts_apart": self.counts_apart,
+            "top_seed": [*self.top_seed],
             "arrivals": sorted(self._arrivals),
             "sampler_seed": self._seed(),
         }
@@ -375,6 +378,7 @@ class Lanes:
         self._ends, self.workers = dict(state["ends"]), [*state["workers"]]
         self.last_order, self._arrivals = state.get("last_order"), {*state.get("arrivals", ())}
         self.repeated_calls = [*state.get("repeated_calls", ())]
+        self.top_seed = [*state.get("top_seed", ())]
         self._longest = dict(state.get("longest", {}))
         self.counts_apart = state.get("counts_apart", False)
         self._given_seed = state.get("sampler_seed", "")

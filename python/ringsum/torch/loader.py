@@ -100,6 +100,8 @@ class Loader:
     """The place in the set-up's log at which the script first asked for the epoch."""
     _first_total = 0
     """Of a loop over `epochs()` that this process has run from epoch 0 to its end."""
+    _last_top: tuple[int, int] | None = None
+    """The epoch that `epochs()` last began, and the script's loads until then."""
     _ended_order: int | None = None
     """Between epochs: what the sampler's `set_epoch` was given for the last."""
     _resumes_at_an_end = False
@@ -182,6 +184,7 @@ class Loader:
             self._check_iterator()
             before = self.epoch, self._loads
             set_up.epoch, self._is_ending, self._was_left = self.epoch, False, False
+            self._keep_seed()
             try:
                 yield self.epoch
             except GeneratorExit:
@@ -344,6 +347,9 @@ class Loader:
             if self._is_iterating:  # The loop goes on, and comes by no top.
                 self._dealer.top = self._dealer.epoch
         else:
+            if state.get("top_seed", [])[:2] == [state["epoch"], self._sampler_seed]:
+                # The script is about to come to that seed, so nothing need be dealt anew.
+                self._dealer.rules = replace(self._dealer.rules, seed=state["rules"]["seed"])
             self._dealer.resume(state)
         self._owes_an_end, self._loaded_hold = state.get("is_ending", False), state.get("rate_hold")
         self._owed_order = state.get("ending_order", state.get("last_order"))
@@ -442,6 +448,7 @@ class Loader:
             is_torchs = getattr(type(sampler), "__iter__", None) is data.DistributedSampler.__iter__
             if is_torchs and (usual := self._distributed) is not None:
                 self._dealer.shuffling = lambda: int(usual.seed) if usual.shuffle else None
+        self._first_seed = self._sampler_seed
         self.samples: list[Any] = []
         self.counted: list[Any] = []
         self._offered: list[Any] = []
@@ -497,6 +504,29 @@ class Loader:
     def _seeded(self) -> Any:
         """That whose `set_epoch` the script may call."""
         return self._distributed if self._reader is None else self._reader._seeded
+
+    @property
+    def _sampler_seed(self) -> int | None:
+        """If the workers split one order, and so must have the same."""
+        is_shared = isinstance(self._dealer, Dealer) or self._dealer.layout.is_named
+        seed = getattr(self._seeded, "__dict__", {}).get("seed")
+        return seed if is_shared and self._seed is None and type(seed) is int else None
+
+    def _keep_seed(self) -> None:
+        """A worker that has left epochs out has not run their lines, such as `sampler.seed += 1`.
+
+        It takes the seed that the job had at this top, unless the script has given it another.
+        """
+        epoch, seed, last = self.epoch, self._sampler_seed, self._last_top
+        self._last_top = epoch, self._loads
+        if seed is None or self._first_seed is None:
+            return
+        has_jumped = last is not None and last[0] < epoch and last[1] == self._loads
+        is_known = self._dealer.top_seed[:2] == [epoch, self._first_seed]
+        if is_known and (has_jumped or seed == self._first_seed):
+            self._seeded.seed = self._dealer.top_seed[2]
+        else:
+            self._dealer.top_seed = [epoch, self._first_seed, seed]
 
     @property
     def _is_untold(self) -> bool:

@@ -1,0 +1,160 @@
+"""Habits of a NumPy script that the usual examples lack: in its loop, its saves and its end."""
+
+import math
+import os
+import subprocess
+import sys
+import threading
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import pytest
+import ringsum
+from support import until
+from threaded_job import crash
+
+SHAPES = {"w": (8,)}
+ONES = {"w": np.ones(8, np.float32)}
+is_open = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
+
+
+@pytest.fixture
+def group(job):
+    return ringsum.Collectives(*job.found(1, SHAPES))
+
+
+@is_open(reason="only what holds the save's path is spared")
+@pytest.mark.parametrize("merge", [False, True])
+def test_a_save_does_not_remove_the_files_that_it_has_just_written(group, tmp_path, merge):
+    def write(to):
+        Path(to).mkdir(exist_ok=True)
+        Path(to, "shard").touch()
+
+    out = tmp_path / "out"
+    for _ in range(2):
+        group.save(write, out, merge=merge, remove=out.glob("shard*"))
+    assert (out / "shard").exists()
+
+
+@is_open(reason="a link that leads nowhere is followed")
+def test_a_saved_link_is_replaced_though_its_target_has_been_removed(group, tmp_path):
+    steps, last = tmp_path / "steps", tmp_path / "run" / "last"
+    for step in range(2):
+        new = steps / str(step)
+        group.save(lambda to: Path(to).touch(), new, remove=[steps / str(step - 1)])
+        group.save(partial(os.symlink, new), last)
+    assert (last.readlink(), os.listdir(steps)) == (steps / "1", ["1"])
+
+
+@is_open(raises=OverflowError, reason="the number of polls is rounded up")
+def test_a_slow_save_is_waited_for_with_no_timeout(job, tmp_path):
+    rings = job.found(2, SHAPES, step_timeout=1)
+    groups = [ringsum.Collectives(ring, timeout=math.inf) for ring in rings]
+    may_write, path = threading.Event(), tmp_path / "slow"
+
+    def write(to):
+        may_write.wait()
+        Path(to).touch()
+
+    writer, other = (job.start(each.save, write, path) for each in groups)
+    with suppress(TimeoutError):
+        other.exception(timeout=30)  # Nothing shows that it goes on waiting.
+    may_write.set()
+    assert other.result().writer == writer.result().writer == "w0"
+
+
+@is_open(reason="calls are matched by their place and kind")
+def test_a_mean_after_catch_up_is_not_given_that_of_the_step_which_it_missed(job):
+    first, late = rings = job.found(2, SHAPES, min_workers=1, straggler_wait=0.05)
+    groups = [ringsum.Collectives(ring) for ring in rings]
+
+    def held_out_loss(group):
+        return group.mean(100.0)
+
+    job.step(rings)
+    first.allreduce(ONES)
+    until(lambda: late.behind)
+    assert (groups[0].mean(1.0), held_out_loss(groups[0])) == (1, 100)
+    next(late.catch_up())
+    with suppress(ringsum.CallMismatch):
+        assert held_out_loss(groups[1]) == 100
+
+
+@is_open(raises=ringsum.CallMismatch, reason="that error does not count as a try at the step")
+def test_a_restart_may_go_back_to_its_loops_top_after_a_stale_gradient(job):
+    def join(name):
+        weights = np.zeros(8, np.float32)
+        ring = job.join(name, SHAPES, workers=2, state=[weights])
+        return ring, ringsum.Collectives(ring), weights
+
+    def turn(ring, group, _):
+        group.begin_step()
+        assert group.mean(1.0) == 1
+        while True:
+            with suppress(ringsum.StepAborted, ringsum.OutcomeUnknown):
+                return ring.allreduce(ONES)
+
+    first, lost = workers = job.each(["w0", "w1"], join)
+    job.each(workers, lambda worker: turn(*worker))
+    crash(lost[0])
+    waiting = job.start(turn, *first)
+    *_, weights = restart = join("w1")
+    weights += 1
+    for _ in range(2):
+        with suppress(ringsum.StaleGradient):
+            assert turn(*restart).number == waiting.result().number
+            return
+    pytest.fail("it was given no step")
+
+
+ROTATES = """
+import os, numpy, ringsum
+ones = {"w": numpy.ones(8, "f")}
+with ringsum.join({"w": (8,)}, join_timeout=300, state_dir=".") as ring:
+    STEP
+    os.remove("last-runs-checkpoint")
+"""
+STREAMED = "pending = ring.begin(); pending.add('w', ones['w']); pending.finish()"
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        pytest.param("ring.allreduce(ones)", id="whole"),
+        pytest.param(STREAMED, id="streamed", marks=is_open(reason="its set-up never ends")),
+    ],
+)
+def test_a_first_worker_may_delete_a_file_once_it_has_made_a_step(job, tmp_path, step):
+    (tmp_path / "last-runs-checkpoint").touch()
+    other = job.start(lambda: job.join("w1", SHAPES, workers=2).allreduce(ONES))
+    env = os.environ | {"RANK": "0", "WORLD_SIZE": "2", "RINGSUM_JOIN_TIMEOUT": "1"}
+    env["RINGSUM_COORDINATOR"] = job.coordinator.url
+    command = [sys.executable, "-c", ROTATES.replace("STEP", step)]
+    ended = subprocess.run(command, cwd=tmp_path, env=env, capture_output=True, text=True)
+    other.result()
+    assert ended.returncode == 0, ended.stderr
+
+
+PREEMPTED = """
+import sys, numpy, ringsum
+def main():
+    ring = ringsum.join({"w": (8,)}, sys.argv[1], name="w0", workers=1, state_dir=sys.argv[2])
+    ring.allreduce({"w": numpy.ones(8, "f")})
+    ring.state_dict()
+    getattr(ring, sys.argv[3])()
+    sys.exit(3)
+main()
+"""
+
+
+@pytest.mark.parametrize(
+    "ending", ["close", pytest.param("leave", marks=is_open(reason="nobody watches its exit code"))]
+)
+def test_a_run_that_leaves_and_exits_with_an_error_has_not_finished(job, ending):
+    command = [sys.executable, "-c", PREEMPTED, job.coordinator.url, str(job.state_dir), ending]
+    with pytest.raises(subprocess.CalledProcessError, match="exit status 3"):
+        subprocess.run(command, check=True)
+    [error] = job.errors(job.found(1, SHAPES), lambda ring: ring.allreduce(ONES))
+    assert "would start from step 0" in str(error)

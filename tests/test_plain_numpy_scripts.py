@@ -119,13 +119,7 @@ with ringsum.join({"w": (8,)}, join_timeout=300, state_dir=".") as ring:
 STREAMED = "pending = ring.begin(); pending.add('w', ones['w']); pending.finish()"
 
 
-@pytest.mark.parametrize(
-    "step",
-    [
-        pytest.param("ring.allreduce(ones)", id="whole"),
-        pytest.param(STREAMED, id="streamed", marks=is_open(reason="its set-up never ends")),
-    ],
-)
+@pytest.mark.parametrize("step", ["ring.allreduce(ones)", STREAMED], ids=["whole", "streamed"])
 def test_a_first_worker_may_delete_a_file_once_it_has_made_a_step(job, tmp_path, step):
     (tmp_path / "last-runs-checkpoint").touch()
     other = job.start(lambda: job.join("w1", SHAPES, workers=2).allreduce(ONES))

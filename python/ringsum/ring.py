@@ -709,6 +709,8 @@ class Pending:
         try:
             began = time.perf_counter()
             ring = self._open()
+            if not ring._has_collectives:  # They know whether this is a wrapper's dry run.
+                keeper.note_step()
             with ring._call(self._token):
                 if ring._core.unclaimed is None:
                     if self._is_withdrawn:

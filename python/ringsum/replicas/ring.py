@@ -59,6 +59,7 @@ class SharedRing:
 
         def start(_: object) -> dict[str, Any]:
             self._real = join()
+            self._real._has_collectives = True  # Those of the shared ring.
             detach = weakref.WeakMethod(self._real._detach)
             processes.detach = lambda: (alive := detach()) and alive()
             return {key: getattr(self._real, key) for key in _FIXED}

@@ -143,9 +143,14 @@ main()
 """
 
 
-@pytest.mark.parametrize(
-    "ending", ["close", pytest.param("leave", marks=is_open(reason="nobody watches its exit code"))]
-)
+def test_a_run_that_leaves_and_exits_cleanly_has_finished(job):
+    script = PREEMPTED.replace("exit(3)", "exit(0)")
+    command = [sys.executable, "-c", script, job.coordinator.url, str(job.state_dir), "leave"]
+    subprocess.run(command, check=True)
+    assert job.found(1, SHAPES)[0].allreduce(ONES).number == 0
+
+
+@pytest.mark.parametrize("ending", ["close", "leave"])
 def test_a_run_that_leaves_and_exits_with_an_error_has_not_finished(job, ending):
     command = [sys.executable, "-c", PREEMPTED, job.coordinator.url, str(job.state_dir), ending]
     with pytest.raises(subprocess.CalledProcessError, match="exit status 3"):

@@ -355,8 +355,12 @@ class Ring:
         seconds, or cannot come, the residual is written off aloud. The flush is the step after
         next, and this worker is given neither step, so save anything first.
         """
+        timeout = float(timeout)  # A bad one must close nothing.
         with self._call():
-            return self._core.leave(timeout)
+            try:
+                return self._core.leave(timeout)
+            finally:
+                self._core.close(False)  # It has ended, so this only has the exit code watched.
 
     def close(self) -> None:
         """Ends this worker, and frees its shared memory.

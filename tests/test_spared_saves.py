@@ -58,7 +58,6 @@ def test_a_checkpoint_that_was_saved_while_etcd_was_down_must_be_resumed_from(jo
     assert contents(out) == {"last": "trained"}
 
 
-@fails("the failed save has withdrawn the note")
 def test_a_first_save_that_failed_and_was_repeated_must_be_resumed_from(job, out):
     (ring,), (group,) = start(job, 1)
     ring.state_dict()

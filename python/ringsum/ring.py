@@ -85,6 +85,8 @@ class Ring:
         self._has_given_state = False
         self._draft_is_checkpoint: bool | None = None
         """None unless a save is writing its draft."""
+        self._has_withdrawn_note = False
+        """A save has taken back the note of the first checkpoint, so any whole save gives it."""
         self._is_first = core.collective_place()[1] is None and not core.has_copy()
         self._state = state
         """The model, until it is known that the script's set-up has not put it out of step."""
@@ -417,7 +419,8 @@ class Ring:
 
     def _begin_draft(self) -> None:
         """A job that dies while its first checkpoint is only a draft has none to resume from."""
-        self._draft_is_checkpoint = self._core.withdraw_checkpoint()
+        self._has_withdrawn_note |= self._core.withdraw_checkpoint()
+        self._draft_is_checkpoint = self._has_withdrawn_note
 
     def _end_draft(self, is_whole: bool) -> None:
         is_checkpoint, self._draft_is_checkpoint = self._draft_is_checkpoint, None

@@ -82,16 +82,16 @@ def test_a_mean_after_catch_up_is_not_given_that_of_the_step_which_it_missed(job
         assert held_out_loss(groups[1]) == 100
 
 
-@is_open(raises=ringsum.CallMismatch, reason="that error does not count as a try at the step")
-def test_a_restart_may_go_back_to_its_loops_top_after_a_stale_gradient(job):
+@pytest.mark.parametrize("slope", [0, 1], ids=["constant", "of the weights"])
+def test_a_restart_may_go_back_to_its_loops_top_after_a_stale_gradient(job, slope):
     def join(name):
         weights = np.zeros(8, np.float32)
         ring = job.join(name, SHAPES, workers=2, state=[weights])
         return ring, ringsum.Collectives(ring), weights
 
-    def turn(ring, group, _):
+    def turn(ring, group, weights):
         group.begin_step()
-        assert group.mean(1.0) == 1
+        assert group.mean(1.0 + slope * float(weights[0])) == 1
         while True:
             with suppress(ringsum.StepAborted, ringsum.OutcomeUnknown):
                 return ring.allreduce(ONES)

@@ -546,7 +546,7 @@ class Collectives:
             # A max is asked anew, or a job whose steps abort could never agree to stop.
             if kind == BARRIER or kind.startswith("max "):
                 earlier = turn.earlier(call)
-            elif (parts := turn.again(self.name, call, data)) is not None:
+            elif (parts := turn.again(self.name, call, data, self._place.is_copy)) is not None:
                 return self._give(parts)
             if ended and earlier:
                 return self._give(earlier)

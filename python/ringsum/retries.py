@@ -71,10 +71,12 @@ class Turn:
                 "again, and not the collectives before it"
             )
 
-    def again(self, name: str, call: Call, own: bytes) -> Parts | None:
+    def again(self, name: str, call: Call, own: bytes, is_copy: bool) -> Parts | None:
+        """A worker that only listened after its copy may have other values, as of a second copy."""
         if not (due := self._due.get(call)):
             return None
-        if due[0][0] != hashlib.sha256(own).digest():
+        digest, parts = due[0]
+        if digest != hashlib.sha256(own).digest() and (name in parts or not is_copy):
             raise CallMismatch(
                 f"{name} called a {call[1]} again with other values, which other workers may not. "
                 "If a step raised, call that again, and not the collectives before it. To agree "

@@ -440,6 +440,7 @@ class Ring:
         if self._end_set_up() or self._undo_change():
             self._has_said_stale = True
             self._note_rest()
+            self._tries += 1  # The loop may go back to its collectives.
             raise StaleGradient(
                 f"{self.name} has joined a running job, and its script has since changed the "
                 "state. It has the job's again, so compute the gradient afresh. Load weights "

@@ -82,6 +82,38 @@ def test_a_mean_after_catch_up_is_not_given_that_of_the_step_which_it_missed(job
         assert held_out_loss(groups[1]) == 100
 
 
+def lag_after_a_whole_turn(job, after_step, after_missed):
+    """What a worker's last mean gives it, in the turn in which it has missed the step."""
+    first, late = rings = job.found(2, SHAPES, min_workers=1, straggler_wait=0.05)
+    groups = {ring: ringsum.Collectives(ring) for ring in rings}
+
+    def turn(ring):
+        if ring.behind:
+            next(ring.catch_up())
+            after_missed(groups[ring])
+        else:
+            ring.allreduce(ONES)
+            after_step(groups[ring])
+        return groups[ring].mean(100.0)
+
+    job.each(rings, turn)
+    job.each([first], turn)
+    until(lambda: late.behind)
+    return job.each([late], turn)[0]
+
+
+def test_a_call_that_is_left_out_after_a_missed_step_is_an_error(job):
+    with pytest.raises(ringsum.CallMismatch, match="after a step from catch_up"):
+        lag_after_a_whole_turn(job, lambda group: group.mean(1.0), lambda _: None)
+
+
+def test_the_call_after_a_missed_step_may_be_from_another_line(job):
+    def stand_in(group):
+        assert group.mean(0.0) == 1
+
+    assert lag_after_a_whole_turn(job, lambda group: group.mean(1.0), stand_in) == 100
+
+
 @pytest.mark.parametrize("slope", [0, 1], ids=["constant", "of the weights"])
 def test_a_restart_may_go_back_to_its_loops_top_after_a_stale_gradient(job, slope):
     def join(name):

@@ -193,6 +193,8 @@ class Collectives:
         self._given: dict[tuple[int, int], tuple[str, bytes]] = {}
         """The kind and a digest of its latest contributions, by round and index."""
         self._turn: Turn | None = None
+        self._beside: dict[int, set[int]] = {}
+        """For a call's site, the others that this worker has called from between the same steps."""
         self._interrupted: tuple[int, str, Callable[[], None]] | None = None
         """A save's round and path, and what makes the rest of its calls."""
         self._known: set[str] = set()
@@ -670,6 +672,8 @@ class Collectives:
         is_polled = _is_premature(answer) and give_up_after  # It asks again itself.
         if not (is_moot or is_polled):
             self._check_kind(kind, answer, wait)
+        if not earlier and kind.startswith((*_COMBINING, "broadcast")):
+            self._check_site(ring, kind, site, answer)
         if self._set_up.has_top or (self._set_up.has_ended and not self._is_pinned):
             self._set_up.note_call(kind, site, answer)
         if self._place.round == 0 or self._is_pinned:
@@ -938,6 +942,22 @@ class Collectives:
         else:
             return
         raise CallMismatch(f"{self.name} called a {kind} where {theirs}. {_WHICH_CALLS}")
+
+    def _check_site(self, ring: Ring, kind: str, site: int, answer: Answer) -> None:
+        """Two lines may stand for one call, but not if this worker has made both in one turn."""
+        if (turn := self._current_turn()) is None:
+            return
+        beside = self._beside.setdefault(site, set())
+        if ring._was_missed and not beside.isdisjoint(answer.sites):
+            raise CallMismatch(
+                f"{self.name} called a {kind} after a step from catch_up(), where the others made "
+                "another of the script's calls. Make the same calls after each step that "
+                "catch_up() yields as after allreduce(), or make them all after catch_up()"
+            )
+        for other in turn.sites - {site}:
+            beside.add(other)
+            self._beside[other].add(site)
+        turn.sites.add(site)
 
     def _is_passed_over(self, answer: Answer) -> bool:
         """Most made no such call. One against one, the job is the worker that has gone on."""

@@ -17,6 +17,8 @@ Parts = dict[str, bytes]
 class Turn:
     def __init__(self, round: int) -> None:
         self.round = round
+        self.sites: set[int] = set()
+        """Of its calls that carry values."""
         self._tries: tuple[int, bool] | None = None
         self._room = _KEPT_BYTES
         self._made: dict[Call, list[tuple[bytes, Parts]]] = {}

@@ -103,6 +103,8 @@ class Ring:
         self._may_be_resuming = True
         """The script has neither loaded a checkpoint nor begun a step."""
         self._has_caught_up = self._has_said_stale = False
+        self._was_missed = False
+        """Its last outcome came from `catch_up`."""
         self._is_withheld = self._has_withheld = False
         """The gradient for its next step is of a state that a copy has replaced; or one was."""
         self._has_collectives = False
@@ -245,6 +247,7 @@ class Ring:
             except BaseException:
                 self._tries += 1  # The loop may go back to its collectives.
                 raise
+            self._was_missed = True
             yield outcome
 
     @property
@@ -585,6 +588,7 @@ class Ring:
 
     def _hand_over(self, outcome: Step | Error) -> Step:
         """Between claiming the outcome and the caller's own code, nothing may make a call."""
+        self._was_missed = False
         if self._is_withheld:
             self._is_withheld = self._is_starting = self._has_said_stale = False
             self._at_rest = None

@@ -114,8 +114,11 @@ def test_the_call_after_a_missed_step_may_be_from_another_line(job):
     assert lag_after_a_whole_turn(job, lambda group: group.mean(1.0), stand_in) == 100
 
 
+@pytest.mark.parametrize("dies_after_its_mean", [False, True])
 @pytest.mark.parametrize("slope", [0, 1], ids=["constant", "of the weights"])
-def test_a_restart_may_go_back_to_its_loops_top_after_a_stale_gradient(job, slope):
+def test_a_restart_may_go_back_to_its_loops_top_after_a_stale_gradient(
+    job, slope, dies_after_its_mean
+):
     def join(name):
         weights = np.zeros(8, np.float32)
         ring = job.join(name, SHAPES, workers=2, state=[weights])
@@ -130,8 +133,13 @@ def test_a_restart_may_go_back_to_its_loops_top_after_a_stale_gradient(job, slop
 
     first, lost = workers = job.each(["w0", "w1"], join)
     job.each(workers, lambda worker: turn(*worker))
-    crash(lost[0])
+    if not dies_after_its_mean:
+        crash(lost[0])
     waiting = job.start(turn, *first)
+    if dies_after_its_mean:
+        lost[1].begin_step()
+        lost[1].mean(1.0)
+        crash(lost[0])
     *_, weights = restart = join("w1")
     weights += 1
     for _ in range(2):

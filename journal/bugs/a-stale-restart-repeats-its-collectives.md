@@ -8,6 +8,6 @@ It goes back to the mean, and raises `CallMismatch`. So does each later life, an
 **Cause.** `_check_start` raises before the ring counts a try at the step. The ring waits, so the second copy is of the same round, and the repeat is taken for a new call.
 
 **Fix.** That error counts as a try. A mean of the loss then still raised, since the repeat has other values once the weights are the job's.
-So a repeat's values are not compared if the worker came by a copy, and has no part in the answer.
+So a repeat's values are not compared if the worker came by a copy, and its first values are not in the answer. A part under its name may be its last life's.
 
 **Test.** `test_a_restart_may_go_back_to_its_loops_top_after_a_stale_gradient`.

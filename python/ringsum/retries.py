@@ -78,7 +78,8 @@ class Turn:
         if not (due := self._due.get(call)):
             return None
         digest, parts = due[0]
-        if digest != hashlib.sha256(own).digest() and (name in parts or not is_copy):
+        has_counted = name in parts and hashlib.sha256(parts[name]).digest() == digest
+        if digest != hashlib.sha256(own).digest() and (has_counted or not is_copy):
             raise CallMismatch(
                 f"{name} called a {call[1]} again with other values, which other workers may not. "
                 "If a step raised, call that again, and not the collectives before it. To agree "

@@ -17,6 +17,8 @@ Parts = dict[str, bytes]
 class Turn:
     def __init__(self, round: int) -> None:
         self.round = round
+        self.sites: set[int] = set()
+        """Of its calls that carry values."""
         self._tries: tuple[int, bool] | None = None
         self._room = _KEPT_BYTES
         self._made: dict[Call, list[tuple[bytes, Parts]]] = {}
@@ -71,10 +73,13 @@ class Turn:
                 "again, and not the collectives before it"
             )
 
-    def again(self, name: str, call: Call, own: bytes) -> Parts | None:
+    def again(self, name: str, call: Call, own: bytes, is_copy: bool) -> Parts | None:
+        """A worker that only listened after its copy may have other values, as of a second copy."""
         if not (due := self._due.get(call)):
             return None
-        if due[0][0] != hashlib.sha256(own).digest():
+        digest, parts = due[0]
+        has_counted = name in parts and hashlib.sha256(parts[name]).digest() == digest
+        if digest != hashlib.sha256(own).digest() and (has_counted or not is_copy):
             raise CallMismatch(
                 f"{name} called a {call[1]} again with other values, which other workers may not. "
                 "If a step raised, call that again, and not the collectives before it. To agree "

@@ -85,6 +85,8 @@ class Ring:
         self._has_given_state = False
         self._draft_is_checkpoint: bool | None = None
         """None unless a save is writing its draft."""
+        self._has_withdrawn_note = False
+        """A save has taken back the note of the first checkpoint, so any whole save gives it."""
         self._is_first = core.collective_place()[1] is None and not core.has_copy()
         self._state = state
         """The model, until it is known that the script's set-up has not put it out of step."""
@@ -101,6 +103,8 @@ class Ring:
         self._may_be_resuming = True
         """The script has neither loaded a checkpoint nor begun a step."""
         self._has_caught_up = self._has_said_stale = False
+        self._was_missed = False
+        """Its last outcome came from `catch_up`."""
         self._is_withheld = self._has_withheld = False
         """The gradient for its next step is of a state that a copy has replaced; or one was."""
         self._has_collectives = False
@@ -243,6 +247,7 @@ class Ring:
             except BaseException:
                 self._tries += 1  # The loop may go back to its collectives.
                 raise
+            self._was_missed = True
             yield outcome
 
     @property
@@ -355,8 +360,12 @@ class Ring:
         seconds, or cannot come, the residual is written off aloud. The flush is the step after
         next, and this worker is given neither step, so save anything first.
         """
+        timeout = float(timeout)  # A bad one must close nothing.
         with self._call():
-            return self._core.leave(timeout)
+            try:
+                return self._core.leave(timeout)
+            finally:
+                self._core.close(False)  # It has ended, so this only has the exit code watched.
 
     def close(self) -> None:
         """Ends this worker, and frees its shared memory.
@@ -413,7 +422,8 @@ class Ring:
 
     def _begin_draft(self) -> None:
         """A job that dies while its first checkpoint is only a draft has none to resume from."""
-        self._draft_is_checkpoint = self._core.withdraw_checkpoint()
+        self._has_withdrawn_note |= self._core.withdraw_checkpoint()
+        self._draft_is_checkpoint = self._has_withdrawn_note
 
     def _end_draft(self, is_whole: bool) -> None:
         is_checkpoint, self._draft_is_checkpoint = self._draft_is_checkpoint, None
@@ -433,6 +443,7 @@ class Ring:
         if self._end_set_up() or self._undo_change():
             self._has_said_stale = True
             self._note_rest()
+            self._tries += 1  # The loop may go back to its collectives.
             raise StaleGradient(
                 f"{self.name} has joined a running job, and its script has since changed the "
                 "state. It has the job's again, so compute the gradient afresh. Load weights "
@@ -577,6 +588,7 @@ class Ring:
 
     def _hand_over(self, outcome: Step | Error) -> Step:
         """Between claiming the outcome and the caller's own code, nothing may make a call."""
+        self._was_missed = False
         if self._is_withheld:
             self._is_withheld = self._is_starting = self._has_said_stale = False
             self._at_rest = None
@@ -709,6 +721,8 @@ class Pending:
         try:
             began = time.perf_counter()
             ring = self._open()
+            if not ring._has_collectives:  # They know whether this is a wrapper's dry run.
+                keeper.note_step()
             with ring._call(self._token):
                 if ring._core.unclaimed is None:
                     if self._is_withdrawn:

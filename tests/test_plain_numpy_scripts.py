@@ -113,7 +113,8 @@ ROTATES = """
 import os, numpy, ringsum
 ones = {"w": numpy.ones(8, "f")}
 with ringsum.join({"w": (8,)}, join_timeout=300, state_dir=".") as ring:
-    STEP
+    for _ in range(2):
+        STEP
     os.remove("last-runs-checkpoint")
 """
 STREAMED = "pending = ring.begin(); pending.add('w', ones['w']); pending.finish()"
@@ -127,14 +128,53 @@ STREAMED = "pending = ring.begin(); pending.add('w', ones['w']); pending.finish(
     ],
 )
 def test_a_first_worker_may_delete_a_file_once_it_has_made_a_step(job, tmp_path, step):
+    """One worker goes, since a new view is sure to tell the store that the job has made a step."""
+
+    def train(name, steps):
+        ring = job.join(name, SHAPES, workers=3)
+        for _ in range(steps):
+            ring.allreduce(ONES)
+        return ring
+
     (tmp_path / "last-runs-checkpoint").touch()
-    other = job.start(lambda: job.join("w1", SHAPES, workers=2).allreduce(ONES))
-    env = os.environ | {"RANK": "0", "WORLD_SIZE": "2", "RINGSUM_JOIN_TIMEOUT": "1"}
+    others = job.start(train, "w1", 2), job.start(lambda: train("w2", 1).close())
+    env = os.environ | {"RANK": "0", "WORLD_SIZE": "3", "RINGSUM_JOIN_TIMEOUT": "1"}
     env["RINGSUM_COORDINATOR"] = job.coordinator.url
     command = [sys.executable, "-c", ROTATES.replace("STEP", step)]
     ended = subprocess.run(command, cwd=tmp_path, env=env, capture_output=True, text=True)
-    other.result()
+    for other in others:
+        other.result()
     assert ended.returncode == 0, ended.stderr
+
+
+@pytest.mark.parametrize(
+    "has_collectives", [True, pytest.param(False, marks=is_open(reason="members give no log"))]
+)
+def test_a_restart_may_delete_its_own_log_while_the_job_runs(job, tmp_path, has_collectives):
+    *others, lost = rings = job.found(3, SHAPES)
+    if has_collectives:
+        job.each(rings, ringsum.Collectives)
+    job.step(rings)
+    crash(lost)
+    job.step(others)
+    (tmp_path / "log").touch()
+    env = os.environ | {"RANK": "2", "WORLD_SIZE": "3", "RINGSUM_JOIN_TIMEOUT": "1"}
+    env["RINGSUM_COORDINATOR"] = job.coordinator.url
+    command = [sys.executable, "-c", "import os, ringsum; os.remove('log')"]
+    ended = subprocess.run(command, cwd=tmp_path, env=env, capture_output=True, text=True)
+    assert ended.returncode == 0, ended.stderr
+
+
+@is_open(reason="the restart asks for the job that its environment names")
+def test_a_restart_deletes_no_save_of_a_job_that_is_named_by_an_argument(job, tmp_path):
+    rings = job.found(1, SHAPES, job="fold-1")
+    group = ringsum.Collectives(*rings)
+    job.step(rings)
+    group.save(lambda to: Path(to).touch(), best := tmp_path / "out" / "best")
+    env = os.environ | {"RANK": "0", "RINGSUM_COORDINATOR": job.coordinator.url}
+    clear = "import shutil, ringsum; shutil.rmtree('out', ignore_errors=True)"
+    subprocess.run([sys.executable, "-c", clear], cwd=tmp_path, env=env, check=True)
+    assert best.exists()
 
 
 PREEMPTED = """

@@ -703,3 +703,50 @@ The last three were wrong at 7b28d76 too. The findings of that check are fixed b
 
 **In all, 32 are kept, 24 kept in part and 47 broken.** None is left as not exercised, but P28, P45 and P51 rest on the last check's single jobs, and P5 and P98 are broken by the documents alone.
 The plants and reproducers were not run, and no rule of a checker changed. What the last check did not cover, this one did not either.
+
+## 2027-01-07, at d4c1f8f
+
+200 runs, 3,622 faults and 39,893 steps, begun within 22 minutes, with eight jobs on five busy cores. Seeds were drawn from 731025587 on.
+
+| kind | runs | faults | also |
+|---|--:|--:|---|
+| `sum` | 20 | 447 | |
+| `talk` | 20 | 487 | 56,505 answers, of which 250 were large; 816 saves |
+| `again` | 20 | 324 | 750 retries; 35,008 answers; 1,029 saves |
+| `training` | 40 | 659 | |
+| `saves` | 60 | 1,249 | 1,064 just before a call on the disk, with 96 deaths of all and 24 requeues; 4,245 checkpoints read |
+| `scenes` | 40 | 456 | |
+
+No step, gradient or collective was given wrongly, and no save was lost. **Four runs failed, none for a new cause:**
+
+| run | what happened | what it is |
+|---|---|---|
+| `again` 731025595 | A save went on without a silent worker, in a view of one. Its member was killed, and the job never went on. The save is there. | P4, P37. The known issue of answers that die with a short view. |
+| `sum` 731025628 | A ring of two evicted the third worker, and both its members were killed within half a second. The job never went on. | P4, P37, by X5: that worker cannot rule out a later step. |
+| `sum` 731025768 | A restart's first load called the state's methods. | P49, as in the last check. |
+| `sum` 731025783 | The sums changed in the `catch_up()` of a worker that was late for a load. | P17, as in the last check. |
+
+Four more jobs ended aloud, as X5 and X6 allow. The known issues that showed were workers that come back too late, own files (9 runs), streams (2), the last epoch of Lightning and Trainer (11), and newcomers that replace a forgotten run (1).
+
+### Findings from reading
+
+The campaign's scripts lack these habits. Each was shown at least twice with workers and store as separate processes, passes without its trigger, and has a test that is expected to fail.
+
+| what happens | fault | promises |
+|---|---|---|
+| [A restart deletes the saves of a job that is named by `job=`](bugs/a-restart-cannot-find-a-job-named-in-the-script.md), and all exit 0. | a kill | P8, P59 |
+| [A save's `remove` deletes the files that it has just written](bugs/a-save-removes-its-own-files.md). | none | P8, P59 |
+| [A collective after `catch_up()` is mixed with the one after the step](bugs/a-mean-after-catch-up-takes-anothers-place.md), in silence. | a pause | P6, P52, P56 |
+| [`leave()` and an error pass for a finish](bugs/a-leave-passes-for-a-finish.md), so a launch that does not resume overwrites the checkpoint. | a preemption | P8 |
+| [A streaming script with no `Collectives` raises at its own checkpoint](bugs/a-streaming-scripts-set-up-never-ends.md). | none | P40, P43 |
+| [In a job with no `Collectives`, a restart may delete nothing](bugs/a-job-with-no-collectives-passes-for-ended.md), and so never returns. | a kill | P36 |
+| [A restart raises `CallMismatch` after `StaleGradient`](bugs/a-stale-restart-repeats-its-collectives.md). | a kill | P36, P37 |
+| [A saved link is put where the last one's target was](bugs/a-saved-link-follows-a-dead-one.md). | none | P8 |
+| [A slow save raises if the timeout is infinite](bugs/a-slow-save-overflows-with-no-timeout.md). | none | P43 |
+
+### Verdicts
+
+**None changes: 32 are kept, 24 kept in part and 47 broken.** Each promise above was broken already. These had no check of their own here, and rest on the checks that imply them, on earlier ones, or on the known issues:
+P2 to P5, P7, P15, P19, P28, P34, P45, P48, P51, P52, P63, P64, P69, P70, P72, P75, P77, P79, P80, P85, P89, P92, P95 and P98.
+
+The plants, the reproducers and the earlier tests that are expected to fail were not run, and no rule of a checker changed. What the last check did not cover, this one did not either.

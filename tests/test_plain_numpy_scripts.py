@@ -25,19 +25,6 @@ def group(job):
     return ringsum.Collectives(*job.found(1, SHAPES))
 
 
-@is_open(reason="only what holds the save's path is spared")
-@pytest.mark.parametrize("merge", [False, True])
-def test_a_save_does_not_remove_the_files_that_it_has_just_written(group, tmp_path, merge):
-    def write(to):
-        Path(to).mkdir(exist_ok=True)
-        Path(to, "shard").touch()
-
-    out = tmp_path / "out"
-    for _ in range(2):
-        group.save(write, out, merge=merge, remove=out.glob("shard*"))
-    assert (out / "shard").exists()
-
-
 @is_open(reason="a link that leads nowhere is followed")
 def test_a_saved_link_is_replaced_though_its_target_has_been_removed(group, tmp_path):
     steps, last = tmp_path / "steps", tmp_path / "run" / "last"

@@ -26,13 +26,31 @@ def out(tmp_path, monkeypatch):
     return out
 
 
-@fails("only what holds the saved path is spared")
 @pytest.mark.parametrize("merge", [True, False])
 def test_a_save_removes_none_of_the_files_that_it_has_written(job, out, merge):
     _, (group,) = start(job, 1)
     for text in "12":
         group.save(folder_of(model=text), out, merge=merge, remove=[*out.iterdir()])
     assert contents(out) == {"model": "2"}
+
+
+@pytest.mark.parametrize("saved_as", ["real", "alias"])
+@pytest.mark.parametrize("removed_as", ["real", "alias"])
+def test_a_merge_still_removes_what_it_has_not_written(job, out, monkeypatch, saved_as, removed_as):
+    _, groups = start(job)
+    monkeypatch.chdir(out)
+    folder_of(model="1", old="1")(out / "real")
+    (out / "alias").symlink_to("real")
+    (out / "latest").symlink_to("real/model")
+
+    def write(to):
+        folder_of(model="2")(to)
+        folder_of(shard="2")(f"{to}/shards")
+
+    names = [out / removed_as / name for name in ("model", "old", "shards/shard")] + ["latest"]
+    saves = job.each(groups, lambda group: group.save(write, saved_as, merge=True, remove=names))
+    assert contents(out / "real") == {"model": "2", "shards": {"shard": "2"}}
+    assert {saved.removed for saved in saves} == {(str(out / removed_as / "old"), "latest")}
 
 
 def launch_afresh(job, path, **settings):

@@ -359,12 +359,15 @@ def delete(folders: Iterable[Path]) -> None:
         shutil.rmtree(folder, ignore_errors=True)
 
 
-def holds(outer: str, inner: str) -> bool:
-    """Whether removing `outer` would take `inner` with it, by whatever links they are named."""
-    entry = _entry(Path(outer).absolute())
-    inside = Path(inner).absolute()
-    steps = {_entry(each) for each in (inside, *inside.parents)}
-    return entry in steps or inside.resolve().is_relative_to(entry)
+def beside_save(names: Iterable[str], path: str, merged: Iterable[str]) -> list[str]:
+    """Those whose removal would leave that save whole, by whatever links they are named."""
+    written = {Path(each).absolute() for each in merged} or {Path(path).absolute()}
+    saved = {Path(path).absolute(), *written}
+    real = {each: Path(os.path.realpath(each)) for each in saved}
+    ways = {step for each in (*saved, *real.values()) for step in (each, *each.parents)}
+    holders, new = {*map(_entry, ways)}, {real[each] for each in written}
+    entries = ((name, _entry(Path(name).absolute())) for name in names)
+    return [name for name, at in entries if at not in holders and new.isdisjoint(at.parents)]
 
 
 def _entry(path: Path) -> Path:

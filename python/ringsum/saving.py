@@ -96,6 +96,13 @@ class _Report(NamedTuple):
     merged: tuple[str, ...] = ()
 
 
+class _Save(NamedTuple):
+    """What a removal must spare."""
+
+    path: str
+    merged: tuple[str, ...]
+
+
 class _Change:
     """What a writer does, in the two stages. A replica's processes all run it, as one."""
 
@@ -106,7 +113,7 @@ class _Change:
         self.kept: str | None = None
         """A whole draft, which must outlive a failure."""
         self.merged: tuple[str, ...] = ()
-        """The paths that a merge will replace."""
+        """The paths that a merge will replace. All have them once its draft is agreed on."""
         self.cause: Exception | None = None
         self.is_repeat = False
         """An earlier attempt was told to go ahead, and may have."""
@@ -270,13 +277,13 @@ class _Write(_Change):
 
 
 class _Removal(_Change):
-    def __init__(self, calls: "Collectives", spared: str | None) -> None:
+    def __init__(self, calls: "Collectives", after: _Save | None) -> None:
         super().__init__(calls, "removal of files")
-        self._spared = spared
+        self._after = after
 
     def prepare(self, token: str, remove: Sequence[str]) -> Any:
         def choose() -> list[tuple[str, bool]]:
-            free = [p for p in remove if not (self._spared and drafts.holds(p, self._spared))]
+            free = drafts.beside_save(remove, *self._after) if self._after else remove
             inner = {p for p in free if not {*map(str, Path(p).parents)}.isdisjoint(free)}
             return [(p, p not in inner and Path(p).parent.is_dir()) for p in free]
 
@@ -326,13 +333,15 @@ def save(
         if ring is not None:
             ring._begin_draft()
         try:
-            saved = _agree(_Write(calls, write, path, merge, turn), path, names, is_doubtful)
+            change = _Write(calls, write, path, merge, turn)
+            saved = _agree(change, path, names, is_doubtful)
         finally:
             if ring is not None:
                 ring._end_draft(is_whole=False)
         on_saved(saved)
+        after = _Save(path, change.merged)
         try:
-            return replace(saved, removed=saved.removed and _remove(calls, saved.removed, path))
+            return replace(saved, removed=saved.removed and _remove(calls, saved.removed, after))
         except SaveFailed as error:
             logger.warning("%s. %s is saved all the same", error, path)
             return replace(saved, removed=())
@@ -344,15 +353,15 @@ def withdraw(calls: "Collectives", path: str, names: tuple[str, ...]) -> None:
     change.is_withdrawn = True
     with suppress(SaveFailed):
         if removed := _agree(change, path, names, False).removed:
-            _remove(calls, removed, path)
+            _remove(calls, removed, _Save(path, change.merged))
 
 
 def remove(calls: "Collectives", paths: Iterable[PathLike]) -> tuple[str, ...]:
     return _remove(calls, _names(paths), None)
 
 
-def _remove(calls: "Collectives", names: tuple[str, ...], spared: str | None) -> tuple[str, ...]:
-    return _agree(_Removal(calls, spared), "", names, False).value or ()
+def _remove(calls: "Collectives", names: tuple[str, ...], after: _Save | None) -> tuple[str, ...]:
+    return _agree(_Removal(calls, after), "", names, False).value or ()
 
 
 def _names(paths: Iterable[PathLike]) -> tuple[str, ...]:
@@ -418,7 +427,7 @@ class _Attempt:
                 change.give_up(earlier)
             if prepared is not None and self._has_succeeded(prepared):
                 change.calls._set_up.note_saves(prepared.merged)
-                change.is_repeat = True
+                change.is_repeat, change.merged = True, prepared.merged
                 renamed = self._stage("rename", lambda: change.commit(earlier))
                 if renamed is not None and self._has_succeeded(renamed):
                     replaced.hear_of(renamed.value)

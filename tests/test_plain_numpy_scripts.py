@@ -35,7 +35,6 @@ def test_a_saved_link_is_replaced_though_its_target_has_been_removed(group, tmp_
     assert (last.readlink(), os.listdir(steps)) == (steps / "1", ["1"])
 
 
-@is_open(raises=OverflowError, reason="the number of polls is rounded up")
 def test_a_slow_save_is_waited_for_with_no_timeout(job, tmp_path):
     rings = job.found(2, SHAPES, step_timeout=1)
     groups = [ringsum.Collectives(ring, timeout=math.inf) for ring in rings]

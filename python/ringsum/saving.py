@@ -9,7 +9,6 @@ Every branch depends only on what was agreed, so a worker that replays takes the
 """
 
 import logging
-import math
 import os
 import pickle
 import socket
@@ -469,7 +468,7 @@ class _Attempt:
         poll, waited = min(_POLL_SECONDS, timeout), 0
         answer = calls._call(data, kind, False, timeout, timeout)
         while self.writer in answer.that_are("late", "behind"):
-            if waited >= math.ceil(timeout / poll):
+            if waited * poll >= timeout:
                 raise CollectiveTimeout(
                     f"{calls.name}: {self.writer} has not finished the {change.what} within "
                     f"{timeout:g} s, though alive. Look at its disk, on {self.offer.host}, or give "

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 
+import psutil
 import pytest
 import ringsum
 from ringsum.lab.site import Site
@@ -101,7 +102,6 @@ def test_a_save_before_the_join_spares_an_unfinished_runs_checkpoint(job, out):
     assert (out / "last").read_bytes() == AS_TORCH_WRITES
 
 
-@fails("the launcher takes the shell's death for its worker's")
 def test_a_script_may_save_if_its_shell_has_the_signal_before_the_launcher(tmp_path):
     """The launcher's comes only with the script's word that it has had its own, 1 s later."""
     saves = "sleep 1; touch heard; sleep 2; touch saved; exit"
@@ -113,3 +113,12 @@ def test_a_script_may_save_if_its_shell_has_the_signal_before_the_launcher(tmp_p
         launcher.terminate()
         launcher.wait(120)
     assert (tmp_path / "saved").exists()
+
+
+def test_a_worker_whose_shell_alone_has_the_signal_is_ended_and_restarted(tmp_path):
+    script = "[ -e first ] && exit; sleep 600 & echo $! > first; kill $$"
+    with launch(tmp_path, script, "-n1", "--restarts=1") as launcher:
+        assert launcher.wait(120) == 0
+    with contextlib.suppress(psutil.NoSuchProcess):
+        left = psutil.Process(int((tmp_path / "first").read_text()))
+        until(lambda: left.status() == psutil.STATUS_ZOMBIE)

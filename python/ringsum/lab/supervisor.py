@@ -24,6 +24,9 @@ OnLine = Callable[[str, bool], None]
 """Takes a line without its ending, and whether it came from standard error."""
 
 _GRACE_SECONDS = 3.0
+_SIGNAL_SPREAD_SECONDS = 5.0
+"""A scheduler signals every process, so a shell may die of that before the launcher has heard."""
+_POLL_SECONDS = 0.25
 _LOADER = "pt_data_worker"
 """What PyTorch names a DataLoader's process."""
 _LONGEST_LINE_BYTES = 1 << 20
@@ -44,6 +47,8 @@ class Child:
         """The signals that `warn` has sent to the process itself."""
         self.warned: set[int] = set()
         """The other programs that it has warned, without their forks."""
+        self.died_at: float | None = None
+        """When the process itself was seen to have ended."""
 
     def signal(self, number: int) -> None:
         if self.popen.returncode is None:
@@ -81,10 +86,23 @@ class Child:
 
     def has_died_of_a_warning(self) -> bool:
         """As bash does if it has an EXIT trap, for which it catches every fatal signal."""
-        if not self.warnings:
+        return self._fatal_signal() in self.warnings
+
+    def may_yet_be_asked_to_stop(self) -> bool:
+        """Whether it has just died of a SIGTERM, and left processes that may be saving."""
+        self.died_at = self.died_at or time.monotonic()
+        is_recent = time.monotonic() < self.died_at + _SIGNAL_SPREAD_SECONDS
+        if self.may_linger or not is_recent or self._fatal_signal() != signal.SIGTERM:
             return False
-        end = os.waitid(os.P_PID, self.popen.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-        return end is not None and end.si_code == os.CLD_KILLED and end.si_status in self.warnings
+        if (watch := _watch_a_member(self.popen.pid, None)) is not None:
+            os.close(watch)
+        return watch is not None
+
+    def _fatal_signal(self) -> int | None:
+        end = None
+        with suppress(ChildProcessError):
+            end = os.waitid(os.P_PID, self.popen.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        return end.si_status if end is not None and end.si_code == os.CLD_KILLED else None
 
 
 def _is_a_fork(pid: int, parent: int) -> bool:
@@ -125,6 +143,8 @@ class Supervisor:
             start_new_session=True,
         )
         self._children: list[Child] = []
+        self._undecided: list[tuple[Child, list[_Pipe]]] = []
+        """Those that `may_yet_be_asked_to_stop`."""
         self._selector = selectors.EpollSelector()
         self._closing = os.eventfd(0)
         self._selector.register(self._closing, selectors.EVENT_READ)
@@ -174,11 +194,17 @@ class Supervisor:
         shutil.rmtree(self.directory, ignore_errors=True)  # The janitor may have been killed.
 
     def _serve(self) -> None:
+        looked_at = 0.0
         while True:
-            for key, _ in self._selector.select():
+            for key, _ in self._selector.select(_POLL_SECONDS if self._undecided else None):
                 if key.fd == self._closing:
                     return
                 key.data()
+            if self._undecided and time.monotonic() > looked_at + _POLL_SECONDS:
+                undecided, self._undecided = self._undecided, []
+                for child, pipes in undecided:
+                    self._end_or_linger(child, pipes)
+                looked_at = time.monotonic()
 
     def _relay(self, pipe: "_Pipe") -> None:
         if not pipe.file.closed and pipe.read() == b"":
@@ -192,6 +218,11 @@ class Supervisor:
     def _reap(self, child: Child, exit_watch: int, pipes: list["_Pipe"]) -> None:
         self._selector.unregister(exit_watch)
         os.close(exit_watch)
+        self._end_or_linger(child, pipes)
+
+    def _end_or_linger(self, child: Child, pipes: list["_Pipe"]) -> None:
+        if child.may_yet_be_asked_to_stop():
+            return self._undecided.append((child, pipes))
         may_linger = child.may_linger or child.has_died_of_a_warning()
         among = None if child.may_linger else child.warned
         if may_linger and (watch := _watch_a_member(child.popen.pid, among)) is not None:

@@ -25,7 +25,6 @@ def group(job):
     return ringsum.Collectives(*job.found(1, SHAPES))
 
 
-@is_open(reason="a link that leads nowhere is followed")
 def test_a_saved_link_is_replaced_though_its_target_has_been_removed(group, tmp_path):
     steps, last = tmp_path / "steps", tmp_path / "run" / "last"
     for step in range(2):
@@ -33,6 +32,19 @@ def test_a_saved_link_is_replaced_though_its_target_has_been_removed(group, tmp_
         group.save(lambda to: Path(to).touch(), new, remove=[steps / str(step - 1)])
         group.save(partial(os.symlink, new), last)
     assert (last.readlink(), os.listdir(steps)) == (steps / "1", ["1"])
+
+
+@pytest.mark.parametrize("is_rotated", [False, True])
+def test_a_saved_link_leaves_the_last_ones_target_as_it_is(group, tmp_path, is_rotated):
+    old, new, last = (tmp_path / name for name in ("1/model", "2/model", "run/last"))
+    for file in (old, new):
+        file.parent.mkdir()
+        file.write_text(file.parent.name)
+    group.save(partial(os.symlink, "../1/model"), last)
+    group.remove([old.parent] * is_rotated)
+    group.save(partial(os.symlink, "../2/model"), last)
+    assert (last.readlink(), os.listdir(last.parent)) == (Path("../2/model"), ["last"])
+    assert not old.parent.exists() if is_rotated else old.read_text() == "1"
 
 
 def test_a_slow_save_is_waited_for_with_no_timeout(job, tmp_path):

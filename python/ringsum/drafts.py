@@ -51,13 +51,16 @@ class Draft:
         self.folder = self._parent / _hidden(self._name, token, "draft")
         self.new, self.whole = (self.folder / stage / self._name for stage in ("new", "whole"))
         """Where it is written, and where it lies once it is complete and synced."""
+        self._made: list[Path] = []
+        """The folders above it that were missing, inner ones first."""
 
     def folder_of(self, token: str) -> Path:
         return self._parent / _hidden(self._name, token, "draft")
 
     def open(self) -> list[str]:
         """Returns the tokens of the other attempts at this name that the disk shows."""
-        for missing in reversed([each for each in self.path.parents if not each.exists()]):
+        self._made = [each for each in self.path.parents if not each.exists()]
+        for missing in reversed(self._made):
             missing.mkdir(exist_ok=True)
             _sync(missing.parent)
         for folder in (self.folder, self.new.parent, *[self.new] * self._merge):
@@ -68,6 +71,17 @@ class Draft:
         entries = (entry for place in self._places for entry in _entries(place))
         found = (_token_in(entry, self._name, "draft") for entry in entries)
         return [token for token in found if token and token != self._token]
+
+    def link_written(self) -> str | None:
+        """Where it leads, if the draft is a link and nothing more."""
+        is_link = self.new.is_symlink() and os.listdir(self.new.parent) == [self._name]
+        return os.readlink(self.new) if is_link else None
+
+    def abandon(self) -> None:
+        delete([self.folder])
+        with suppress(OSError):
+            for folder in self._made:
+                folder.rmdir()
 
     def sync(self, mark: str | None = None) -> None:
         """`mark` is needed if the script has given another name than `path`."""

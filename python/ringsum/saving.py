@@ -246,6 +246,12 @@ class _Write(_Change):
         path = self._path if self._merge else self.on_first(lambda: drafts.led_to(self._path))
         self.open(draft := Draft(path, token, merge=self._merge, inside=inside))
         value = self.on_each(lambda: self._fill(draft))
+        if path != self._path and (to := self.on_first(draft.link_written)):
+            # A link replaces the link at its name. It must not take the place of that one's target.
+            self.on_first(draft.abandon)
+            self.to_fence, path = {}, self._path
+            self.open(draft := Draft(path, token))
+            self.on_first(lambda: draft.new.symlink_to(to))
         follows = self._merge or path != self._path
         self.on_each(lambda: draft.sync(drafts.mark_for(self._path) if follows else None))
         self.on_first(draft.seal)

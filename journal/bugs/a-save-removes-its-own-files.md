@@ -8,5 +8,6 @@ It is enough that a script names its files by step, and that the save of its res
 **Cause.** `_Removal` spares a name that is or holds the save's path, and none that lies inside it.
 
 **Fix.** A removal also spares what lies inside a folder that was saved whole, and what is, holds or lies in an entry of a merge. Every worker has those entries from the writer's report, so one that takes the removal over spares them too.
+If what was saved is a link to a folder, what that folder holds is spared as well.
 
 **Test.** `test_a_save_removes_none_of_the_files_that_it_has_written`, and `test_a_merge_still_removes_what_it_has_not_written` for links and relative paths.

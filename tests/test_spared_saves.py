@@ -1,0 +1,97 @@
+"""Ways in which a rotation, a next launch or a preemption still costs a checkpoint."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+import ringsum
+from ringsum.lab.site import Site
+from ringsum.lab.stores import EtcdStore
+from support import until
+from test_launcher_endings import launch, wait_for
+from test_saves_before_a_resume import AS_TORCH_WRITES
+from test_saving import contents, file_of, folder_of, start
+from threaded_job import crash
+
+
+def fails(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.fixture
+def out(tmp_path, monkeypatch):
+    monkeypatch.setenv("RINGSUM_REPLACE_AFTER", "0")
+    (out := tmp_path / "out").mkdir()
+    return out
+
+
+@fails("only what holds the saved path is spared")
+@pytest.mark.parametrize("merge", [True, False])
+def test_a_save_removes_none_of_the_files_that_it_has_written(job, out, merge):
+    _, (group,) = start(job, 1)
+    for text in "12":
+        group.save(folder_of(model=text), out, merge=merge, remove=[*out.iterdir()])
+    assert contents(out) == {"model": "2"}
+
+
+def launch_afresh(job, path, **settings):
+    (ring,) = job.found(1, **settings)
+    with contextlib.suppress(ringsum.Error):
+        job.step([ring])
+        ringsum.Collectives(ring).save(file_of("afresh"), path)
+    crash(ring)
+
+
+@fails("the store never hears of the checkpoint")
+def test_a_checkpoint_that_was_saved_while_etcd_was_down_must_be_resumed_from(job, out):
+    with contextlib.closing(Site(None)) as site:
+        (store := EtcdStore(site)).start()
+        (ring,), (group,) = start(job, 1, coordinator=store.url)
+        for member in store.members.values():
+            member.kill()
+        ring.state_dict()
+        group.save(file_of("trained"), out / "last")
+        crash(ring)
+        store.start()
+        launch_afresh(job, out / "last", coordinator=store.url)
+    assert contents(out) == {"last": "trained"}
+
+
+@fails("the failed save has withdrawn the note")
+def test_a_first_save_that_failed_and_was_repeated_must_be_resumed_from(job, out):
+    (ring,), (group,) = start(job, 1)
+    ring.state_dict()
+    with pytest.raises(ringsum.SaveFailed):
+        group.save(lambda _: None, out / "last")
+    group.save(file_of("trained"), out / "last")
+    crash(ring)
+    launch_afresh(job, out / "last")
+    assert contents(out) == {"last": "trained"}
+
+
+@fails("the set-up's ring knows nothing of the job's last run")
+def test_a_save_before_the_join_spares_an_unfinished_runs_checkpoint(job, out):
+    (ring,), (group,) = start(job, 1)
+    ring.state_dict()
+    group.save(file_of(AS_TORCH_WRITES.decode()), out / "last")
+    crash(ring)
+    where = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+    group = ringsum.Collectives(name="w0", workers=1, **where)
+    with contextlib.closing(group._set_up), contextlib.suppress(ringsum.SaveFailed):
+        group.save(file_of("afresh"), out / "last")
+    assert (out / "last").read_bytes() == AS_TORCH_WRITES
+
+
+@fails("the launcher takes the shell's death for its worker's")
+def test_a_script_may_save_if_its_shell_has_the_signal_before_the_launcher(tmp_path):
+    """The launcher's comes only with the script's word that it has had its own, 1 s later."""
+    saves = "sleep 1; touch heard; sleep 2; touch saved; exit"
+    inner = f"trap 'trap : TERM; {saves}' TERM; touch ready; while :; do sleep 0.1; done"
+    with launch(tmp_path, f'echo $$ > group; sh -c "{inner}"; echo done', "-n1") as launcher:
+        wait_for(tmp_path / "ready", launcher)
+        os.killpg(int((tmp_path / "group").read_text()), signal.SIGTERM)
+        until(lambda: (tmp_path / "heard").exists() or launcher.poll() is not None)
+        launcher.terminate()
+        launcher.wait(120)
+    assert (tmp_path / "saved").exists()

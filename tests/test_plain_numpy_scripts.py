@@ -25,20 +25,6 @@ def group(job):
     return ringsum.Collectives(*job.found(1, SHAPES))
 
 
-@is_open(reason="only what holds the save's path is spared")
-@pytest.mark.parametrize("merge", [False, True])
-def test_a_save_does_not_remove_the_files_that_it_has_just_written(group, tmp_path, merge):
-    def write(to):
-        Path(to).mkdir(exist_ok=True)
-        Path(to, "shard").touch()
-
-    out = tmp_path / "out"
-    for _ in range(2):
-        group.save(write, out, merge=merge, remove=out.glob("shard*"))
-    assert (out / "shard").exists()
-
-
-@is_open(reason="a link that leads nowhere is followed")
 def test_a_saved_link_is_replaced_though_its_target_has_been_removed(group, tmp_path):
     steps, last = tmp_path / "steps", tmp_path / "run" / "last"
     for step in range(2):
@@ -48,7 +34,19 @@ def test_a_saved_link_is_replaced_though_its_target_has_been_removed(group, tmp_
     assert (last.readlink(), os.listdir(steps)) == (steps / "1", ["1"])
 
 
-@is_open(raises=OverflowError, reason="the number of polls is rounded up")
+@pytest.mark.parametrize("is_rotated", [False, True])
+def test_a_saved_link_leaves_the_last_ones_target_as_it_is(group, tmp_path, is_rotated):
+    old, new, last = (tmp_path / name for name in ("1/model", "2/model", "run/last"))
+    for file in (old, new):
+        file.parent.mkdir()
+        file.write_text(file.parent.name)
+    group.save(partial(os.symlink, "../1/model"), last)
+    group.remove([old.parent] * is_rotated)
+    group.save(partial(os.symlink, "../2/model"), last)
+    assert (last.readlink(), os.listdir(last.parent)) == (Path("../2/model"), ["last"])
+    assert not old.parent.exists() if is_rotated else old.read_text() == "1"
+
+
 def test_a_slow_save_is_waited_for_with_no_timeout(job, tmp_path):
     rings = job.found(2, SHAPES, step_timeout=1)
     groups = [ringsum.Collectives(ring, timeout=math.inf) for ring in rings]

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 
+import psutil
 import pytest
 import ringsum
 from ringsum.lab.site import Site
@@ -26,13 +27,31 @@ def out(tmp_path, monkeypatch):
     return out
 
 
-@fails("only what holds the saved path is spared")
 @pytest.mark.parametrize("merge", [True, False])
 def test_a_save_removes_none_of_the_files_that_it_has_written(job, out, merge):
     _, (group,) = start(job, 1)
     for text in "12":
         group.save(folder_of(model=text), out, merge=merge, remove=[*out.iterdir()])
     assert contents(out) == {"model": "2"}
+
+
+@pytest.mark.parametrize("saved_as", ["real", "alias"])
+@pytest.mark.parametrize("removed_as", ["real", "alias"])
+def test_a_merge_still_removes_what_it_has_not_written(job, out, monkeypatch, saved_as, removed_as):
+    _, groups = start(job)
+    monkeypatch.chdir(out)
+    folder_of(model="1", old="1")(out / "real")
+    (out / "alias").symlink_to("real")
+    (out / "latest").symlink_to("real/model")
+
+    def write(to):
+        folder_of(model="2")(to)
+        folder_of(shard="2")(f"{to}/shards")
+
+    names = [out / removed_as / name for name in ("model", "old", "shards/shard")] + ["latest"]
+    saves = job.each(groups, lambda group: group.save(write, saved_as, merge=True, remove=names))
+    assert contents(out / "real") == {"model": "2", "shards": {"shard": "2"}}
+    assert {saved.removed for saved in saves} == {(str(out / removed_as / "old"), "latest")}
 
 
 def launch_afresh(job, path, **settings):
@@ -82,7 +101,6 @@ def test_a_save_before_the_join_spares_an_unfinished_runs_checkpoint(job, out):
     assert (out / "last").read_bytes() == AS_TORCH_WRITES
 
 
-@fails("the launcher takes the shell's death for its worker's")
 def test_a_script_may_save_if_its_shell_has_the_signal_before_the_launcher(tmp_path):
     """The launcher's comes only with the script's word that it has had its own, 1 s later."""
     saves = "sleep 1; touch heard; sleep 2; touch saved; exit"
@@ -94,3 +112,12 @@ def test_a_script_may_save_if_its_shell_has_the_signal_before_the_launcher(tmp_p
         launcher.terminate()
         launcher.wait(120)
     assert (tmp_path / "saved").exists()
+
+
+def test_a_worker_whose_shell_alone_has_the_signal_is_ended_and_restarted(tmp_path):
+    script = "[ -e first ] && exit; sleep 600 & echo $! > first; kill $$"
+    with launch(tmp_path, script, "-n1", "--restarts=1") as launcher:
+        assert launcher.wait(120) == 0
+    with contextlib.suppress(psutil.NoSuchProcess):
+        left = psutil.Process(int((tmp_path / "first").read_text()))
+        until(lambda: left.status() == psutil.STATUS_ZOMBIE)

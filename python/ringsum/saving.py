@@ -9,7 +9,6 @@ Every branch depends only on what was agreed, so a worker that replays takes the
 """
 
 import logging
-import math
 import os
 import pickle
 import socket
@@ -96,6 +95,13 @@ class _Report(NamedTuple):
     merged: tuple[str, ...] = ()
 
 
+class _Save(NamedTuple):
+    """What a removal must spare."""
+
+    path: str
+    merged: tuple[str, ...]
+
+
 class _Change:
     """What a writer does, in the two stages. A replica's processes all run it, as one."""
 
@@ -106,7 +112,7 @@ class _Change:
         self.kept: str | None = None
         """A whole draft, which must outlive a failure."""
         self.merged: tuple[str, ...] = ()
-        """The paths that a merge will replace."""
+        """The paths that a merge will replace. All have them once its draft is agreed on."""
         self.cause: Exception | None = None
         self.is_repeat = False
         """An earlier attempt was told to go ahead, and may have."""
@@ -240,6 +246,12 @@ class _Write(_Change):
         path = self._path if self._merge else self.on_first(lambda: drafts.led_to(self._path))
         self.open(draft := Draft(path, token, merge=self._merge, inside=inside))
         value = self.on_each(lambda: self._fill(draft))
+        if path != self._path and (to := self.on_first(draft.link_written)):
+            # A link replaces the link at its name. It must not take the place of that one's target.
+            self.on_first(draft.abandon)
+            self.to_fence, path = {}, self._path
+            self.open(draft := Draft(path, token))
+            self.on_first(lambda: draft.new.symlink_to(to))
         follows = self._merge or path != self._path
         self.on_each(lambda: draft.sync(drafts.mark_for(self._path) if follows else None))
         self.on_first(draft.seal)
@@ -270,13 +282,13 @@ class _Write(_Change):
 
 
 class _Removal(_Change):
-    def __init__(self, calls: "Collectives", spared: str | None) -> None:
+    def __init__(self, calls: "Collectives", after: _Save | None) -> None:
         super().__init__(calls, "removal of files")
-        self._spared = spared
+        self._after = after
 
     def prepare(self, token: str, remove: Sequence[str]) -> Any:
         def choose() -> list[tuple[str, bool]]:
-            free = [p for p in remove if not (self._spared and drafts.holds(p, self._spared))]
+            free = drafts.beside_save(remove, *self._after) if self._after else remove
             inner = {p for p in free if not {*map(str, Path(p).parents)}.isdisjoint(free)}
             return [(p, p not in inner and Path(p).parent.is_dir()) for p in free]
 
@@ -326,13 +338,15 @@ def save(
         if ring is not None:
             ring._begin_draft()
         try:
-            saved = _agree(_Write(calls, write, path, merge, turn), path, names, is_doubtful)
+            change = _Write(calls, write, path, merge, turn)
+            saved = _agree(change, path, names, is_doubtful)
         finally:
             if ring is not None:
                 ring._end_draft(is_whole=False)
         on_saved(saved)
+        after = _Save(path, change.merged)
         try:
-            return replace(saved, removed=saved.removed and _remove(calls, saved.removed, path))
+            return replace(saved, removed=saved.removed and _remove(calls, saved.removed, after))
         except SaveFailed as error:
             logger.warning("%s. %s is saved all the same", error, path)
             return replace(saved, removed=())
@@ -344,15 +358,15 @@ def withdraw(calls: "Collectives", path: str, names: tuple[str, ...]) -> None:
     change.is_withdrawn = True
     with suppress(SaveFailed):
         if removed := _agree(change, path, names, False).removed:
-            _remove(calls, removed, path)
+            _remove(calls, removed, _Save(path, change.merged))
 
 
 def remove(calls: "Collectives", paths: Iterable[PathLike]) -> tuple[str, ...]:
     return _remove(calls, _names(paths), None)
 
 
-def _remove(calls: "Collectives", names: tuple[str, ...], spared: str | None) -> tuple[str, ...]:
-    return _agree(_Removal(calls, spared), "", names, False).value or ()
+def _remove(calls: "Collectives", names: tuple[str, ...], after: _Save | None) -> tuple[str, ...]:
+    return _agree(_Removal(calls, after), "", names, False).value or ()
 
 
 def _names(paths: Iterable[PathLike]) -> tuple[str, ...]:
@@ -418,7 +432,7 @@ class _Attempt:
                 change.give_up(earlier)
             if prepared is not None and self._has_succeeded(prepared):
                 change.calls._set_up.note_saves(prepared.merged)
-                change.is_repeat = True
+                change.is_repeat, change.merged = True, prepared.merged
                 renamed = self._stage("rename", lambda: change.commit(earlier))
                 if renamed is not None and self._has_succeeded(renamed):
                     replaced.hear_of(renamed.value)
@@ -460,7 +474,7 @@ class _Attempt:
         poll, waited = min(_POLL_SECONDS, timeout), 0
         answer = calls._call(data, kind, False, timeout, timeout)
         while self.writer in answer.that_are("late", "behind"):
-            if waited >= math.ceil(timeout / poll):
+            if waited * poll >= timeout:
                 raise CollectiveTimeout(
                     f"{calls.name}: {self.writer} has not finished the {change.what} within "
                     f"{timeout:g} s, though alive. Look at its disk, on {self.offer.host}, or give "

@@ -1,6 +1,6 @@
 # A save overwrote the checkpoint that its name led to
 
-**Fixed** for what `save` has written. **Given up** for a file with no mark. **Given up** too for a link to another run's link in two cases, and for a launch's own link to a volume in two, all told below. **Open** for `accelerator.save()`, `save_model()` and `save_pretrained`, which follow every link. Found by a tester of [the fix that caused it](a-save-replaces-a-link-to-a-volume.md).
+**Fixed** for what `save` has written. **Given up** for a file with no mark. **Given up** too for a link to another run's link in two cases, and for a launch's own link to a volume in two, all told below. Found by a tester of [the fix that caused it](a-save-replaces-a-link-to-a-volume.md).
 
 **How it showed.** A save to `out/best.pt -> ../steps/9.pt` overwrote step 9, which had been confirmed. A merge did so through any link.
 
@@ -17,7 +17,7 @@ says only whether a link was followed. There it also raises if the save was move
 
 **Given up.** A file with no mark is overwritten, as by `torch.save`. It looks just like the old model on a volume, which the user wants replaced
 (`test_a_save_spares_a_file_of_the_scripts_own_that_its_name_leads_to`). It was tried to follow no link to a file without a mark. That test passed, but a save to `out/model -> volume/model` then replaced the link in silence, and left the old model on the volume.
-The two scripts make the same call, at the same link to the same bytes. `accelerator.save()`, `save_model()` and `save_pretrained` follow every link, as they do under DDP. No fix was tried for those.
+The two scripts make the same call, at the same link to the same bytes.
 
 **Attacked.** Links to files and folders, on the same file system and another, were followed through resumes, plainly and under Accelerate. **The fix has a new fault.** A file that is saved below a linked folder is marked
 with the launch's own path. A later launch in another folder, with the same link, takes the whole folder for another's. On the same file system it replaces the link in silence, and the store keeps the old model. On another it raises.
@@ -62,3 +62,7 @@ Test: `test_a_merge_through_a_copy_of_another_runs_link_spares_its_saves`. A sav
   the same. The second one's save then replaced its link, and was lost with its folder. It was undone. `test_a_link_to_the_link_of_a_renamed_run_is_not_followed_to_its_saves` is expected to fail.
 
 Another tester read the change for a merge through a copy of another run's link, and reran its four cases. The first run's save was kept in all. No new case was run.
+
+**`accelerator.save()`, `save_model()` and `save_pretrained` followed every link**, as they do under DDP. That is fixed, by the same test of the mark. The first replaces a link to a save of another name, or raises if that is
+on another file system. The other two write into a folder, and so raise as a merge does. A draft that is refused is kept, and the error names it. Test: `test_a_lone_save_spares_a_checkpoint_that_its_name_leads_to`.
+By reasoning, they now have the costs and gaps above. What `save_model()` and `save_pretrained` themselves write has no mark, and is still overwritten through a link.

@@ -97,7 +97,7 @@ class Draft:
 
     def check_nothing_is_lost(self) -> None:
         """A folder may hold more than an earlier save, such as all the run's checkpoints."""
-        self._check_link()
+        self.check_link()
         for source, target in self._moves():
             is_swap = is_folder(source) and target.is_dir()
             lost = _lacking(source, target) if is_swap else ()
@@ -108,18 +108,15 @@ class Draft:
                     "merge=True"
                 )
 
-    def _check_link(self) -> None:
+    def check_link(self) -> None:
         """A merge writes through it. Another save replaces it, and so stays on this disk."""
         if not _is_scripts_link(self.path):
             return
         real = Path(os.path.realpath(self.path))
         place = real if real.is_dir() else real.parent  # In an overlay a file has another device.
         is_far = place.exists() and place.stat().st_dev != self.path.parent.stat().st_dev
-        if (self._merge or is_far) and any(_is_anothers(to, self.path) for to in self.targets()):
-            raise FileExistsError(
-                f"{self.path} is a link to {real}, which holds a save of another "
-                "name. Remove the link to keep that, or save under that path to replace it"
-            )
+        if self._merge or is_far:
+            check_no_other_save(self.path, self.targets())
 
     def fence(self, tokens: Iterable[str]) -> list[Path]:
         """Takes those attempts' folders away from their writers, and returns where they are now."""
@@ -241,6 +238,19 @@ def led_to(path: str) -> str:
     is_device = os.path.exists(real) and not (real.is_file() or real.is_dir())
     is_followed = is_elsewhere and os.path.islink(path) and not is_device
     return str(real) if is_followed and not _is_anothers(real, Path(path)) else path
+
+
+def check_no_other_save(link: Path, targets: Iterable[Path]) -> None:
+    """Before a save at `link` replaces `targets`."""
+    if leads_to_another_save(link, targets):
+        raise FileExistsError(
+            f"{link} is a link to {os.path.realpath(link)}, which holds a save of another "
+            "name. Remove the link to keep that, or save under that path to replace it"
+        )
+
+
+def leads_to_another_save(link: Path, targets: Iterable[Path]) -> bool:
+    return _is_scripts_link(link) and any(_is_anothers(each, link) for each in targets)
 
 
 def mark_for(name: str) -> str:

@@ -762,6 +762,35 @@ def accelerate_saves_in_three_ways_through_a_link():
     assert torch.load("volume/extra") == 2
 
 
+def accelerate_saves_at_a_link_to_a_checkpoint(saver):
+    """As when a run resumes from another's checkpoint, by a link in its own folder."""
+
+    def work():
+        accelerator, model, steps = accelerated()
+        next(steps), accelerator.save_state("first"), next(steps)
+        Path("second").mkdir()
+        if saver == "save":
+            Path(link := "second/model.safetensors").symlink_to("../first/model.safetensors")
+            for _ in range(2):
+                accelerator.save(model.module.state_dict(), link, True)
+            assert steps_in("second") == 2
+            return
+        Path(link := "second/final").symlink_to("../first")
+        save = {
+            "save_model": lambda: accelerator.save_model(model, link),
+            "save_pretrained": lambda: model.module.save_pretrained(link),
+        }[saver]
+        with pytest.raises(ringsum.Error, match="a save of another name") as refusal:
+            save()
+        assert steps_in(str(refusal.value).split()[-1]) == 2
+        Path(link).unlink()
+        save()
+        assert steps_in(link) == 2
+
+    run(work, 1)
+    assert_is_whole("first", 1)
+
+
 def accelerate_saves_one_name_in_two_threads():
     class Slow:
         def __reduce__(self):

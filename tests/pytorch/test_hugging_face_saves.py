@@ -131,6 +131,11 @@ def test_a_link_is_followed_to_what_any_call_has_saved_through_it(run):
     run("accelerate_saves_in_three_ways_through_a_link")
 
 
+@pytest.mark.parametrize("saver", ["save", "save_model", "save_pretrained"])
+def test_a_lone_save_spares_a_checkpoint_that_its_name_leads_to(run, saver):
+    run("accelerate_saves_at_a_link_to_a_checkpoint", saver)
+
+
 def test_a_run_takes_no_draft_from_a_thread_of_its_own(run):
     run("accelerate_saves_one_name_in_two_threads")
 

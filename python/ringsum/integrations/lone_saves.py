@@ -27,7 +27,7 @@ from typing import Any, NamedTuple
 import torch
 from torch.optim import Optimizer
 
-from ringsum import own_saves, replaced
+from ringsum import drafts, own_saves, replaced
 from ringsum.drafts import Draft, _sync, check_room, delete, mark_for, new_token, save_alone
 from ringsum.errors import CallMismatch, CollectiveTimeout, Error, SaveFailed, Unfinished
 from ringsum.integrations.folders import alone, link_or_copy
@@ -43,6 +43,7 @@ _LOST = (
     "That folder may hold an earlier model, or none"
 )
 _TAKEN = "the draft of {} has gone. If another run saves there in this one's place, end this one"
+_KEPT = "{}. The new save is whole, at {}"
 _DRAFT = re.compile(r"\.ringsum-(\w+)-\d+-[\d_]+-\w+\.draft")
 _SHARD = re.compile(r"-\d{5}-of-\d{5}(?=\.(safetensors|bin)$)")
 _own_runs: set[str] = set()
@@ -313,7 +314,7 @@ def write_into(
     attempt = folder / f"{_mark(turn)}-{secrets.token_hex(4)}.draft"
     draft = attempt / (folder.resolve().name or "model")
     _fence(folder, turn)
-    has_begun = False
+    has_begun = is_kept = False
     try:
         draft.mkdir(parents=True)
         has_begun = True
@@ -331,6 +332,11 @@ def write_into(
         for each in draft.rglob("*"):
             if not each.is_symlink():
                 _sync(each)
+        try:
+            drafts.check_no_other_save(folder, [folder / each.name for each in entries])
+        except FileExistsError as error:
+            is_kept = True
+            raise Error(_KEPT.format(error, draft)) from None
         for each in stale:
             with suppress(FileNotFoundError):
                 each.rename(attempt / f".{each.name}")
@@ -362,12 +368,14 @@ def write_into(
             raise _DraftTaken(_TAKEN.format(folder)) from error
         raise
     finally:
-        shutil.rmtree(attempt, ignore_errors=True)
+        if not is_kept:
+            shutil.rmtree(attempt, ignore_errors=True)
 
 
 def save_file(job: Job, write: Callable[[str], object], name: str) -> None:
     """By one worker, with other runs fenced as in `write_into`. A draft's name tells its run."""
-    calls, path = job.collectives, Path(os.path.realpath(name))
+    calls, follows = job.collectives, not drafts.leads_to_another_save(Path(name), [Path(name)])
+    path = Path(os.path.realpath(name) if follows else name)
     run = f"lone{own_saves._run_of(calls)}x"
     draft = Draft(str(path), run + new_token())
     try:
@@ -382,11 +390,15 @@ def save_file(job: Job, write: Callable[[str], object], name: str) -> None:
             raise Error(f"{calls.name} may not save {name}: {why}")
         is_nameless = own_saves._is_hidden(name)  # As in `save_model()`.
         is_nameless |= not calls._set_up.has_ended  # A restart's set-up may make it anew.
-        draft.sync("" if is_nameless else mark_for(name))
+        draft.sync("" if is_nameless else mark_for(name) if follows else None)
         draft.seal()
     except BaseException:
         delete([draft.folder])
         raise
+    try:
+        draft.check_link()
+    except FileExistsError as error:
+        raise Error(_KEPT.format(error, draft.whole)) from None
     fenced = draft.fence(stale if job.is_open else ())
     replaced.note_left(path, draft.whole)
     try:

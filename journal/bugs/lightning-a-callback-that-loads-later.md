@@ -1,6 +1,6 @@
 # A Lightning callback that applies its state in `on_train_start` stays stale after a copy
 
-**Fixed** for the checkpoint, and **given up** for the worker's own state. The fix has a false alarm that is **open**. The tester of the clients found it.
+**Fixed** for the checkpoint, and **given up** for the worker's own state. The fix's false alarm is **fixed** where workers keep the same state, and **given up** where they do not. The tester of the clients found it.
 
 **How it showed.** Rank 0 was paused for longer than history lasts. Its callback stored the copy's average, and never applied it. The final checkpoint had 31.27 for 37.24, at exit 0.
 
@@ -22,5 +22,9 @@ that a hook adds only on rank 0, at exit 0, and after `fit` two workers are `is_
 The false alarm for tensors in a `deque` or `defaultdict` is fixed: both sides are now compared in the form that is sent, which in the tester's trial mended the conjugate view too. Test: `test_rank_0_still_writes_if_its_callback_keeps_tensors_in_a_deque`.
 Another tester read that change, ran nothing against it, and found nothing.
 
-**Open**, for a callback that applies its state at its next use: `test_rank_0_still_writes_if_its_callback_applies_a_copy_at_its_next_use` is expected to fail. Its state and the checkpoint's are right, but another worker writes.
-The fix stays, since a stale average in the checkpoint was worse: that was a wrong number with no sign, and here the worker warns. No fix was tried for this case.
+The false alarm for a callback that applies its state at its next use is fixed. Just after the load it looks like a stale one, but at a checkpoint it no longer does. So there all gather which callbacks are in doubt, and if any is,
+checksums of its tensors and of the rest of its state. A worker whose state equals that of one which is not in doubt writes as usual. It still warns. Test: `test_rank_0_still_writes_if_its_callback_applies_a_copy_at_its_next_use`.
+That costs one more gather at each checkpoint, and a second with those checksums once a callback is in doubt.
+
+**Given up** if such a callback also keeps a value that differs between workers, since nothing then vouches for it: `test_so_it_does_if_that_callback_also_keeps_a_value_of_its_workers_own` is expected to fail. By reasoning, so it is
+at a checkpoint that comes before that next use, where the state is indeed stale. The first fix stays, since a stale average in the checkpoint was worse: that was a wrong number with no sign, and here the worker warns.

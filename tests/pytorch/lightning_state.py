@@ -1,5 +1,6 @@
 """What a Lightning script's callbacks and hooks keep for its checkpoints, when a worker is lost."""
 
+import os
 from collections import deque
 from functools import partial
 
@@ -87,14 +88,15 @@ def an_export_and_a_restart():
     assert run(work, 2, restarts=True, min_workers=2) == [0, 0]
 
 
-def a_total_that_loads(when, has_deque=False):
+def a_total_that_loads(when, has_deque=False, has_own_value=False):
     """Rank 0 is paused, and takes a copy."""
 
     class Deferring(Total):
         loaded = None
 
         def state_dict(self):
-            return super().state_dict() | ({"last": deque([self.total])} if has_deque else {})
+            state = super().state_dict() | ({"own": os.getpid()} if has_own_value else {})
+            return state | ({"last": deque([self.total])} if has_deque else {})
 
         def load_state_dict(self, state):
             self.loaded = state["total"].clone()

@@ -32,12 +32,17 @@ def test_a_restart_does_not_run_the_export_in_a_save_hook(tmp_path):
         raise Spoilt
 
 
-@pytest.mark.xfail(strict=True, raises=Spoilt, reason="after the load it looks like a stale one")
 def test_rank_0_still_writes_if_its_callback_applies_a_copy_at_its_next_use(tmp_path):
     """If another does, the checkpoint lacks whatever a hook adds only on rank 0."""
     notes = job(tmp_path, "a_total_that_loads", "at its next use")
     assert notes("missing") == notes("own") == [0, 0, 0]
     if any(notes("writer")):
+        raise Spoilt
+
+
+@pytest.mark.xfail(strict=True, raises=Spoilt, reason="no other worker's state can vouch for it")
+def test_so_it_does_if_that_callback_also_keeps_a_value_of_its_workers_own(tmp_path):
+    if any(job(tmp_path, "a_total_that_loads", "at its next use", "", "its own")("writer")):
         raise Spoilt
 
 

@@ -107,7 +107,9 @@ class Following:
         elif self._job.writes():
             self.checkpoint_io.remove_checkpoint(filepath)
 
-    def _save(self, write: Callable[[str], None], filepath: Any, is_doubtful: bool = False) -> bool:
+    def _save(
+        self, write: Callable[[str], None], filepath: Any, is_stale: Callable[[], bool]
+    ) -> bool:
         """One worker calls `write`. Unless this returns False, all have confirmed its file."""
         if (target := self._job.agree_on_path(filepath)) is None:
             return False
@@ -125,7 +127,7 @@ class Following:
                     "it is given, where that would be lost. Have it write one file or one folder"
                 )
 
-        is_doubtful |= target != str(filepath)
+        is_doubtful = is_stale() or target != str(filepath)
         if (path := _local(target)) is None:
             saved = _upload(self._job.collectives, fill, target, is_doubtful)
         else:
@@ -192,7 +194,7 @@ class RingsumStrategy(Following, fabric.strategies.DDPStrategy):
         usual = super().save_checkpoint
         # The script's own counters are in `state`, and no copy of the model brings those.
         ring = self._job.collectives._set_up.ring
-        self._save(write, path, bool(ring and ring._core.collective_place()[1]))
+        self._save(write, path, lambda: bool(ring and ring._core.collective_place()[1]))
 
     def load_checkpoint(self, path: Any, state: Any = None, *args: Any, **kwargs: Any) -> Any:
         remainder = super().load_checkpoint(path, state, *args, **kwargs)

@@ -8,6 +8,7 @@ import re
 import signal
 import sys
 import time
+import zlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext
 from dataclasses import fields
@@ -269,9 +270,24 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             usual(checkpoint, path, storage_options)
 
         usual = super().save_checkpoint
-        is_doubtful = self._job.model is not None and bool(self._callbacks.stale)
-        if self._save(write, filepath, is_doubtful):
+        if self._save(write, filepath, self._has_a_stale_callback):
             self._job.declare_at_end()
+
+    def _has_a_stale_callback(self) -> bool:
+        """All call it. One that did not show a copy's state may have applied it since. It has, if
+        its state is now the same as on a worker that is not in doubt."""
+        job = self._job
+        own = set() if job.model is None else self._callbacks.stale
+        with job.over_present():
+            doubts = job.collectives.gather_objects(sorted(own), what="callbacks in doubt")
+            if not (keys := {key for each in doubts.values() for key in each}):
+                return bool(own)
+            digests = {} if job.model is None else self._callbacks.digests(keys)
+            sure = {key: each for key, each in digests.items() if key not in own}
+            parts = job.collectives.gather_objects(sure, what="checksums of callbacks").values()
+        return not all(
+            any(key in it and it[key] == digests.get(key) for it in parts) for key in own
+        )
 
     def load_optimizer_state_dict(self, checkpoint: Mapping[str, Any]) -> None:
         super().load_optimizer_state_dict(checkpoint)
@@ -581,6 +597,16 @@ class _Callbacks:
             each._average_model.load_state_dict(average)
             each._latest_update_epoch = epoch
 
+    def digests(self, keys: set[str]) -> dict[str, tuple[list[int], int]]:
+        """Of those callbacks' tensors, and of the rest of their states."""
+        found = {}
+        for each in self._callbacks:
+            if each.state_key in keys:
+                state = sendable(each.state_dict())
+                rest = [x for x in private.leaves(state) if not torch.is_tensor(x)]
+                found[each.state_key] = _checksums(state), zlib.crc32(repr(rest).encode())
+        return found
+
     def _note_stale(self, states: Mapping[str, Any]) -> None:
         """No error, since a callback may rightly apply its state when it next needs it."""
         for each in self._callbacks:
@@ -591,8 +617,8 @@ class _Callbacks:
                 self.stale.add(key)
                 logger.warning(
                     "%s: %s was given the job's state, and its state_dict() has another, so this "
-                    "worker leaves checkpoints to the others. Have load_state_dict() apply it at "
-                    "once: on_train_start does not run again",
+                    "worker leaves checkpoints to the others while it differs from theirs. Have "
+                    "load_state_dict() apply it at once: on_train_start does not run again",
                     *(self._trainer.strategy._job.collectives.name, key),
                 )
 

@@ -274,6 +274,20 @@ def test_a_warned_script_may_save_though_another_python_program_runs_it(tmp_path
     assert (tmp_path / "saved").exists()
 
 
+def test_a_warned_script_may_save_though_that_shell_is_behind_another(tmp_path):
+    (tmp_path / "inner.sh").write_text('trap : EXIT; sleep 130 & "$@"')
+    warned(tmp_path, "bash inner.sh")
+    assert (tmp_path / "saved").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells how the inner died")
+def test_so_it_may_if_the_outer_shell_drops_the_exit_code(tmp_path):
+    (tmp_path / "inner.sh").write_text('trap : EXIT; "$@"')
+    (tmp_path / "outer.sh").write_text('bash inner.sh "$@"; exit 0')
+    warned(tmp_path, "bash outer.sh", "time.sleep = lambda s, usual=time.sleep: usual(s * 20)")
+    assert (tmp_path / "saved").exists()
+
+
 def test_a_helper_that_was_not_warned_does_not_hold_the_launcher(tmp_path):
     warned(tmp_path, "trap : EXIT; sleep 130 &")
     assert (tmp_path / "saved").exists()

@@ -27,7 +27,10 @@ That is fixed. The wait is now only for the processes that were warned, and are 
 That is fixed: a process counts as a fork only if its parent was warned too (`test_a_warned_script_may_save_though_another_python_program_runs_it`). No attack on that change is recorded.
 
 **Open.** The shell still dies, and the worker ends with 138 (`test_a_warning_does_not_kill_a_shell_that_has_an_exit_trap`, expected to fail). A shell with `trap ... USR1` as well catches the same signals, and must be sent it.
-No fix was tried for such a shell behind another, whose script is still killed.
+
+**Such a shell behind another** had its script killed, since the first process had not itself died of the signal. That is fixed: the same wait follows if a bash behind it was warned, and it exits with 128 plus that signal's number
+(`test_a_warned_script_may_save_though_that_shell_is_behind_another`). By reasoning, a helper that catches the signal and never ends then holds the worker, as it does with one shell.
+**Given up** if the outer shell exits with another code (`test_so_it_may_if_the_outer_shell_drops_the_exit_code`, expected to fail). By reasoning, that looks like a script which has ended and left a helper, and a wait there would hang healthy jobs.
 
 **Given up: forked children** (`test_a_forked_child_does_not_run_the_scripts_handler_of_a_warning`). The attempt passed over processes that have forked and made no `exec`, and that test passed.
 But a script that trains in a forked child, and sets its handler there, then heard nothing, and would make no last save. It was undone.

@@ -42,6 +42,8 @@ class Child:
         """It lasts until its whole group has ended. A shell may die while its script saves."""
         self.warnings: set[int] = set()
         """The signals that `warn` has sent to the process itself."""
+        self.inner_warnings: set[int] = set()
+        """Those that it has sent to a bash behind that process."""
         self.warned: set[int] = set()
         """The other programs that it has warned, without their forks."""
 
@@ -73,18 +75,32 @@ class Child:
         for pid, parent in parents.items():
             if pid == self.popen.pid:
                 self.warnings.add(number)
-            elif not (parent in parents and _is_a_fork(pid, parent)):
+                continue
+            if _is_bash(pid):
+                self.inner_warnings.add(number)
+            if not (parent in parents and _is_a_fork(pid, parent)):
                 self.warned.add(pid)
         for pid in parents:
             with suppress(OSError):
                 os.kill(pid, number)
 
     def has_died_of_a_warning(self) -> bool:
-        """As bash does if it has an EXIT trap, for which it catches every fatal signal."""
-        if not self.warnings:
+        """As bash does if it has an EXIT trap, for which it catches every fatal signal.
+
+        A shell in front of that one tells of it by its exit code.
+        """
+        if not (self.warnings or self.inner_warnings):
             return False
         end = os.waitid(os.P_PID, self.popen.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        if end is not None and end.si_code == os.CLD_EXITED:
+            return end.si_status - 128 in self.inner_warnings
         return end is not None and end.si_code == os.CLD_KILLED and end.si_status in self.warnings
+
+
+def _is_bash(pid: int) -> bool:
+    with suppress(OSError):
+        return os.path.basename(os.readlink(f"/proc/{pid}/exe")) == "bash"
+    return False
 
 
 def _is_a_fork(pid: int, parent: int) -> bool:

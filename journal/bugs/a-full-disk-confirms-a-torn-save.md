@@ -16,5 +16,6 @@ save is now refused too. With each file 128 KiB longer and the disk to match, bo
 
 **Attacked.** A file and a folder were saved with each amount of room from 60 pages to none. None was torn, where 21 were before. **One gap.** If room comes free before the probe, as when the function deletes a scratch file of 132 KiB, a torn file is still confirmed.
 
-**Given up** for that gap, by reasoning. No fix was tried. The error went to the function's own close and nowhere else. What is left is a file that the function could as well have meant to write, on a disk with room.
+**Given up** for that gap. The attempt cleared the thread's `errno` before the function, and failed the save if it was `ENOSPC` afterwards. That passed the test. But a torn file was confirmed again as soon as the function
+ended with a `print`, or an `os.path.exists` of a missing name, since both overwrite `errno`. It cured only the test's script, and was undone. The error went to the function's own close and nowhere else. What is left is a file that the function could as well have meant to write, on a disk with room.
 The test's `freed` case is expected to fail.

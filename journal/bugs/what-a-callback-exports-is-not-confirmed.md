@@ -37,5 +37,7 @@ These held: `save_model()` in `on_save`, guarded or not, with and without a dyin
 An `on_save` that calls `evaluate()` cannot be repeated. So if its writer dies there the job exits 70 at its end, unless that checkpoint is rotated away, even if the callback writes nothing.
 A write by another library has `test_a_stalled_writers_export_by_another_library_spoils_no_later_model`, which is expected to fail.
 
-**Given up** for that, as for [any write of the script's own](a-stalled-writer-spoils-a-newer-checkpoint.md): the writer makes no call to ringsum, and may stall inside native code. No fix was tried for `push_to_hub=True`, or for
+**Given up** for that, as for [any write of the script's own](a-stalled-writer-spoils-a-newer-checkpoint.md): the writer makes no call to ringsum, and may stall inside native code.
+The attempt sent safetensors' own `serialize_file` through the fence of `save_pretrained`. That passed the test. But the fence orders all the writes to a folder, so a slow worker's file of its own, `features/1-1.safetensors`,
+was dropped with only a warning once another worker had written a later step's there. That job is right today, so it was undone. No fix was tried for `push_to_hub=True`, or for
 the `save_pretrained` of PEFT and diffusers, each of which could be wrapped by name.

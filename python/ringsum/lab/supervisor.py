@@ -45,6 +45,8 @@ class Child:
         """It lasts until its whole group has ended. A shell may die while its script saves."""
         self.warnings: set[int] = set()
         """The signals that `warn` has sent to the process itself."""
+        self.inner_warnings: set[int] = set()
+        """Those that it has sent to a bash behind that process."""
         self.warned: set[int] = set()
         """The other programs that it has warned, without their forks."""
         self.died_at: float | None = None
@@ -78,31 +80,46 @@ class Child:
         for pid, parent in parents.items():
             if pid == self.popen.pid:
                 self.warnings.add(number)
-            elif not (parent in parents and _is_a_fork(pid, parent)):
+                continue
+            if _is_bash(pid):
+                self.inner_warnings.add(number)
+            if not (parent in parents and _is_a_fork(pid, parent)):
                 self.warned.add(pid)
         for pid in parents:
             with suppress(OSError):
                 os.kill(pid, number)
 
     def has_died_of_a_warning(self) -> bool:
-        """As bash does if it has an EXIT trap, for which it catches every fatal signal."""
-        return self._fatal_signal() in self.warnings
+        """As bash does if it has an EXIT trap, for which it catches every fatal signal.
+
+        A shell in front of that one tells of it by its exit code.
+        """
+        if (code := self._status(os.CLD_EXITED)) is not None:
+            return code - 128 in self.inner_warnings
+        return self._status(os.CLD_KILLED) in self.warnings
 
     def may_yet_be_asked_to_stop(self) -> bool:
         """Whether it has just died of a SIGTERM, and left processes that may be saving."""
         self.died_at = self.died_at or time.monotonic()
         is_recent = time.monotonic() < self.died_at + _SIGNAL_SPREAD_SECONDS
-        if self.may_linger or not is_recent or self._fatal_signal() != signal.SIGTERM:
+        if self.may_linger or not is_recent or self._status(os.CLD_KILLED) != signal.SIGTERM:
             return False
         if (watch := _watch_a_member(self.popen.pid, None)) is not None:
             os.close(watch)
         return watch is not None
 
-    def _fatal_signal(self) -> int | None:
+    def _status(self, how: int) -> int | None:
+        """Its exit code or its fatal signal, if it has ended in that way."""
         end = None
         with suppress(ChildProcessError):
             end = os.waitid(os.P_PID, self.popen.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-        return end.si_status if end is not None and end.si_code == os.CLD_KILLED else None
+        return end.si_status if end is not None and end.si_code == how else None
+
+
+def _is_bash(pid: int) -> bool:
+    with suppress(OSError):
+        return os.path.basename(os.readlink(f"/proc/{pid}/exe")) == "bash"
+    return False
 
 
 def _is_a_fork(pid: int, parent: int) -> bool:

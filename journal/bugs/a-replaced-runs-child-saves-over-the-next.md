@@ -1,6 +1,6 @@
 # A replaced run's forked child saved over the next run's file
 
-**Fixed.** **Given up** for a child that also cannot reach the store. So it is for the child of a run that ends by `sys.exit(1)`.
+**Fixed.** **Given up** for a child that also cannot reach the store.
 
 **How it showed.** In a test, left by the developer of [a child's save](save-model-raises-in-a-forked-child.md). The child of a run that had been replaced called `accelerator.save()` or `save_model()`, and replaced the next run's file.
 
@@ -17,7 +17,7 @@ But what a child has written dies with it, so the next child takes that file for
 
 **Attacked.** 160 children saved in turn while a job trained, and none failed. With the store paused a save took 4 to 8 s, and with it dead no longer than usual. The child of a killed run left the next run's file alone.
 
-**Given up: the child of a run that ends by `sys.exit(1)`**, which that tester found. The close at exit cannot see the code, takes the run for finished, and sets the byte, so the child still replaces that file.
-The attempt set the byte only at a close before the process had begun to exit. That spared the file. But the child of a run that had exited 0 then lost its save once the next had begun, which failed both `finished` cases of
+**The child of a run that ends by `sys.exit(1)`** is fixed too. That tester found it. The close at exit cannot see the code, takes the run for finished, and sets the byte, so the child replaced that file.
+A first attempt set the byte only at a close before the process had begun to exit. That spared the file. But the child of a run that had exited 0 then lost its save once the next had begun, which failed both `finished` cases of
 `test_a_child_that_outlives_its_run_saves_only_if_that_has_finished`. So it was undone. The two runs differ only in their exit code, which Python's exit handlers cannot see.
-The native handler can, and could clear the byte. That was not tried. `test_a_child_of_a_run_that_exits_1_spoils_no_file_of_the_next` is expected to fail.
+The native handler can, and now sets a second byte that children share. It takes glibc, as the store's note of that exit does. Test: `test_a_child_of_a_run_that_exits_1_spoils_no_file_of_the_next`.

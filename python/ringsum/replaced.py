@@ -82,7 +82,8 @@ def _ask(ring: Any) -> bool | None:
     with suppress(OSError, ValueError):
         run = _core.Observer(*ring._store).stored_run()
         # Its parent may since have closed this run, and rightly gone on to the next.
-        return run not in (None, ring._run) and not ring._has_finished[0]
+        has_finished = ring._has_finished[0] and not ring._exit.has_failed()
+        return run not in (None, ring._run) and not has_finished
     return None
 
 

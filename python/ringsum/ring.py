@@ -120,6 +120,7 @@ class Ring:
         self._is_closed = False
         self._has_finished = mmap.mmap(-1, 1)
         """It was closed with no error. Forked children share this byte."""
+        self._exit = _core.Exit()
         self._store = settings.coordinator, settings.job, settings.secret
         self._wasted_gradients = self._tries = 0
         self._pending: object | None = None

@@ -196,7 +196,6 @@ def test_a_child_that_outlives_its_run_saves_only_if_that_has_finished(run, call
     run("a_child_saves_once_the_next_run_has", call, parent)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="close() sees no exit code")
 def test_a_child_of_a_run_that_exits_1_spoils_no_file_of_the_next(run, tmp_path):
     run("a_child_saves_once_the_next_run_has", "save", "failed")
     if (tmp_path / "out/model.safetensors").read_bytes() != b"100":

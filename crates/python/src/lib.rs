@@ -34,6 +34,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<caller::Cancel>()?;
     module.add_class::<config::Log>()?;
     module.add_class::<coordinator::Coordinator>()?;
+    module.add_class::<exit::Exit>()?;
     module.add_class::<observer::Observer>()?;
     module.add_class::<ring::RawError>()?;
     module.add_class::<outputs::Outputs>()?;

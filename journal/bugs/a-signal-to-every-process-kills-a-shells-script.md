@@ -3,10 +3,11 @@
 **Fixed.** Found by a tester of the operator's tools.
 
 **How it shows.** `ringsum run -n 4 -- bash train.sh` and all its processes were sent SIGTERM, the launcher first. Scripts were killed in 3 runs of 3. In two, one worker was left, which made no last save and waited out the grace,
-since the coordinator had died of the signal too. All save if the launcher alone is signalled, or the shell has `exec`.
+since the coordinator had died of the signal too. All save if the launcher alone is signalled, or the shell has `exec`. SIGUSR1 to every process lost the save too.
 
 **Cause.** A shell dies of the signal before the launcher's handler has set its `may_linger`, so `Supervisor._reap` kills its group.
 
 **Fix.** If a worker's first process has died of SIGTERM and others of its group live, the launcher has 5 s to hear of a signal too before they are killed. So a worker whose shell alone is sent SIGTERM ends up to 5 s later.
+So it is with SIGUSR1 and SIGUSR2, after which the launcher waits for the programs that handle them. That worker then counts as failed, since its shell has died.
 
-**Test.** `test_a_script_may_save_if_its_shell_has_the_signal_before_the_launcher`, and `test_a_worker_whose_shell_alone_has_the_signal_is_ended_and_restarted` for the bound.
+**Test.** `test_a_script_may_save_if_its_shell_has_the_signal_before_the_launcher`, `test_so_it_may_if_every_process_is_warned`, and `test_a_worker_whose_shell_alone_has_the_signal_is_ended_and_restarted` for the bound.

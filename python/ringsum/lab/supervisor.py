@@ -44,7 +44,7 @@ class Child:
         self.may_linger = False
         """It lasts until its whole group has ended. A shell may die while its script saves."""
         self.warnings: set[int] = set()
-        """The signals that `warn` has sent to the process itself."""
+        """The signals that `warn` has passed on. The process itself may have had them too."""
         self.inner_warnings: set[int] = set()
         """Those that it has sent to a bash behind that process."""
         self.warned: set[int] = set()
@@ -79,12 +79,12 @@ class Child:
         # All is noted first, since the first process may die of it, and is then reaped at once.
         for pid, parent in parents.items():
             if pid == self.popen.pid:
-                self.warnings.add(number)
                 continue
             if _is_bash(pid):
                 self.inner_warnings.add(number)
             if not (parent in parents and _is_a_fork(pid, parent)):
                 self.warned.add(pid)
+        self.warnings.add(number)
         for pid in parents:
             with suppress(OSError):
                 os.kill(pid, number)
@@ -99,10 +99,11 @@ class Child:
         return self._status(os.CLD_KILLED) in self.warnings
 
     def may_yet_be_asked_to_stop(self) -> bool:
-        """Whether it has just died of a SIGTERM, and left processes that may be saving."""
+        """Whether it has just died of a scheduler's signal, and left others that may be saving."""
         self.died_at = self.died_at or time.monotonic()
         is_recent = time.monotonic() < self.died_at + _SIGNAL_SPREAD_SECONDS
-        if self.may_linger or not is_recent or self._status(os.CLD_KILLED) != signal.SIGTERM:
+        unheard = {signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2} - self.warnings
+        if self.may_linger or not is_recent or self._status(os.CLD_KILLED) not in unheard:
             return False
         if (watch := _watch_a_member(self.popen.pid, None)) is not None:
             os.close(watch)

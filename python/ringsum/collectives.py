@@ -419,7 +419,7 @@ class Collectives:
 
         Args:
             write: Makes a file or a folder at the path that it is given, with no collective. If it
-                returns a Future, that is waited for.
+                returns a Future, or a list of them, that is waited for. A thread is refused.
             remove: What this save makes needless. It goes only once the save is confirmed.
             merge: `write` gets an empty folder, whose entries replace their namesakes in `path`.
             is_result: As `declare_result`, once the save is confirmed.

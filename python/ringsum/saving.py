@@ -21,6 +21,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from ringsum import drafts, replaced
+from ringsum.awaiting import awaited
 from ringsum.drafts import Draft
 from ringsum.errors import CollectiveTimeout, Error, SaveFailed
 from ringsum.keeping import is_checkpoint, keeper
@@ -261,9 +262,7 @@ class _Write(_Change):
     def _fill(self, draft: Draft) -> Any:
         self.calls._is_writing = True
         try:
-            value = self._write(str(draft.new))
-            if callable(wait := getattr(value, "result", None)):
-                value = wait()
+            value = awaited(self._write(str(draft.new)))
         finally:
             self.calls._is_writing = False
         return pickle.loads(pickle.dumps(value)) if type(value) is dict else None

@@ -11,6 +11,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
+from ringsum.awaiting import awaited
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.scope import locally
 from ringsum.torch import private
@@ -56,7 +57,7 @@ def together(write: Callable[[str], object], processes: Processes) -> Callable[[
                 os.makedirs(draft, exist_ok=True)  # Or all might write to one file.
             with locally():
                 value = write(draft)
-            value = wait() if callable(wait := getattr(value, "result", None)) else value
+            value = awaited(value)
         except BaseException as error:
             # That of `torch.distributed.checkpoint`, as for a full disk, is no Exception.
             if not isinstance(error, Exception) and type(error).__name__ != "CheckpointException":

@@ -1,0 +1,86 @@
+"""A save whose function returns while it is still writing is awaited or refused."""
+
+import multiprocessing
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
+from pathlib import Path
+
+import pytest
+import ringsum
+import torch
+from torch.distributed.checkpoint import state_dict_saver
+
+
+def torch_future(pool, work):
+    future = torch.futures.Future()
+    chained = future.then(lambda _: work())
+    pool.submit(future.set_result, None)
+    return chained
+
+
+def dcp_response(pool, work):
+    if not hasattr(state_dict_saver, "AsyncSaveResponse"):
+        pytest.skip("this PyTorch returns a plain Future")
+    return state_dict_saver.AsyncSaveResponse(pool.submit(int), pool.submit(work))
+
+
+def pool_result(_, work):
+    pool = ThreadPool(1)
+    result = pool.apply_async(work)
+    pool.close()
+    return result
+
+
+AWAITED = {
+    "torch": torch_future,
+    "dcp": dcp_response,
+    "pool": pool_result,
+    "list": lambda pool, work: [pool.submit(int), pool.submit(work)],
+    "map": lambda pool, work: pool.map(lambda _: work(), [0]),
+    "nested": lambda pool, work: pool.submit(pool.submit, work),
+}
+REFUSED = {
+    "thread": threading.Thread,
+    "process": multiprocessing.Process,
+    "program": lambda: subprocess.Popen(["true"]),
+}
+
+
+def save_over_the_last(job, path, start):
+    def write(to):
+        Path(to).write_text("half")
+        return start(Path(to))
+
+    path.write_text("last")
+    ringsum.Collectives(*job.found(1, {"w": (8,)})).save(write, path)
+
+
+@pytest.mark.parametrize("kind", AWAITED)
+def test_a_write_in_the_background_is_awaited(job, tmp_path, kind):
+    def start(to):
+        return AWAITED[kind](pool, lambda: is_saved.wait(0.5) or to.write_text("whole"))
+
+    is_saved = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        save_over_the_last(job, path := tmp_path / "model", start)
+        is_saved.set()
+    assert path.read_text() == "whole"
+
+
+@pytest.mark.parametrize("kind", AWAITED)
+def test_its_failure_fails_the_save(job, tmp_path, kind):
+    with ThreadPoolExecutor(1) as pool, pytest.raises(ringsum.SaveFailed, match="by zero"):
+        save_over_the_last(job, tmp_path / "model", lambda _: AWAITED[kind](pool, lambda: 1 / 0))
+    assert (tmp_path / "model").read_text() == "last"
+
+
+@pytest.mark.parametrize("kind", REFUSED)
+def test_what_is_no_future_is_refused(job, tmp_path, kind):
+    handle = REFUSED[kind]()
+    with pytest.raises(ringsum.SaveFailed, match="may not have written all"):
+        save_over_the_last(job, tmp_path / "model", lambda _: handle)
+    if kind == "program":
+        handle.wait()
+    assert (tmp_path / "model").read_text() == "last"

@@ -165,15 +165,42 @@ def test_a_restart_may_delete_its_own_log_while_the_job_runs(job, tmp_path, has_
     assert ended.returncode == 0, ended.stderr
 
 
-@is_open(reason="the restart asks for the job that its environment names")
-def test_a_restart_deletes_no_save_of_a_job_that_is_named_by_an_argument(job, tmp_path):
-    rings = job.found(1, SHAPES, job="fold-1")
-    group = ringsum.Collectives(*rings)
+def saved_in_a_named_job(job, monkeypatch, path):
+    """Returns its rings, and what runs a line as the set-up of rank 0's restart."""
+    given = {"RANK": "0", "WORLD_SIZE": "2", "RINGSUM_COORDINATOR": job.coordinator.url}
+    with monkeypatch.context() as patch:
+        for key, value in given.items():
+            patch.setenv(key, value)
+        rings = job.found(2, SHAPES, job="fold-1")
+    groups = job.each(rings, ringsum.Collectives)
     job.step(rings)
-    group.save(lambda to: Path(to).touch(), best := tmp_path / "out" / "best")
-    env = os.environ | {"RANK": "0", "RINGSUM_COORDINATOR": job.coordinator.url}
-    clear = "import shutil, ringsum; shutil.rmtree('out', ignore_errors=True)"
-    subprocess.run([sys.executable, "-c", clear], cwd=tmp_path, env=env, check=True)
+    job.each(groups, lambda group: group.save(lambda to: Path(to).touch(), path))
+
+    def restart(line):
+        env = os.environ | given | {"RINGSUM_JOIN_TIMEOUT": "1"}
+        command = [sys.executable, "-c", f"import shutil, ringsum; {line}"]
+        return subprocess.run(command, cwd=path.parents[1], env=env).returncode
+
+    return rings, restart
+
+
+CLEAR = "shutil.rmtree('out', ignore_errors=True)"
+
+
+def test_a_restart_deletes_no_save_of_a_job_that_is_named_by_an_argument(
+    job, tmp_path, monkeypatch
+):
+    _, restart = saved_in_a_named_job(job, monkeypatch, best := tmp_path / "out" / "best")
+    (best.parent / "log").touch()
+    assert restart(CLEAR) == 0
+    assert os.listdir(best.parent) == ["best"]
+
+
+@is_open(reason="such a job is found only while a member answers")
+def test_nor_once_that_job_has_ended(job, tmp_path, monkeypatch):
+    rings, restart = saved_in_a_named_job(job, monkeypatch, best := tmp_path / "out" / "best")
+    job.each(rings, ringsum.Ring.close)
+    restart(CLEAR)
     assert best.exists()
 
 

@@ -1,12 +1,15 @@
 # A restart deletes the saves of a job that is named by `job=`
 
-**Open.** A tester of the core found it by reading, and showed it with workers and store as separate processes. It passes if `RINGSUM_JOB` gives the name.
+**Fixed while the job runs, and open after that.** A tester of the core found it by reading, and showed it with workers and store as separate processes. It passes if `RINGSUM_JOB` gives the name.
 
 **How it shows.** Rank 0 clears its folder, and then calls `join(..., job="fold-1")`. It is killed after the save of the result, and restarted by a launcher other than `ringsum run`.
 Its set-up deletes that save, and all exit 0 (P8, P59). The coordinator and the rank are in the environment, which is all that the documents ask.
 
 **Cause.** Before `join`, the keeper knows only the name that the environment gives. The store holds no such run, so after 6 s the deletion goes ahead.
 
-**A fix to try.** Have `join` leave the job's real name in the store, under the environment's.
+**Fix.** `join` leaves the worker's last four such names in the store, under the environment's. If the environment's job gives no notes, the keeper asks those jobs' members, and spares the saves that they list.
 
-**Test.** `test_a_restart_deletes_no_save_of_a_job_that_is_named_by_an_argument`, expected to fail.
+**What is left.** If no member answers, or the store has lost the names, the deletion still goes ahead. To wait then, as for the environment's job, was not tried. By reasoning it is unsafe: the names may be of other scripts
+that share the store, which is what `job=` is for, so a healthy launch would wait for workers that never start again, and raise.
+
+**Tests.** `test_a_restart_deletes_no_save_of_a_job_that_is_named_by_an_argument`, whose first workers now have a launcher's environment, as in the script that showed the bug. `test_nor_once_that_job_has_ended` is expected to fail.

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from ringsum import _core
 from ringsum.career import Career
 from ringsum.errors import JoinError
-from ringsum.keeping import keeper
+from ringsum.keeping import keeper, note_named_job
 from ringsum.options import Options
 from ringsum.ring import Ring
 from ringsum.settings import SettingError, Settings, resolve
@@ -88,6 +88,7 @@ def join(
     relay = threading.Thread(target=_relay, args=(log, settings.name), daemon=True)
     _thread.start_new_thread(relay.start, ())
     career = Career(settings, tensors)
+    note_named_job(settings)
     # `ringsum.torch`, which gives the divisor, watches over its model by itself.
     watched = access if divisor is None else None
     before = watched.digest() if watched and _half_written else None
@@ -108,6 +109,7 @@ def join(
             )
         career.enter(core)
         keeper.note_join()
+        note_named_job(settings)  # The store may have been down until now.
         return Ring(core, checked, settings, widths | dict.fromkeys(exact, 32), watched)
     except BaseException:
         # After Ctrl-C, the traceback would keep this worker alive, and its name from the retry.

@@ -23,7 +23,7 @@ from typing import Any
 from ringsum import _core, commands, drafts
 from ringsum.errors import Error, JoinError
 from ringsum.replaced import _identity
-from ringsum.settings import launcher_job, launcher_rank, rank_in
+from ringsum.settings import Settings, launcher_job, launcher_rank, rank_in
 
 logger = logging.getLogger("ringsum")
 
@@ -33,6 +33,7 @@ SET_UP_SUFFIX = "-set-up"
 _TRAINER = "_RINGSUM_TRAINER"
 """A process that is past its set-up, and its store. What it starts, as an upload, is no restart."""
 _FRESH_SECONDS, _POLL_SECONDS, _JOIN_SECONDS = 1.0, 0.25, 300.0
+_JOBS_KEPT = 4
 _REST_SECONDS = 30.0
 """Between calls that go unanswered, each of which may take seconds."""
 _REFILL_SECONDS = 6.0
@@ -149,10 +150,44 @@ def _notes_of_launcher() -> Notes | None:
     return Notes([path for each in told for path in each.saves], began) if told else None
 
 
-def _observer(suffix: str = "") -> _core.Observer:
-    job, secret = (os.environ.get(f"RINGSUM_{key}") or None for key in ("JOB", "SECRET"))
-    job = (job or launcher_job()) + suffix
-    return _core.Observer(os.environ["RINGSUM_COORDINATOR"], job, secret)
+def _job() -> str:
+    return os.environ.get("RINGSUM_JOB") or launcher_job()
+
+
+def _observer(suffix: str = "", job: str | None = None) -> _core.Observer:
+    secret = os.environ.get("RINGSUM_SECRET") or None
+    return _core.Observer(os.environ["RINGSUM_COORDINATOR"], (job or _job()) + suffix, secret)
+
+
+def _named_jobs_key() -> str:
+    return f"{_own_name()}/named-jobs"
+
+
+def _named_jobs(store: _core.Observer) -> list[str]:
+    """The last that this worker's scripts have named by `job=`, oldest first."""
+    return list(json.loads(store.career(_named_jobs_key()) or b"[]"))
+
+
+def note_named_job(settings: Settings) -> None:
+    """Under the environment's name for the job, which is all that a restart's set-up knows."""
+    is_named = settings.job != _job() and not settings.job.endswith(SET_UP_SUFFIX)
+    if is_named and is_worker() and settings.coordinator == os.environ["RINGSUM_COORDINATOR"]:
+        with suppress(Error, OSError, ValueError):
+            known = _named_jobs(store := _observer())
+            jobs = [*(job for job in known if job != settings.job), settings.job][-_JOBS_KEPT:]
+            if jobs != known:
+                store.write_career(_named_jobs_key(), json.dumps(jobs).encode())
+
+
+def _saves_of_named_jobs() -> list[str] | None:
+    """None unless a member of one of them answers."""
+    try:
+        logs = [log for job in _named_jobs(_observer()) for log in _observer(job=job).set_up_log()]
+        return [path for log, _ in logs for path in Notes.unpack(log)[0].saves] if logs else None
+    except _NO_ANSWER:
+        raise
+    except (KeyError, OSError, ValueError):
+        return None
 
 
 def _workers() -> int:
@@ -215,6 +250,8 @@ class _Keeper:
         self._pid: int | None = None
         """This process's, while it is watched."""
         self._is_hooked = self._is_late = self._is_unanswered = False
+        self._has_named_job = False
+        """One that was named by `job=` has answered. It may be another script's."""
         self._names: set[str] = set()
         self._saves: set[Path] = set()
         self._began: float | None = None
@@ -265,6 +302,7 @@ class _Keeper:
     def stop(self, is_training: bool) -> None:
         self._pid, self._is_late, self._began, self._founded = None, False, None, None
         self._names, self._saves, self._made = set(), set(), set()
+        self._has_named_job = False
         if is_training and self._is_hooked and is_worker():
             os.environ[_TRAINER] = f"{os.getpid()} {os.environ['RINGSUM_COORDINATOR']}"
 
@@ -354,11 +392,12 @@ class _Keeper:
         raise Error(f"{why}, at {entry}. {_ADVICE}")
 
     def _is_kept(self, verb: str, entry: Path) -> bool:
-        if not self._is_late:
+        if not (self._is_late or self._has_named_job):
             return False
         places = (*reversed(entry.parents), entry)
         draft = next((each for each in places if _DRAFT.fullmatch(each.name)), None)
-        if not self._saves.isdisjoint(places) or not (draft is None or draft in self._made):
+        is_jobs_draft = self._is_late and not (draft is None or draft in self._made)
+        if is_jobs_draft or not self._saves.isdisjoint(places):
             return True
         if verb == "delete":  # A folder that holds a save is not empty, and so stays.
             return self._is_unlisted_save(entry)
@@ -408,7 +447,11 @@ class _Keeper:
         """Returns why it is not yet known whether the job is running."""
         self._asked_at, self._is_unanswered = time.time(), True
         try:
-            return self._hear(_ask_job(is_thorough=True), must_know)
+            answer = _ask_job(is_thorough=True)
+            if not isinstance(answer, Notes) and (saves := _saves_of_named_jobs()) is not None:
+                self._has_named_job = True
+                self._keep(saves)
+            return self._hear(answer, must_know)
         except _NO_ANSWER as error:
             self._absence = None
             return str(error)
@@ -429,7 +472,8 @@ class _Keeper:
             if answer is _Absence.UNKNOWN and lasted < _REFILL_SECONDS:
                 self._is_unanswered = False
                 return "the store may have forgotten it"
-            self.stop(is_training=False)
+            if not self._has_named_job:
+                self.stop(is_training=False)
         self._answered_at, self._is_unanswered = time.time(), False
         return None
 
@@ -455,9 +499,12 @@ class _Keeper:
     def _take(self, notes: Notes) -> None:
         self._is_late, self._began = True, notes.began or self._began
         self._founded = notes.founded or self._founded
-        for path in {*notes.saves} - self._names:
+        self._keep(notes.saves)
+
+    def _keep(self, saves: list[str]) -> None:
+        for path in {*saves} - self._names:
             self._saves |= {_entry(path), Path(os.path.realpath(path))}
-        self._names |= {*notes.saves}
+        self._names |= {*saves}
 
 
 def path_given(name: Any, folder: int) -> str:

@@ -6,6 +6,8 @@
 
 **Cause.** Only a `Collectives` publishes a set-up log, and `may_be_running` takes members that answer without one for gone. The keeper then waits for them to start again.
 
-**A fix to try.** Have `yet_to_start` name no worker that is alive, as it does before the first step.
+**Tried, and undone.** `_yet_to_start` named no worker if a member answered a request for its status. The restart then removed its log and came back. But in the same script with `rmtree("out")` in its set-up,
+it deleted the `best.npy` that the running job had written there, and exited 0. Without the change that restart raises, and the file stays. Such a job makes all its checkpoints itself and lists none,
+so nothing tells them from a log. An error is better than a lost checkpoint, and it now names this case.
 
 **Test.** `test_a_restart_may_delete_its_own_log_while_the_job_runs[False]`, expected to fail.

@@ -54,7 +54,8 @@ _IF_NO_STORE = "Start the coordinator before this line, and have its secret in t
 _IF_SILENT = "If they are gone for good, RINGSUM_REPLACE_AFTER=0 says so"
 _IF_OVER = (
     "If this is a restart, nothing is left to do. If not, start all the workers, or give this "
-    "process another RINGSUM_JOB"
+    "process another RINGSUM_JOB. A job with no Collectives looks ended even while it runs: make "
+    "one, and save with it"
 )
 _ADVICE = (
     "A restarted worker runs the script's set-up again. Put this line under "

@@ -118,7 +118,7 @@ def test_a_script_may_save_if_its_shell_has_the_signal_before_the_launcher(tmp_p
 def test_so_it_may_if_every_process_is_warned(tmp_path, is_late):
     """The launcher's signal comes before the shell's, or 1 s after it."""
     saves = "touch warned; sleep 1; touch heard; sleep 2; touch saved; exit"
-    inner = f"trap 'trap \\\"\\\" USR1; {saves}' USR1; touch ready; while :; do sleep 0.1; done"
+    inner = f"trap 'trap : USR1; {saves}' USR1; touch ready; while :; do sleep 0.1; done"
     with launch(tmp_path, f'echo $$ > group; bash -c "{inner}"; echo done', "-n1") as launcher:
         wait_for(tmp_path / "ready", launcher)
         if not is_late:

@@ -132,6 +132,18 @@ def test_so_it_may_if_every_process_is_warned(tmp_path, is_late):
     assert (tmp_path / "saved").exists()
 
 
+def test_so_it_may_if_that_is_a_warning(tmp_path):
+    saves = "sleep 1; touch heard; sleep 6; touch saved; exit"
+    inner = f"trap 'trap : USR1; {saves}' USR1; touch ready; while :; do sleep 0.1; done"
+    with launch(tmp_path, f'echo $$ > group; sh -c "{inner}"; echo done', "-n1") as launcher:
+        wait_for(tmp_path / "ready", launcher)
+        os.killpg(int((tmp_path / "group").read_text()), signal.SIGUSR1)
+        until(lambda: (tmp_path / "heard").exists() or launcher.poll() is not None)
+        launcher.send_signal(signal.SIGUSR1)
+        launcher.wait(120)
+    assert (tmp_path / "saved").exists()
+
+
 def test_a_worker_whose_shell_alone_has_the_signal_is_ended_and_restarted(tmp_path):
     script = "[ -e first ] && exit; sleep 600 & echo $! > first; kill $$"
     with launch(tmp_path, script, "-n1", "--restarts=1") as launcher:

@@ -21,3 +21,8 @@ That is fixed. An update is no longer held back if its `.grad` holds finite valu
 the hold for a script that updates in every step, and adds a decay to `.grad`. Tests: `test_an_update_after_an_empty_step_applies_a_sum_that_the_script_has_kept`, `test_it_holds_back_no_sum_that_the_script_has_kept_itself`.
 
 **Cost,** by reasoning. A script that adds a decay or noise to `.grad` makes that update, alike on all, after an empty step that is a run's first or follows an unapplied one. Nothing tells it from a kept sum.
+
+**Attacked again, and that cost is open.** A tester of the fix gave two processes uneven lanes, and killed the one with the longer. Two AdamW optimizers took turns, and the script added an L1 penalty to `.grad`. Each of the two empty steps that followed
+moved weights by 0.8 learning rates, alike on both, and by nothing before the fix. With one optimizer, or no penalty, they moved nothing. Six resumes from 2 workers on 3 gave the same before and after.
+So did replicas with FSDP, ZeRO or neither, with a restart, whose steps were made empty by hand. The fix stays, by judgement: this takes two habits at once and adds an update, where the other took one and lost gradients.
+No other fix was tried. `test_an_empty_step_applies_no_penalty_if_two_optimizers_take_turns` is expected to fail.

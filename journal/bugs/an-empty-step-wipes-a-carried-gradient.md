@@ -1,6 +1,6 @@
 # A step with no gradient wiped what a script had accumulated without `no_sync()`
 
-**Fixed**. **Given up** for a carried gradient that is scaled between two passes. **Open** for the first turn of a script that goes round the wrapper.
+**Fixed**. **Given up** for a carried gradient that is scaled between two passes.
 
 **How it showed.** A tester suspected it from reading. A script with a `Loader` updated after every second `backward()`. Rank 0 of six died in the second, which made
 that step void. The 48 samples of the first had been reported as counted, and moved no weight. The job exited 0. So it went on three workers, when the only one with a batch died.
@@ -55,3 +55,6 @@ So are the other two, from the second turn on. That the script carries is now no
 That test's case `[0]` was expected to fail. It costs such a script one Python call for each parameter in each pass, and a copy if it calls `torch.autograd.grad` between `backward()` and its update.
 
 **Attacked again.** Another tester ran two optimizers through the wrapper and round it, with `requires_grad` toggled and with accumulation, each with and without a restart, and found nothing. The change for master copies was only read.
+
+**The first turn's hooks were attacked.** A tester of that fix ran scripts that go round the wrapper, each with a restart: compiled, with `torch.autograd.grad` before the update, with the model copied and pickled in each step,
+and as replicas with FSDP, ZeRO or neither. Each ended with the same weights as before the fix.

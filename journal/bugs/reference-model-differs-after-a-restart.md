@@ -73,3 +73,6 @@ fetched a later one, and a clone of that matched nothing. The weights are now sa
 **Attack on the sharded clones.** A replica with bfloat16 mixed precision and uneven shards restarted without a false refusal: plain, with a forward pass in its set-up, and with a tracked sharded average.
 
 **Attack on the transposed clones.** A restart that read one was refused. One with a transposed view of a weight, and a transposed clone from before wrapping, was not. Nothing was found.
+
+**The permutations were attacked.** A tester of that fix restarted a worker with a `Conv3d`, also in `channels_last_3d`, beside a permuted view, an unread permuted clone, and other tensors of its size in float8, bfloat16 and float64.
+None was refused. A restart that read the clone raised, and had not before. No GPU was tried.

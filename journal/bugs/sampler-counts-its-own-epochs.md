@@ -34,3 +34,10 @@ they split one order. Such a sampler is then given a seed for each epoch, or ref
 
 **Cost.** One more pass in a child when the loader is made. A sampler that draws few of many has other batches than under DDP. One whose generator cannot be seeded, as in a closure, is now refused, as it was with long passes.
 By hand, under both wrappers, a `WeightedRandomSampler` of full length, samplers with a seed for each worker, and one with a fresh generator for each pass were treated as before.
+
+**Attacked.** A tester of the fix ran three processes with one seed under Accelerate, before and after it. A `RandomSampler` and a `WeightedRandomSampler` that draw few of many went on after a kill.
+A sampler that keeps a cursor is now refused, as is meant. An endless one with no `len()` still runs.
+
+**Open, and new with that fix.** Each of these ran before it with no fault. A sampler that draws few of many by a generator of its module is refused. `RandomSampler(data, True, 10**10)` over a billion samples has its whole pass
+listed, and ran out of the 3 GB that it was allowed. A pass of ten million samples, in batches of two, took 30 s for 21 steps before, and 186 s now, on a busy machine.
+The fix stays, since these are a small part of the samplers that it helps. No other was tried. Expected to fail: `test_a_sampler_may_draw_few_of_many_by_a_generator_of_its_module`, `test_a_random_sampler_may_have_a_pass_that_no_memory_holds`.

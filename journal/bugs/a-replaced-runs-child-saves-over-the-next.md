@@ -21,3 +21,7 @@ But what a child has written dies with it, so the next child takes that file for
 A first attempt set the byte only at a close before the process had begun to exit. That spared the file. But the child of a run that had exited 0 then lost its save once the next had begun, which failed both `finished` cases of
 `test_a_child_that_outlives_its_run_saves_only_if_that_has_finished`. So it was undone. The two runs differ only in their exit code, which Python's exit handlers cannot see.
 The native handler can, and now sets a second byte that children share. It takes glibc, as the store's note of that exit does. Test: `test_a_child_of_a_run_that_exits_1_spoils_no_file_of_the_next`.
+
+**That fix lost a save, which is mended.** A tester of the fix found it, with worker and store as separate processes. A script finished one job, forked a child to save it, ran a second job, and exited 1. The child raised, where at d4c1f8fa it saved.
+The exit code was held against every run of the process. Now a run that was closed cleanly has finished for good once its process joins another. With exit code 0, or with no second job, the child saved both before and after.
+Test: `test_a_child_of_a_finished_job_saves_though_its_parents_next_has_failed`.

@@ -22,6 +22,8 @@ logger = logging.getLogger("ringsum")
 
 _BEGAN = time.time()
 _POLL_SECONDS = 0.25
+FOR_GOOD = 3
+"""A ring's `_has_finished` once its process has joined another, whose the exit code then is."""
 Left = dict[str, tuple[int, int] | None]
 _left: Left = {}
 """What this process last put under each name."""
@@ -83,6 +85,7 @@ def _ask(ring: Any) -> bool | None:
         run = _core.Observer(*ring._store).stored_run()
         # Its parent may since have closed this run, and rightly gone on to the next.
         has_finished = ring._has_finished[0] and not ring._exit.has_failed()
+        has_finished |= ring._has_finished[0] == FOR_GOOD
         return run not in (None, ring._run) and not has_finished
     return None
 

@@ -24,6 +24,7 @@ from ringsum.growth import GrowthWatch
 from ringsum.keeping import keeper
 from ringsum.outliers import OutlierWatch
 from ringsum.outputs import BFLOAT16, Outputs
+from ringsum.replaced import FOR_GOOD
 from ringsum.settings import Settings
 from ringsum.state import Access
 from ringsum.step import Array, Report, Step
@@ -120,6 +121,8 @@ class Ring:
         self._is_closed = False
         self._has_finished = mmap.mmap(-1, 1)
         """It was closed with no error. Forked children share this byte."""
+        for earlier in _finished.pop(os.getpid(), ()):
+            earlier[0] = FOR_GOOD
         self._exit = _core.Exit()
         self._store = settings.coordinator, settings.job, settings.secret
         self._wasted_gradients = self._tries = 0
@@ -376,6 +379,7 @@ class Ring:
         if os.getpid() == self._pid:
             self._is_closed, is_clean = True, _is_no_failure(sys.exc_info()[1])
             self._has_finished[0] |= is_clean
+            _finished.setdefault(self._pid, []).extend([self._has_finished] * is_clean)
             self._core.close(is_clean)
 
     def __enter__(self) -> "Ring":
@@ -761,6 +765,8 @@ def _is_no_failure(error: BaseException | None) -> bool:
     return error is None or (isinstance(error, SystemExit) and not error.code)
 
 
+_finished: dict[int, list[mmap.mmap]] = {}
+"""The bytes of the rings that each process has closed since it last joined one."""
 _open_rings: "weakref.WeakSet[Ring]" = weakref.WeakSet()
 _rounds_reached: dict[str, int] = {}
 """By each worker of this process, whose ring may have been freed by the time that it exits."""

@@ -664,6 +664,28 @@ def a_child_saves_once_the_next_run_has(call, parent):
         assert (Path("out/model.safetensors").read_bytes() == b"100") == (parent == "killed")
 
 
+def a_child_saves_once_its_parents_next_job_has_failed():
+    def work():
+        accelerator, model, steps = accelerated()
+        next(steps)
+        if not os.fork():
+            wait_for("failed")
+            try:
+                accelerator.save(1, "first.pt")
+            finally:
+                Path("ended").touch()
+                os._exit(0)
+        model.ring.close()
+        ringsum.join({"a": (1,)}).close()
+        sys.exit(1)
+
+    with suppress(AssertionError):
+        run(work, 1)
+    Path("failed").touch()
+    wait_for("ended")
+    assert os.path.exists("first.pt")
+
+
 def a_restart_clears_what_its_set_up_has_saved():
     """The job has yet to make a step."""
     from ringsum import keeping

@@ -202,6 +202,10 @@ def test_a_child_of_a_run_that_exits_1_spoils_no_file_of_the_next(run, tmp_path)
         pytest.fail("the child has replaced the next run's file")
 
 
+def test_a_child_of_a_finished_job_saves_though_its_parents_next_has_failed(run):
+    run("a_child_saves_once_its_parents_next_job_has_failed")
+
+
 def test_a_restart_before_the_first_step_may_clear_what_its_set_up_has_saved(run):
     run("a_restart_clears_what_its_set_up_has_saved")
 

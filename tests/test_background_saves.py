@@ -33,10 +33,18 @@ def pool_result(_, work):
     return result
 
 
+def pool_results(_, work):
+    pool = ThreadPool(1)
+    results = pool.imap_unordered(lambda _: work(), [0])
+    pool.close()
+    return results
+
+
 AWAITED = {
     "torch": torch_future,
     "dcp": dcp_response,
     "pool": pool_result,
+    "imap": pool_results,
     "list": lambda pool, work: [pool.submit(int), pool.submit(work)],
     "map": lambda pool, work: pool.map(lambda _: work(), [0]),
     "nested": lambda pool, work: pool.submit(pool.submit, work),
@@ -84,3 +92,13 @@ def test_what_is_no_future_is_refused(job, tmp_path, kind):
     if kind == "program":
         handle.wait()
     assert (tmp_path / "model").read_text() == "last"
+
+
+@pytest.mark.xfail(strict=True, raises=ringsum.SaveFailed, reason="its failure would not show")
+def test_a_function_may_return_a_thread_that_it_has_joined(job, tmp_path):
+    def start(to):
+        (thread := threading.Thread(target=to.write_text, args=["whole"])).start()
+        thread.join()
+        return thread
+
+    save_over_the_last(job, tmp_path / "model", start)

@@ -11,3 +11,8 @@
 or is of some other class with no `.result`, is still caught only if it has written nothing, or has a file open.
 
 **Test.** `tests/test_background_saves.py`.
+
+**Attacked** by a tester of the fix, with two workers as separate processes, against d4c1f8fa. These save whole, as before: `subprocess.run`, a `Popen` that has ended, `asyncio.run`, `futures.wait`, `dcp.async_save`, and a tuple of arrays, a dict and a file.
+`map_async` and `Executor.map` were half written, and are now whole. A dict of futures fails the save, as before. To return a list of a million numbers costs 2 s.
+**A pool's `imap` was still confirmed half written**, though the documents now promised a pool's results. It is awaited too, and is a case of those tests.
+**Open:** a function that returns a thread which it has joined used to save, and is now refused. That is loud, and rarer than to return a running one, so the fix stays. `test_a_function_may_return_a_thread_that_it_has_joined` is expected to fail.

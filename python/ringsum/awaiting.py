@@ -18,7 +18,8 @@ def awaited(value: Any) -> Any:
         return awaited(value.get())
     if callable(result := getattr(value, "result", None)):
         return awaited(result())
-    if isinstance(value, list | tuple | set) or inspect.isgenerator(value):
+    is_lazy = inspect.isgenerator(value) or _is_a(value, "multiprocessing.pool", "IMapIterator")
+    if is_lazy or isinstance(value, list | tuple | set):
         return [awaited(each) for each in value]
     is_program = isinstance(value, subprocess.Popen) and value.returncode != 0
     # A thread that has died of a full disk looks like one that has finished.

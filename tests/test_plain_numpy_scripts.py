@@ -197,12 +197,13 @@ def test_a_restart_may_delete_its_own_log_while_the_job_runs(job, tmp_path, has_
     assert ended.returncode == 0, ended.stderr
 
 
-def saved_in_a_named_job(job, monkeypatch, path):
+def saved_in_a_named_job(job, monkeypatch, path, script="-c"):
     """Returns its rings, and what runs a line as the set-up of rank 0's restart."""
     given = {"RANK": "0", "WORLD_SIZE": "2", "RINGSUM_COORDINATOR": job.coordinator.url}
     with monkeypatch.context() as patch:
         for key, value in given.items():
             patch.setenv(key, value)
+        patch.setattr("ringsum.keeping._SCRIPT", ascii(script), raising=False)
         rings = job.found(2, SHAPES, job="fold-1")
     groups = job.each(rings, ringsum.Collectives)
     job.step(rings)
@@ -226,6 +227,18 @@ def test_a_restart_deletes_no_save_of_a_job_that_is_named_by_an_argument(
     (best.parent / "log").touch()
     assert restart(CLEAR) == 0
     assert os.listdir(best.parent) == ["best"]
+
+
+@pytest.mark.parametrize(
+    "script",
+    ["pretrain.py", pytest.param("-c", marks=is_open(reason="it looks like a restart"))],
+    ids=["another script", "the same"],
+)
+def test_the_next_job_may_move_a_save_of_one_that_is_named_by_an_argument(
+    job, tmp_path, monkeypatch, script
+):
+    _, next_job = saved_in_a_named_job(job, monkeypatch, tmp_path / "out" / "best", script)
+    assert next_job("shutil.move('out/best', 'first')") == 0
 
 
 @is_open(reason="such a job is found only while a member answers")

@@ -13,3 +13,10 @@ Its set-up deletes that save, and all exit 0 (P8, P59). The coordinator and the 
 that share the store, which is what `job=` is for, so a healthy launch would wait for workers that never start again, and raise.
 
 **Tests.** `test_a_restart_deletes_no_save_of_a_job_that_is_named_by_an_argument`, whose first workers now have a launcher's environment, as in the script that showed the bug. `test_nor_once_that_job_has_ended` is expected to fail.
+
+**Attacked** by a tester of the fix, with two workers a job as separate processes, against d4c1f8fa. The script that showed the bug now keeps its result. Beside a named job that was running, killed or paused, another job cleared
+2,000 files of its own in 6.9, 6.2 and 8.4 s, where it took 6.1 s.
+
+**The fix refused a correct script.** A second job's set-up moved the first job's save, while that job ran, or while one of its workers had yet to close. It raised as a restart, and its job never began. Before, all exited 0.
+The names are now kept for each script's file name, so another script is not refused. Nor is one kept from those saves, as none was before.
+**Open:** a second launch of the same script is still refused. Nothing is lost, and the fix saves a checkpoint, so it stays. Test: `test_the_next_job_may_move_a_save_of_one_that_is_named_by_an_argument`, whose case `the same` is expected to fail.

@@ -34,6 +34,7 @@ _TRAINER = "_RINGSUM_TRAINER"
 """A process that is past its set-up, and its store. What it starts, as an upload, is no restart."""
 _FRESH_SECONDS, _POLL_SECONDS, _JOIN_SECONDS = 1.0, 0.25, 300.0
 _JOBS_KEPT = 4
+_SCRIPT = ascii(os.path.basename("".join(sys.argv[:1])))
 _REST_SECONDS = 30.0
 """Between calls that go unanswered, each of which may take seconds."""
 _REFILL_SECONDS = 6.0
@@ -161,11 +162,11 @@ def _observer(suffix: str = "", job: str | None = None) -> _core.Observer:
 
 
 def _named_jobs_key() -> str:
-    return f"{_own_name()}/named-jobs"
+    return f"{_own_name()}/named-jobs/{_SCRIPT}"
 
 
 def _named_jobs(store: _core.Observer) -> list[str]:
-    """The last that this worker's scripts have named by `job=`, oldest first."""
+    """The last that this worker's script has named by `job=`, oldest first."""
     return list(json.loads(store.career(_named_jobs_key()) or b"[]"))
 
 
@@ -252,7 +253,7 @@ class _Keeper:
         """This process's, while it is watched."""
         self._is_hooked = self._is_late = self._is_unanswered = False
         self._has_named_job = False
-        """One that was named by `job=` has answered. It may be another script's."""
+        """One that was named by `job=` has answered. It may be another launch's."""
         self._names: set[str] = set()
         self._saves: set[Path] = set()
         self._began: float | None = None

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import subprocess
 
 import psutil
 import pytest
@@ -142,6 +143,17 @@ def test_so_it_may_if_that_is_a_warning(tmp_path):
         launcher.send_signal(signal.SIGUSR1)
         launcher.wait(120)
     assert (tmp_path / "saved").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="it may be saving too")
+def test_a_helper_that_handles_that_warning_does_not_keep_its_worker(tmp_path):
+    helper = "trap 'touch heard' USR1; touch ready; while :; do sleep 0.1; done"
+    with launch(tmp_path, f'echo $$ > shell; bash -c "{helper}" & wait', "-n1") as launcher:
+        wait_for(tmp_path / "ready", launcher)
+        launcher.send_signal(signal.SIGUSR1)
+        wait_for(tmp_path / "heard", launcher)
+        os.kill(int((tmp_path / "shell").read_text()), signal.SIGUSR1)
+        launcher.wait(3)
 
 
 def test_a_worker_whose_shell_alone_has_the_signal_is_ended_and_restarted(tmp_path):

@@ -11,3 +11,7 @@ since the coordinator had died of the signal too. All save if the launcher alone
 So it is with SIGUSR1 and SIGUSR2, after which the launcher waits for the programs that handle them. That worker then counts as failed, since its shell has died.
 
 **Test.** `test_a_script_may_save_if_its_shell_has_the_signal_before_the_launcher`, `test_so_it_may_if_every_process_is_warned`, and `test_a_worker_whose_shell_alone_has_the_signal_is_ended_and_restarted` for the bound.
+
+**SIGUSR1 attacked** by a tester of the fix, with two workers behind bash and a save of 6 s, against d4c1f8fa. Whether the launcher had it first or 1 s late, and with a `sleep` in the background, the save was lost before and is now made.
+With the launcher alone warned, both save and exit 0. **Open:** if a helper in the background handles that signal and never ends, the script saves, but the launcher then waits until it is stopped. Before, it killed both, and lost the save,
+so the fix stays. `test_a_helper_that_handles_that_warning_does_not_keep_its_worker` is expected to fail.

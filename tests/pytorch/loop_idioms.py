@@ -1,0 +1,119 @@
+"""Jobs that keep state in a frozen layer, in a loss and in a callback, and lose a worker."""
+
+import copy
+import sys
+
+import forked_jobs
+import torch
+from forked_jobs import die, note, notes, once
+from framework_state import _pause_after_step_2
+from ringsum.torch import DataParallel, Diverged, Unsupported
+
+
+def pause_with_a_teacher(when):
+    def work(rank):
+        @torch.no_grad()
+        def follow(*_):
+            teacher.weight.lerp_(student.weight, 0.5)
+
+        student = torch.nn.Linear(4, 4)
+        teacher = copy.deepcopy(student).requires_grad_(False)
+        optimizer = torch.optim.SGD(student.parameters(), 0.01)
+        student.register_forward_pre_hook(follow if when == "before" else lambda *_: None)
+        model = DataParallel(torch.nn.Sequential(student, teacher), optimizer)
+        try:
+            for _ in model.steps(10**6):
+                model(torch.ones(4)).sum().backward()
+                optimizer.step()
+                optimizer.zero_grad()
+                if when == "after":
+                    follow()
+                if _pause_after_step_2(rank, model):
+                    break
+        except Diverged as error:
+            note("errors", str(error))
+            sys.exit(1)
+
+    assert forked_jobs.run(work, 3, history=0, min_workers=2) == [0, 0, 0] or notes("errors")
+
+
+def schedule_a_loss(kind):
+    from ringsum.integrations.speechbrain import Brain
+    from speechbrain.nnet.schedulers import ScheduledLoss
+    from speechbrain.utils.checkpoints import Checkpointer
+    from speechbrain.utils.epoch_loop import EpochCounter
+
+    def work(rank):
+        class Recipe(Brain):
+            def compute_forward(self, batch, stage):
+                if (rank, self.optimizer_step) == (1, 4) and once("killed"):
+                    die()
+                return self.modules.layer(batch)
+
+            def compute_objectives(self, outputs, batch, stage):
+                return loss(outputs, batch)
+
+        stages = {"steps": 2, "loss_fn": torch.nn.MSELoss()}, {"loss_fn": torch.nn.L1Loss()}
+        loss = ScheduledLoss(stages if kind == "tuple" else [*stages])
+        checkpointer = Checkpointer("saved", {"loss": loss})
+        modules, options = (
+            {"layer": torch.nn.Linear(4, 4)},
+            {"noprogressbar": True, "device": "cpu"},
+        )
+        recipe = Recipe(modules, torch.optim.SGD, {"sorting": "none"}, options, checkpointer)
+        try:
+            recipe.fit(EpochCounter(1), torch.ones(40, 4), train_loader_kwargs={"batch_size": 2})
+        except Unsupported:
+            note("losses", "refused")
+            sys.exit(1)
+        note("losses", type(loss.current_loss_fn).__name__)
+
+    assert forked_jobs.run(work, 2, restarts=True, min_workers=2) == [0, 0] or notes("losses")
+
+
+def count_in_a_metric(owner):
+    import lightning
+    from ringsum.integrations.lightning import RingsumStrategy
+    from torchmetrics import SumMetric
+
+    def work(rank):
+        class Model(lightning.LightningModule):
+            def __init__(self):
+                super().__init__()
+                self.layer, self.count = torch.nn.Linear(4, 4), SumMetric()
+
+            def training_step(self, batch, _):
+                if (rank, self.global_step) == (1, 3) and once("killed"):
+                    die()
+                return self.layer(batch).mean()
+
+            def configure_optimizers(self):
+                return torch.optim.SGD(self.parameters(), 0.01)
+
+        class Counting(lightning.Callback):
+            def __init__(self):
+                self.count, self.real = module.count if owner == "module" else SumMetric(), 0
+
+            def on_train_batch_end(self, *_):
+                self.count.update(1)
+                self.real += bool(trainer.train_dataloader.samples)
+
+        module = Model()
+        trainer = lightning.Trainer(
+            strategy=RingsumStrategy(),
+            accelerator="cpu",
+            max_epochs=1,
+            callbacks=[counting := Counting()],
+            logger=False,
+            enable_checkpointing=False,
+            enable_progress_bar=False,
+            enable_model_summary=False,
+        )
+        trainer.fit(module, torch.utils.data.DataLoader(torch.ones(20, 4)))
+        note("counts", [counting.count.sum_value.item(), counting.real])
+
+    assert forked_jobs.run(work, 2, restarts=True, min_workers=2) == [0, 0]
+
+
+if __name__ == "__main__":
+    forked_jobs.main(globals())

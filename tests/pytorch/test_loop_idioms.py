@@ -1,0 +1,110 @@
+"""Ways of taking batches and of keeping state that DDP allows."""
+
+import contextlib
+import itertools
+import json
+
+import pytest
+import torch
+from ringsum.torch import DataParallel, Loader, Unsupported
+from test_lost_writers import check
+from torch.utils.data import BatchSampler, DataLoader, DistributedSampler
+
+SAMPLES = torch.arange(12.0)
+
+
+class Wrong(Exception):
+    pass
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=Wrong, reason=reason)
+
+
+@pytest.fixture
+def model(job):
+    module = torch.nn.Linear(1, 1)
+    optimizer = torch.optim.SGD(module.parameters(), 0.001)
+    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+    model = DataParallel(module, optimizer, name="w0", workers=1, **place)
+    with contextlib.closing(model):
+        yield model
+
+
+def train(model, *batches):
+    """Makes one step, and returns its samples."""
+    for at, batch in enumerate(batches, 1):
+        with model.no_sync() if at < len(batches) else contextlib.nullcontext():
+            model(batch[:, None]).mean().backward()
+    (optimizer,) = model._replica.optimizers
+    optimizer.step()
+    optimizer.zero_grad()
+    return torch.cat(batches).tolist()
+
+
+def repeat(loader):
+    while True:
+        yield from loader
+
+
+@pytest.mark.parametrize(
+    "endless", [repeat, pytest.param(itertools.cycle, marks=known("it asks for no batch again"))]
+)
+def test_an_endless_loop_that_resumes_in_an_epoch_has_all_of_the_next(model, endless):
+    loader = Loader(model, DataLoader(SAMPLES, 2))
+    loader.resume_at(4)
+    with contextlib.suppress(Unsupported):
+        steps = [train(model, batch) for batch in itertools.islice(endless(loader), 8)]
+        if sorted(itertools.chain(*steps[2:])) != SAMPLES.tolist():
+            raise Wrong(steps)
+
+
+@pytest.mark.parametrize("looks", [False, pytest.param(True, marks=known("its pass stays open"))])
+def test_a_look_at_a_batch_between_epochs_leaves_the_next_its_order(model, looks):
+    sampler = DistributedSampler(SAMPLES, num_replicas=1, rank=0)
+    loader = Loader(model, DataLoader(SAMPLES, batch_sampler=BatchSampler(sampler, 2, False)))
+    for epoch in loader.epochs(2):
+        sampler.set_epoch(epoch)
+        if (seen := [x for batch in loader for x in train(model, batch)]) != [*sampler]:
+            raise Wrong(seen)
+        if looks:
+            next(iter(loader))
+
+
+@pytest.mark.parametrize("is_new", [False, pytest.param(True, marks=known("each begins the step"))])
+def test_a_step_has_its_counted_samples_if_each_batch_is_of_a_new_iterator(model, is_new):
+    loader = Loader(model, DataLoader(SAMPLES, 2, shuffle=True), accumulation=2)
+    kept = iter(loader)
+    with contextlib.suppress(Unsupported):
+        for _ in model.steps(2):
+            seen = train(model, *(next(iter(loader) if is_new else kept) for _ in range(2)))
+            if seen != loader.counted:
+                raise Wrong(seen, loader.counted)
+
+
+def job_notes(folder, kind, *case):
+    check("loop_idioms.py", folder, *case)
+    path = folder / f"{kind}.notes"
+    return [*map(json.loads, path.read_text().splitlines())] if path.exists() else []
+
+
+@pytest.mark.parametrize("when", ["after", pytest.param("before", marks=known("it moves twice"))])
+def test_a_paused_workers_copy_keeps_a_teacher_that_the_script_moves_in_each_step(tmp_path, when):
+    if errors := job_notes(tmp_path, "errors", "pause_with_a_teacher", when):
+        raise Wrong(errors)
+
+
+@known("only its numbers, lists and tensors are copied")
+@pytest.mark.parametrize("kind", ["tuple", "list"])
+def test_a_restart_has_the_jobs_stage_of_speechbrains_scheduled_loss(tmp_path, kind):
+    if (losses := job_notes(tmp_path, "losses", "schedule_a_loss", kind)) != ["L1Loss"] * 2:
+        raise Wrong(losses)
+
+
+@pytest.mark.parametrize(
+    "owner", ["module", pytest.param("callback", marks=known("only the module's are taken back"))]
+)
+def test_a_training_metric_leaves_out_the_batches_that_a_restart_replays(tmp_path, owner):
+    for counted, real in job_notes(tmp_path, "counts", "count_in_a_metric", owner):
+        if counted != real:
+            raise Wrong(counted, real)

@@ -1,6 +1,6 @@
 # A look at a batch between two epochs keeps the last one's order
 
-**Open.** A tester of the clients found it, with real processes.
+**Fixed.** A tester of the clients found it, with real processes.
 
 **How it showed.** With no fault, the leader logged `next(iter(loader))` at each epoch's end. With a batch sampler, or `DistributedSampler(drop_last=True)`, each later epoch missed some 30 of 120 samples and had as many twice.
 `lost` was 0, nothing was logged, and all exited 0. A plain loader was right, as was the same script without the look.
@@ -8,6 +8,8 @@
 **Cause.** The look opens the next epoch's pass before the script's `set_epoch`. Once training has begun nothing closes that pass, and `Reader._passed` takes it for the epoch's own.
 `Lanes.order` is the new one on all workers, so no fingerprint differs.
 
-**Fix.** None was tried. Close the reader in `_rest_of_the_epoch` if the epoch has had no step.
+**Fix.** A loop over batches closes the reader if the epoch has had no step, as the end of a look before training does.
 
-**Test.** `test_a_look_at_a_batch_between_epochs_leaves_the_next_its_order[True]`, in `tests/pytorch/test_loop_idioms.py`, is expected to fail.
+**Cost.** By reasoning: the look's pass is opened for nothing, as under DDP. A look from inside an epoch's first step, before its backward pass, now begins a random sampler or stream again under that step.
+
+**Test.** `test_a_look_at_a_batch_between_epochs_leaves_the_next_its_order[True]`. The tester's three processes now have every sample once in each epoch.

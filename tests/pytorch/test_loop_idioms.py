@@ -59,7 +59,7 @@ def test_an_endless_loop_that_resumes_in_an_epoch_has_all_of_the_next(model, end
             raise Wrong(steps)
 
 
-@pytest.mark.parametrize("looks", [False, pytest.param(True, marks=known("its pass stays open"))])
+@pytest.mark.parametrize("looks", [False, True])
 def test_a_look_at_a_batch_between_epochs_leaves_the_next_its_order(model, looks):
     sampler = DistributedSampler(SAMPLES, num_replicas=1, rank=0)
     loader = Loader(model, DataLoader(SAMPLES, batch_sampler=BatchSampler(sampler, 2, False)))

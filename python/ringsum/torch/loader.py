@@ -290,6 +290,8 @@ class Loader:
         if isinstance(self._dealer, Dealer) and (told := getattr(self._distributed, "epoch", 0)):
             self._dealer.set_epoch(told)
         if self._reader is not None and isinstance(self._dealer, Lanes):
+            if not self._dealer.position:
+                self._reader.close()  # A look may have opened a pass, before `set_epoch`.
             self._reader.keep_place(self._dealer)
             self._dealer.top = epoch
         self._is_iterating = True

@@ -71,7 +71,7 @@ def test_a_look_at_a_batch_between_epochs_leaves_the_next_its_order(model, looks
             next(iter(loader))
 
 
-@pytest.mark.parametrize("is_new", [False, pytest.param(True, marks=known("each begins the step"))])
+@pytest.mark.parametrize("is_new", [False, True])
 def test_a_step_has_its_counted_samples_if_each_batch_is_of_a_new_iterator(model, is_new):
     loader = Loader(model, DataLoader(SAMPLES, 2, shuffle=True), accumulation=2)
     kept = iter(loader)
@@ -80,6 +80,16 @@ def test_a_step_has_its_counted_samples_if_each_batch_is_of_a_new_iterator(model
             seen = train(model, *(next(iter(loader) if is_new else kept) for _ in range(2)))
             if seen != loader.counted:
                 raise Wrong(seen, loader.counted)
+
+
+def test_a_step_may_be_looked_at_and_begun_again_and_the_last_before_a_break_be_short(model):
+    loader = Loader(model, DataLoader(SAMPLES, 2), accumulation=2)
+    for _ in loader.epochs(2):
+        next(iter(loader))
+        batches = iter(loader)
+        assert train(model, next(batches), next(batches)) == loader.counted == [0, 1, 2, 3]
+        assert train(model, next(batches)) == [4, 5]
+        batches.close()
 
 
 def job_notes(folder, kind, *case):

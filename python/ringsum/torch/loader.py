@@ -579,7 +579,7 @@ class Loader:
     def _end_look(self) -> None:
         if self._is_look:
             self._is_look = self._has_dealt = self._has_dealt_this_step = False
-            self._model._refusal = None
+            self._model._refusal, self._model._lacks_batches = None, False
             self._model._buffer_sync.note_batch(is_spare=False)
             if self._reader is not None:
                 self._reader.close()
@@ -596,6 +596,7 @@ class Loader:
             self._rate_hold.resume(self._loaded_hold)
         if self._overrun() is not None:
             self._rate_hold.hold()
+        is_again = self._has_dealt_this_step
         self._has_dealt = self._has_dealt_this_step = True
         turn = self._read(dealer) if isinstance(dealer, Lanes) else self._deal(dealer)
         count, repeats, model._weight, load = turn
@@ -619,6 +620,7 @@ class Loader:
                 model._repeats.take_back(repeats, partial(model._forget_passes, unused))
             is_real, self._batches_left = loaded is not None, count - 1 - index
             model._is_idle = not (is_real or model._is_empty)
+            model._lacks_batches = is_again and self._batches_left > 0
             if not index:
                 may_be_void = 0 < model._exchange.part < 1
                 model._buffer_sync.note_batch(is_spare=not is_real, may_be_void=may_be_void)
@@ -756,7 +758,7 @@ class Loader:
         """Steps before the first batch, such as a warm-up's, are none of the loader's."""
         self._model._repeats.end_step()
         was_dealt = self._has_dealt_this_step
-        self._has_dealt_this_step = self._is_look = False
+        self._has_dealt_this_step = self._is_look = self._model._lacks_batches = False
         if outcome is self._last_outcome or not (self._has_dealt or self._joined_late):
             return
         self._last_outcome, dealer = outcome, self._dealer

@@ -158,6 +158,8 @@ class DataParallel(nn.Module):
         """It is told of a refusal here instead, where it may make a collective."""
         self._repeats = Repeats(self._summed)
         self._carrying = Carrying(module, self._summed, self._progress)
+        self._lacks_batches = False
+        """A second iterator of a Loader's has begun this step, and has more batches for it."""
         self._refusal: str | None = None
         """Why a Loader's batch may be looked at, and not trained on."""
         self._is_idle = False
@@ -677,6 +679,12 @@ class DataParallel(nn.Module):
             return
         self._guard.objection = NOT_SUMMED
         self._signals.release()
+        if self._lacks_batches:
+            raise Unsupported(
+                "the script took this step's batches from several iterators, as by "
+                "`next(iter(loader))`, and each of those begins at the step's first batch. Keep "
+                "one iterator, and make an endless one with `while True: yield from loader`"
+            )
         self._before_pass()
         self._pass = private.Pass(self._finish)
         self._look_for_missed()

@@ -1,13 +1,32 @@
 """Jobs that keep state in a frozen layer, in a loss and in a callback, and lose a worker."""
 
 import copy
+import itertools
 import sys
 
 import forked_jobs
 import torch
 from forked_jobs import die, note, notes, once
 from framework_state import _pause_after_step_2
-from ringsum.torch import DataParallel, Diverged, Unsupported
+from ringsum.torch import DataParallel, Diverged, Loader, Unsupported
+
+
+def lose_a_cycle():
+    def work(rank):
+        layer = torch.nn.Linear(1, 1)
+        optimizer = torch.optim.SGD(layer.parameters(), 0.001)
+        model = DataParallel(layer, optimizer)
+        batches = itertools.cycle(Loader(model, torch.utils.data.DataLoader(torch.arange(12.0), 2)))
+        for step in model.steps(10):
+            if (rank, step) == (2, 4):
+                die()
+            model((batch := next(batches))[:, None]).sum().backward()
+            optimizer.step()
+            optimizer.zero_grad()
+            if step > 4:
+                note("seen", batch.tolist())
+
+    assert forked_jobs.run(work, 3, min_workers=2)[:2] == [0, 0]
 
 
 def pause_with_a_teacher(when):

@@ -47,9 +47,7 @@ def repeat(loader):
         yield from loader
 
 
-@pytest.mark.parametrize(
-    "endless", [repeat, pytest.param(itertools.cycle, marks=known("it asks for no batch again"))]
-)
+@pytest.mark.parametrize("endless", [repeat, itertools.cycle])
 def test_an_endless_loop_that_resumes_in_an_epoch_has_all_of_the_next(model, endless):
     loader = Loader(model, DataLoader(SAMPLES, 2))
     loader.resume_at(4)
@@ -57,6 +55,28 @@ def test_an_endless_loop_that_resumes_in_an_epoch_has_all_of_the_next(model, end
         steps = [train(model, batch) for batch in itertools.islice(endless(loader), 8)]
         if sorted(itertools.chain(*steps[2:])) != SAMPLES.tolist():
             raise Wrong(steps)
+
+
+def test_a_cycle_over_a_wrapper_is_refused_only_at_the_first_batch_that_it_repeats(model):
+    loader = Loader(model, DataLoader(SAMPLES, 2))
+    loader.resume_at(4)
+    batches = (batch for _, batch in itertools.cycle(enumerate(loader)))
+    assert train(model, next(batches)) + train(model, next(batches)) == [8, 9, 10, 11]
+    repeated = next(batches)
+    with pytest.raises(Unsupported, match="while True"):
+        train(model, repeated)
+
+
+def test_a_cycle_over_a_whole_epoch_goes_on(model):
+    batches = itertools.islice(itertools.cycle(Loader(model, DataLoader(SAMPLES, 2))), 12)
+    assert [x for batch in batches for x in train(model, batch)] == SAMPLES.tolist() * 2
+
+
+def test_a_resumed_epoch_may_be_zipped_with_a_cycle_and_followed_by_other_data(model):
+    loader, others = Loader(model, DataLoader(SAMPLES, 2)), itertools.cycle(DataLoader(-SAMPLES, 6))
+    loader.resume_at(4)
+    assert len([train(model, torch.cat(both)) for both in zip(loader, others, strict=False)]) == 2
+    assert train(model, next(others)) == (-SAMPLES[:6]).tolist()
 
 
 @pytest.mark.parametrize("looks", [False, True])
@@ -96,6 +116,12 @@ def job_notes(folder, kind, *case):
     check("loop_idioms.py", folder, *case)
     path = folder / f"{kind}.notes"
     return [*map(json.loads, path.read_text().splitlines())] if path.exists() else []
+
+
+@known("the others ask for no batch again")
+def test_a_cycle_has_the_samples_of_a_worker_that_is_gone(tmp_path):
+    if len(seen := {*itertools.chain(*job_notes(tmp_path, "seen", "lose_a_cycle"))}) < 12:
+        raise Wrong(seen)
 
 
 @pytest.mark.parametrize("when", ["after", pytest.param("before", marks=known("it moves twice"))])

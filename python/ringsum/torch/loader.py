@@ -1,5 +1,6 @@
 """`Loader`: an ordinary DataLoader's batches, dealt out so that they follow the job."""
 
+import gc
 import inspect
 import logging
 import math
@@ -8,6 +9,7 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
+from itertools import cycle
 from typing import Any
 
 import numpy as np
@@ -48,6 +50,11 @@ _LEFT_OPEN = (
     "the script took the loader's state after an epoch's last batch, and then left its iterator "
     "unfinished, so a resume from that state would run the epoch's last lines again. Write `for "
     "batch in loader` with no break at the last batch, or close() the iterator before saving"
+)
+_CYCLED = (
+    "this worker began in the middle of an epoch, and itertools.cycle() would repeat only the rest "
+    "of that for ever. In place of cycle(loader), write a generator with `while True: yield from "
+    "loader`"
 )
 _STOPPED_AT_LEN = (
     "the script left epoch {} after len(loader) batches, and faults had made it longer. Let the "
@@ -272,6 +279,7 @@ class Loader:
         )
         if is_told or (is_back := self._owes_an_end and self._is_back_in_the_ended_epoch()):
             return self._end_again()
+        self._model._refusal = refusal = None
         if is_back is None:  # Not until a step, since this may be only a look.
             self._model._refusal = _UNCLEAR.format(self._dealer.epoch - 1, self._dealer.epoch)
         self._ended_order = None
@@ -294,12 +302,15 @@ class Loader:
                 self._reader.close()  # A look may have opened a pass, before `set_epoch`.
             self._reader.keep_place(self._dealer)
             self._dealer.top = epoch
-        self._is_iterating = True
+        self._is_iterating, is_part = True, self._dealer.steps_in_epoch > 0
         try:
             while not self._epoch_has_ended:
-                yield from self._next_step()
+                for batch in self._next_step():
+                    yield batch
                 if self._owes_an_end:  # The script has gone back to a checkpoint.
                     return self._settle_end()
+                if is_part and (self._epoch_has_ended or self._epoch_of_step > epoch):
+                    refusal = _CYCLED if _is_in_a_cycle(batch) else None
                 if self._epoch_of_step > epoch:
                     self._is_ending = False
                     return self._leave_old_epoch(epoch)
@@ -311,7 +322,7 @@ class Loader:
             self._is_ending = False
         finally:
             self._is_iterating = self._is_saved_open = False
-            self._model._refusal = None
+            self._model._refusal = refusal  # Not raised, since the script may make no more steps.
             self._model._buffer_sync.undo.hook(is_on=False)
             if self._reader is not None and self._epoch_has_ended:
                 self._reader.close()
@@ -879,6 +890,14 @@ def is_plain(loader: Any) -> bool:
     if type(sampler) is data.RandomSampler:
         return not sampler.replacement and len(sampler) == len(loader.dataset)
     return type(sampler) is data.SequentialSampler and len(sampler) == len(loader.dataset)
+
+
+def _is_in_a_cycle(batch: Any) -> bool:
+    """Whether it is the last that an `itertools.cycle` has kept, perhaps in a tuple of `zip`'s."""
+    cycles = [each for each in gc.get_objects() if type(each) is cycle]
+    lasts = [kept[-1] for kept in gc.get_referents(*cycles) if type(kept) is list and kept]
+    lasts += [part for last in lasts if type(last) is tuple for part in last]
+    return any(each is batch for each in lasts)
 
 
 def _check_length(dataset: Any, rules: Rules) -> None:

@@ -10,6 +10,9 @@
 
 **Fix.** A loop over batches closes the reader if the epoch has had no step, as the end of a look before training does.
 
-**Cost.** By reasoning: the look's pass is opened for nothing, as under DDP. A look from inside an epoch's first step, before its backward pass, now begins a random sampler or stream again under that step.
+**Cost.** By reasoning: the look's pass is opened for nothing, as under DDP.
+
+**Attacked**, by its author. At first a look from inside an epoch's first step began a random sampler again under that step, which missed samples. So while another iterator is open, a pass that cannot be repeated
+is kept, unless its `epoch` has changed. By reasoning, a stream that shows no `epoch` still keeps its old order if the script holds on to the look's iterator. Test: `test_a_look_from_inside_an_epochs_first_step_costs_it_no_sample`.
 
 **Test.** `test_a_look_at_a_batch_between_epochs_leaves_the_next_its_order[True]`. The tester's three processes now have every sample once in each epoch.

@@ -7,8 +7,10 @@
 
 **Cause.** Each iteration deals the step from its first batch, and offers the whole share as soon as that is loaded. Only the iterator that began a step checks how many batches it had, and that one is never resumed.
 
-**Fix.** Once a second iterator has begun a step, the pass that would end it raises `Unsupported` until that iterator has given all its batches. The error says to keep one iterator.
+**Fix.** Once a second iterator has begun a step, the pass that would end it raises `Unsupported` until some iterator has given all its batches. The error says to keep one iterator.
 By reasoning, to go on from the next batch instead would have a look use one up, and to refuse every short step would refuse the last one before a `break`.
+
+**Attacked**, by its author. At first it refused a look between a step's last batch and its pass. Test: `test_a_look_from_inside_an_epochs_first_step_costs_it_no_sample[1]`.
 
 **Cost.** By reasoning: a step that follows a look, or a `break` inside a step, must have all its batches.
 

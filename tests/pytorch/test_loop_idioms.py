@@ -8,7 +8,7 @@ import pytest
 import torch
 from ringsum.torch import DataParallel, Loader, Unsupported
 from test_lost_writers import check
-from torch.utils.data import BatchSampler, DataLoader, DistributedSampler
+from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, RandomSampler
 
 SAMPLES = torch.arange(12.0)
 
@@ -110,6 +110,22 @@ def test_a_step_may_be_looked_at_and_begun_again_and_the_last_before_a_break_be_
         assert train(model, next(batches), next(batches)) == loader.counted == [0, 1, 2, 3]
         assert train(model, next(batches)) == [4, 5]
         batches.close()
+
+
+@pytest.mark.parametrize("at", [0, 1])
+def test_a_look_from_inside_an_epochs_first_step_costs_it_no_sample(model, at):
+    torch.manual_seed(0)
+    batches = BatchSampler(RandomSampler(SAMPLES), 2, False)
+    loader = Loader(model, DataLoader(SAMPLES, batch_sampler=batches), accumulation=2)
+    for epoch in loader.epochs(2):
+        seen, held = [], []
+        for index, batch in enumerate(loader):
+            if epoch and index == at:
+                next(iter(loader))
+            held.append(batch)
+            if index % 2:
+                seen += train(model, *held[-2:])
+        assert sorted(seen) == SAMPLES.tolist()
 
 
 def job_notes(folder, kind, *case):

@@ -122,6 +122,8 @@ class Loader:
     """What its `set_epoch` was given for that epoch."""
     _is_asked = _is_measured = _sees_zero = _is_iterating = False
     """Since that load: it has read `epoch`, it has taken `len()`, and `set_epoch(0)` would show."""
+    _has_given_all = False
+    """Some iterator has come to this step's last batch."""
     _rate_hold: RateHold | None = None
     _loaded_hold: str | None = None
     _ends_in: tuple[object, int] | None = None
@@ -299,7 +301,7 @@ class Loader:
             self._dealer.set_epoch(told)
         if self._reader is not None and isinstance(self._dealer, Lanes):
             if not self._dealer.position:
-                self._reader.close()  # A look may have opened a pass, before `set_epoch`.
+                self._reader.forget_look(self._dealer, may_be_in_use=self._is_iterating)
             self._reader.keep_place(self._dealer)
             self._dealer.top = epoch
         self._is_iterating, is_part = True, self._dealer.steps_in_epoch > 0
@@ -608,6 +610,7 @@ class Loader:
         if self._overrun() is not None:
             self._rate_hold.hold()
         is_again = self._has_dealt_this_step
+        self._has_given_all &= is_again
         self._has_dealt = self._has_dealt_this_step = True
         turn = self._read(dealer) if isinstance(dealer, Lanes) else self._deal(dealer)
         count, repeats, model._weight, load = turn
@@ -631,7 +634,8 @@ class Loader:
                 model._repeats.take_back(repeats, partial(model._forget_passes, unused))
             is_real, self._batches_left = loaded is not None, count - 1 - index
             model._is_idle = not (is_real or model._is_empty)
-            model._lacks_batches = is_again and self._batches_left > 0
+            self._has_given_all |= not self._batches_left
+            model._lacks_batches = is_again and not self._has_given_all
             if not index:
                 may_be_void = 0 < model._exchange.part < 1
                 model._buffer_sync.note_batch(is_spare=not is_real, may_be_void=may_be_void)

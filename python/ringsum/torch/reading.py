@@ -215,6 +215,14 @@ class Reader:
             else:
                 self._place = place
 
+    def forget_look(self, lanes: Lanes, *, may_be_in_use: bool) -> None:
+        """A look may have opened this epoch's pass, before the script's `set_epoch`.
+
+        If the look is only now, from inside the first step, a new pass must have the same batches.
+        """
+        if not may_be_in_use or lanes.layout.is_repeatable or self.order != self._order:
+            self.close()
+
     def follow(self) -> None:
         """The script may have changed how its DataLoader loads, as by another `collate_fn`."""
         if "_inner" in vars(self) and follow_settings(self._inner, self._loader):

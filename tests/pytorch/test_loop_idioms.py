@@ -146,7 +146,6 @@ def test_a_paused_workers_copy_keeps_a_teacher_that_the_script_moves_in_each_ste
         raise Wrong(errors)
 
 
-@known("only its numbers, lists and tensors are copied")
 @pytest.mark.parametrize("kind", ["tuple", "list"])
 def test_a_restart_has_the_jobs_stage_of_speechbrains_scheduled_loss(tmp_path, kind):
     if (losses := job_notes(tmp_path, "losses", "schedule_a_loss", kind)) != ["L1Loss"] * 2:

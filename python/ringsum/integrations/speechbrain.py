@@ -24,7 +24,7 @@ check_version("speechbrain")
 import speechbrain as sb
 import torch
 from speechbrain.dataio.dataloader import LoopedLoader, SaveableDataLoader
-from speechbrain.nnet.schedulers import NoamScheduler
+from speechbrain.nnet.schedulers import NoamScheduler, ScheduledLoss
 from speechbrain.processing import features
 from speechbrain.processing.features import InputNormalization
 from speechbrain.utils import checkpoints, distributed
@@ -448,7 +448,10 @@ class _Recipe:
     def state_dict(self) -> dict[str, Any]:
         def plain(each: object) -> dict[str, Any]:
             kinds = (int, float, list, torch.Tensor, type(None))
-            return {key: value for key, value in vars(each).items() if isinstance(value, kinds)}
+            held = {key: value for key, value in vars(each).items() if isinstance(value, kinds)}
+            if isinstance(each, ScheduledLoss):
+                held.pop("schedule", None)  # It has the losses themselves.
+            return held
 
         scheduled = {name: plain(each) for name, each in self._schedulers.items()}
         counters = [
@@ -468,6 +471,10 @@ class _Recipe:
         brain.optimizer_step, brain._epochs.current, brain._epochs.limit = state["counters"]
         for name, each in self._schedulers.items():
             vars(each).update(state["schedulers"].get(name, {}))
+            if isinstance(each, ScheduledLoss):
+                # Once its last stage has run out, it stays in that one and would find none.
+                with overriding(each, n_steps=min(each.n_steps, each.next_switch - 1)):
+                    each.find_next_switch()
         for each, (count, *moments) in zip(self._normalizers, state["statistics"], strict=True):
             each.count = count.item()
             each.glob_mean, each.glob_std = (moment.to(brain.device) for moment in moments)

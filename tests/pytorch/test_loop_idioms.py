@@ -152,9 +152,7 @@ def test_a_restart_has_the_jobs_stage_of_speechbrains_scheduled_loss(tmp_path, k
         raise Wrong(losses)
 
 
-@pytest.mark.parametrize(
-    "owner", ["module", pytest.param("callback", marks=known("only the module's are taken back"))]
-)
+@pytest.mark.parametrize("owner", ["module", "callback"])
 def test_a_training_metric_leaves_out_the_batches_that_a_restart_replays(tmp_path, owner):
     for counted, real in job_notes(tmp_path, "counts", "count_in_a_metric", owner):
         if counted != real:

@@ -32,6 +32,7 @@ from ringsum.integrations.lightning_evaluation import (
 )
 from ringsum.integrations.lightning_logs import is_reduced, reduce_by_name
 from ringsum.integrations.lightning_names import fabric, pl
+from ringsum.integrations.lightning_undoing import callbacks_metrics
 from ringsum.integrations.shares import whole_ones
 from ringsum.torch import DataParallel, Unsupported, private
 from ringsum.torch.loader import EndlessLoader
@@ -223,7 +224,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         if not self._loader.samples:
             self._before_idling = {
                 id(each): (each.update_count, _copied(each.metric_state))
-                for each in self._metrics()
+                for each in [*self._metrics(), *callbacks_metrics(self._trainer())]
             }
         if isinstance(self.model, DataParallel) and self._saves_after(2):
             self.model.flush_at(self.model.step + 2)
@@ -385,7 +386,10 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             self._callbacks.load_state_dict(saved)
             self._forget_old_epoch()
         # A worker that replays, or has nothing to do, is given an old batch. No metric counts it.
-        for metric in self._metrics() if self._before_idling is not None else []:
+        if self._before_idling is None:
+            return
+        noted = [each for each in callbacks_metrics(trainer) if id(each) in self._before_idling]
+        for metric in [*self._metrics(), *noted]:
             count, state = self._before_idling.get(id(metric)) or (0, _copied(metric._defaults))
             for name, value in state.items() if metric.update_count > count else ():
                 setattr(metric, name, value)

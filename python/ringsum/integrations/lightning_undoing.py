@@ -82,10 +82,14 @@ class Passes:
         return tuple((k, int(checksum(v))) for k, v in weights if v.requires_grad and v.numel())
 
     def _metrics(self) -> list[Metric]:
-        held = [x for each in self._trainer.callbacks for x in vars(each).values()]
-        roots = [self._trainer.lightning_module, *held]
-        modules = (x for root in roots if isinstance(root, torch.nn.Module) for x in root.modules())
-        return [each for each in modules if isinstance(each, Metric)]
+        own = self._trainer.lightning_module.modules()
+        return [*(x for x in own if isinstance(x, Metric)), *callbacks_metrics(self._trainer)]
+
+
+def callbacks_metrics(trainer: Any) -> list[Metric]:
+    roots = [x for each in trainer.callbacks for x in vars(each).values()]
+    modules = (x for root in roots if isinstance(root, torch.nn.Module) for x in root.modules())
+    return [each for each in modules if isinstance(each, Metric)]
 
 
 def _state(metric: Metric) -> dict[str, Any]:

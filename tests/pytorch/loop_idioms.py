@@ -1,13 +1,21 @@
-"""Jobs that keep state in a frozen layer, in a loss and in a callback, and lose a worker."""
+"""Jobs that keep state or take batches in ways that DDP allows, and lose a worker."""
 
 import copy
+import os
+import random
 import sys
 
 import forked_jobs
 import torch
 from forked_jobs import die, note, notes, once
 from framework_state import _pause_after_step_2
+from ringsum import CallMismatch
 from ringsum.torch import DataParallel, Diverged, Unsupported
+from torch.utils.data import DataLoader
+
+_QUIET = {"accelerator": "cpu", "max_epochs": 1, "logger": False} | {
+    f"enable_{each}": False for each in ("checkpointing", "progress_bar", "model_summary")
+}
 
 
 def pause_with_a_teacher(when):
@@ -99,20 +107,71 @@ def count_in_a_metric(owner):
                 self.real += bool(trainer.train_dataloader.samples)
 
         module = Model()
-        trainer = lightning.Trainer(
-            strategy=RingsumStrategy(),
-            accelerator="cpu",
-            max_epochs=1,
-            callbacks=[counting := Counting()],
-            logger=False,
-            enable_checkpointing=False,
-            enable_progress_bar=False,
-            enable_model_summary=False,
-        )
-        trainer.fit(module, torch.utils.data.DataLoader(torch.ones(20, 4)))
+        counting = Counting()
+        trainer = lightning.Trainer(strategy=RingsumStrategy(), callbacks=[counting], **_QUIET)
+        trainer.fit(module, DataLoader(torch.ones(20, 4)))
         note("counts", [counting.count.sum_value.item(), counting.real])
 
     assert forked_jobs.run(work, 2, restarts=True, min_workers=2) == [0, 0]
+
+
+def split_a_shuffled_stream(fault):
+    from ringsum.integrations.accelerate import Accelerator
+
+    os.environ.update(MASTER_ADDR="127.0.0.1", MASTER_PORT="1")  # Only Accelerate looks at them.
+
+    class Stream(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            return iter(torch.tensor(random.sample(range(24), 24), dtype=torch.float32))
+
+    def work(rank):
+        random.seed(0)
+        accelerator, layer = Accelerator(cpu=True), torch.nn.Linear(1, 1)
+        optimizer, plain = torch.optim.SGD(layer.parameters()), DataLoader(Stream(), 2)
+        model, optimizer, loader = accelerator.prepare(layer, optimizer, plain)
+        for _ in loader.epochs(12):
+            seen, lost = [], loader.lost
+            for batch in loader:
+                accelerator.backward(model(batch[:, None]).mean())
+                optimizer.step()
+                optimizer.zero_grad()
+                seen += batch.tolist() if loader.counted else []
+                if (fault, rank, model.step) == ("kill", 1, 50) and once("killed"):
+                    die()
+        note("last epoch", [seen, loader.lost - lost])
+
+    assert forked_jobs.run(work, 2, restarts=True, min_workers=2) == [0, 0]
+
+
+def look_as_training_starts():
+    import lightning
+    from ringsum.integrations.lightning import RingsumStrategy
+
+    def work(rank):
+        class Model(lightning.LightningModule):
+            def __init__(self):
+                super().__init__()
+                self.layer = torch.nn.Linear(4, 4)
+
+            def on_train_start(self):
+                next(iter(self.trainer.train_dataloader))
+
+            def training_step(self, batch, _):
+                if (rank, self.global_step) == (1, 3) and once("killed"):
+                    die()
+                return self.layer(batch).mean()
+
+            def configure_optimizers(self):
+                return torch.optim.SGD(self.parameters(), 0.01)
+
+        trainer = lightning.Trainer(strategy=RingsumStrategy(), **_QUIET)
+        try:
+            trainer.fit(Model(), DataLoader(torch.ones(20, 4)))
+        except CallMismatch as error:
+            note("errors", str(error))
+            sys.exit(1)
+
+    assert forked_jobs.run(work, 2, restarts=True, min_workers=2) == [0, 0] or notes("errors")
 
 
 if __name__ == "__main__":

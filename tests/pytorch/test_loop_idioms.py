@@ -108,3 +108,16 @@ def test_a_training_metric_leaves_out_the_batches_that_a_restart_replays(tmp_pat
     for counted, real in job_notes(tmp_path, "counts", "count_in_a_metric", owner):
         if counted != real:
             raise Wrong(counted, real)
+
+
+@pytest.mark.parametrize("fault", ["none", pytest.param("kill", marks=known("it stays behind"))])
+def test_lost_bounds_what_a_split_stream_misses_epochs_after_a_restart(tmp_path, fault):
+    (ours, lost), (theirs, _) = job_notes(tmp_path, "last epoch", "split_a_shuffled_stream", fault)
+    if (missed := 24 - len({*ours, *theirs})) > 2 * lost:
+        raise Wrong(missed, lost)
+
+
+@known("the look ends the set-up")
+def test_a_lightning_script_that_looks_at_a_batch_as_training_starts_can_restart(tmp_path):
+    if errors := job_notes(tmp_path, "errors", "look_as_training_starts"):
+        raise Wrong(errors)

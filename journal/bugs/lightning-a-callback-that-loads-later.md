@@ -23,8 +23,15 @@ The false alarm for tensors in a `deque` or `defaultdict` is fixed: both sides a
 Another tester read that change, ran nothing against it, and found nothing.
 
 The false alarm for a callback that applies its state at its next use is fixed. Just after the load it looks like a stale one, but at a checkpoint it no longer does. So there all gather which callbacks are in doubt, and if any is,
-checksums of its tensors and of the rest of its state. A worker whose state equals that of one which is not in doubt writes as usual. It still warns. Test: `test_rank_0_still_writes_if_its_callback_applies_a_copy_at_its_next_use`.
+checksums of its tensors and of the rest of its state. A worker whose state equals that of one which has taken no copy writes as usual. It still warns. Test: `test_rank_0_still_writes_if_its_callback_applies_a_copy_at_its_next_use`.
 That costs one more gather at each checkpoint, and a second with those checksums once a callback is in doubt.
 
 **Given up** if such a callback also keeps a value that differs between workers, since nothing then vouches for it: `test_so_it_does_if_that_callback_also_keeps_a_value_of_its_workers_own` is expected to fail. By reasoning, so it is
 at a checkpoint that comes before that next use, where the state is indeed stale. The first fix stays, since a stale average in the checkpoint was worse: that was a wrong number with no sign, and here the worker warns.
+
+**A tester of the saves broke that change.** At first any worker that was not in doubt could vouch. Rank 0 was paused and left stale, and rank 2 then restarted, was given rank 0's state, and vouched for it.
+The last checkpoint lacked 8 or 9 steps of its total, at exit 0, in 3 runs of 3, and in none of 3 at d4c1f8f. That is fixed: only a worker that has taken no copy vouches, so the false alarm is back once all have had one.
+Test: `test_a_restart_that_was_given_a_stale_state_does_not_vouch_for_it`. Nobody else has attacked that. If rank 1 restarts instead, it writes the stale state itself, as at d4c1f8f (4 runs of 4 each). That is **open**, and no fix was tried.
+
+Before that fix, the tester ran 37 jobs of three processes, with a rotation, a linked `last.ckpt`, and saves before the first step and after `fit`. One worker was killed and restarted, or paused for 6 s,
+after each of a checkpoint's gathers. None hung or had a mismatch, and the only wrong checkpoint was the one above. A save on rank 0 alone raised `Unsupported`.

@@ -130,5 +130,36 @@ def a_total_that_loads(when, has_deque=False, has_own_value=False):
     assert run(work, 3, history=0, min_workers=2) == [0, 0, 0]
 
 
+def a_stale_total_and_a_restart(restarted="2"):
+    """Rank 0 is paused, and takes a copy. Then another restarts, and is given rank 0's total."""
+
+    class Deferring(Total):
+        loaded = None
+
+        def load_state_dict(self, state):
+            self.loaded = state["total"].clone()
+
+        def on_train_start(self, *_):
+            self.total = self.total if self.loaded is None else self.loaded
+
+    def work(rank):
+        class Failing(Module):
+            def on_train_batch_end(self, *_):
+                model = self.trainer.model
+                is_whole = _pause_after_step_2(2 - rank, model)
+                if is_whole and rank == int(restarted) and once("killed"):
+                    note("killed", model.step)
+                    die()
+                self.trainer.should_stop = is_whole and any(
+                    model.step > step + 1 for step in notes("killed")
+                )
+
+        (trainer := trainer_of(total := Deferring(), max_epochs=-1)).fit(Failing(), rows(3000))
+        trainer.save_checkpoint("last.ckpt")
+        note("missing", _missing_from("last.ckpt", total))
+
+    assert run(work, 3, restarts=True, history=0, min_workers=2) == [0, 0, 0]
+
+
 if __name__ == "__main__":
     forked_jobs.main(globals())

@@ -55,6 +55,10 @@ def test_rank_0_still_writes_if_its_callback_has_taken_a_copy(tmp_path):
     assert notes("missing") == notes("writer") == [0, 0, 0]
 
 
+def test_a_restart_that_was_given_a_stale_state_does_not_vouch_for_it(tmp_path):
+    assert job(tmp_path, "a_stale_total_and_a_restart")("missing") == [0, 0, 0]
+
+
 def test_rank_0_still_writes_if_its_callback_keeps_tensors_in_a_deque(tmp_path):
     notes = job(tmp_path, "a_total_that_loads", "at once", "with a deque")
     assert notes("missing") == notes("writer") == [0, 0, 0]

@@ -275,7 +275,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
 
     def _has_a_stale_callback(self) -> bool:
         """All call it. One that did not show a copy's state may have applied it since. It has, if
-        its state is now the same as on a worker that is not in doubt."""
+        its state is now the same as on a worker with no copy. A copy may be of the stale state."""
         job = self._job
         own = set() if job.model is None else self._callbacks.stale
         with job.over_present():
@@ -283,7 +283,8 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             if not (keys := {key for each in doubts.values() for key in each}):
                 return bool(own)
             digests = {} if job.model is None else self._callbacks.digests(keys)
-            sure = {key: each for key, each in digests.items() if key not in own}
+            has_copy = job.model is not None and job.model.ring._core.collective_place()[1]
+            sure = {} if has_copy else {key: it for key, it in digests.items() if key not in own}
             parts = job.collectives.gather_objects(sure, what="checksums of callbacks").values()
         return not all(
             any(key in it and it[key] == digests.get(key) for it in parts) for key in own

@@ -10,7 +10,7 @@ import ringsum
 from ringsum.lab.site import Site
 from ringsum.lab.stores import EtcdStore
 from support import until
-from test_launcher_endings import launch, wait_for
+from test_launcher_endings import launch, wait_for, warned
 from test_saves_before_a_resume import AS_TORCH_WRITES
 from test_saving import contents, file_of, folder_of, start
 from threaded_job import crash
@@ -121,3 +121,44 @@ def test_a_worker_whose_shell_alone_has_the_signal_is_ended_and_restarted(tmp_pa
     with contextlib.suppress(psutil.NoSuchProcess):
         left = psutil.Process(int((tmp_path / "first").read_text()))
         until(lambda: left.status() == psutil.STATUS_ZOMBIE)
+
+
+@fails("the outer shell exits, and does not die of the signal")
+def test_a_script_may_save_if_an_inner_shell_has_the_signal_first(tmp_path):
+    saves = "sleep 4; touch heard; sleep 2; touch saved; exit"
+    script = f"trap 'trap : TERM; {saves}' TERM; echo $$ $PPID > ids; touch ready"
+    (tmp_path / "train.sh").write_text(f"{script}; while :; do sleep 0.1; done")
+    with launch(tmp_path, "sh -c 'sh train.sh; exit $?'; exit $?", "-n1") as launcher:
+        wait_for(tmp_path / "ready", launcher)
+        for pid in (tmp_path / "ids").read_text().split():
+            os.kill(int(pid), signal.SIGTERM)
+        until(lambda: (tmp_path / "heard").exists() or launcher.poll() is not None)
+        launcher.terminate()
+        launcher.wait(120)
+    assert (tmp_path / "saved").exists()
+
+
+@fails("a helper that handles the signal may be the script")
+def test_a_helper_that_handles_the_warning_does_not_hold_the_launcher(tmp_path):
+    waits = "until [ -e saved ]; do sleep 0.1; done"
+    helper = f"trap : USR1; touch helps; {waits}; sleep 3; touch outlived"
+    (tmp_path / "helper.sh").write_text(helper)
+    (tmp_path / "inner.sh").write_text('trap : EXIT; "$@"')
+    set_up = (
+        "import subprocess; subprocess.Popen(['sh', 'helper.sh'])\n"
+        "while not os.path.exists('helps'): time.sleep(0.01)"
+    )
+    warned(tmp_path, "bash inner.sh", set_up)
+    assert not (tmp_path / "outlived").exists()
+
+
+@fails("nothing tells what the later save holds")
+def test_a_run_whose_only_checkpoint_failed_may_start_again(job, out):
+    (ring,), (group,) = start(job, 1)
+    ring.state_dict()
+    with pytest.raises(ringsum.SaveFailed):
+        group.save(lambda _: None, out / "last")
+    group.save(file_of("scores"), out / "log")
+    crash(ring)
+    launch_afresh(job, out / "last")
+    assert contents(out) == {"log": "scores", "last": "afresh"}

@@ -12,3 +12,5 @@ A launch that did not resume saved step 10 over step 50, and exited 0. If the fi
 **Cost.** That save may be of something else. A launch from step 0 is then refused without need, with an error that names `RINGSUM_START_OVER=1`.
 
 **Test.** `test_a_first_save_that_failed_and_was_repeated_must_be_resumed_from`.
+
+**Attacked.** A tester of the saves showed that cost, in one process only: `test_a_run_whose_only_checkpoint_failed_may_start_again` is expected to fail, and passes at d4c1f8f. The fix stays, since the refusal loses nothing, and the bug lost a checkpoint.

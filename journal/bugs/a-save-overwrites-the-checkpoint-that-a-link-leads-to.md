@@ -66,3 +66,8 @@ Another tester read the change for a merge through a copy of another run's link,
 **`accelerator.save()`, `save_model()` and `save_pretrained` followed every link**, as they do under DDP. That is fixed, by the same test of the mark. The first replaces a link to a save of another name, or raises if that is
 on another file system. The other two write into a folder, and so raise as a merge does. A draft that is refused is kept, and the error names it. Test: `test_a_lone_save_spares_a_checkpoint_that_its_name_leads_to`.
 By reasoning, they now have the costs and gaps above. What `save_model()` and `save_pretrained` themselves write has no mark, and is still overwritten through a link.
+
+**A tester of the saves** compared that with d4c1f8f, on two workers. Two launches, each with its own link to one volume, on the same file system and on another, made all four kinds of save as before. Three scripts differ.
+A `save_model()` through a launch's own link is refused if an earlier launch wrote that same file with `accelerator.save()`. That is **open**, as it is for a merge: `test_a_launch_may_save_its_model_through_its_own_link_over_an_earlier_ones_file` is expected to fail.
+The other two are as meant, and cannot be told from the bug. `save_pretrained("latest")` is refused if that leads to a folder of `save_state()`. `accelerator.save()` replaces, in silence, a link to a file that was saved by the volume's own path, and the old one stays there.
+The fix stays, since each of these keeps both the old save and the new.

@@ -11,3 +11,5 @@ It is enough that a script names its files by step, and that the save of its res
 If what was saved is a link to a folder, what that folder holds is spared as well.
 
 **Test.** `test_a_save_removes_none_of_the_files_that_it_has_written`, and `test_a_merge_still_removes_what_it_has_not_written` for links and relative paths.
+
+**Attacked.** A tester of the saves ran three workers, and then three replicas of two processes, through 26 merges whose `remove` named both the new files and the old. Writers were paused and killed in and around them. The folder was right at each look, and both jobs exited 0.

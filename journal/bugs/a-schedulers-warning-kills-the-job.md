@@ -36,3 +36,7 @@ That is fixed: a process counts as a fork only if its parent was warned too (`te
 But a script that trains in a forked child, and sets its handler there, then heard nothing, and would make no last save. It was undone.
 
 Another tester read the wait for a script that another Python program runs, and reran its case, as a subprocess and as a fork. Both saved. No new case was run.
+
+**A tester of the saves** warned two workers behind two shells, with an exit trap, with `wait`, and with a forked helper. All saved and ended, and at d4c1f8f none saved.
+A helper of the outer shell with `trap : USR1` then held the launcher, after the save, until that was sent SIGTERM. At d4c1f8f that job ended at once, with no save, which is worse, so the fix stays.
+That is **open**: `test_a_helper_that_handles_the_warning_does_not_hold_the_launcher` is expected to fail.

@@ -10,3 +10,7 @@ since the coordinator had died of the signal too. All save if the launcher alone
 **Fix.** If a worker's first process has died of SIGTERM and others of its group live, the launcher has 5 s to hear of a signal too before they are killed. So a worker whose shell alone is sent SIGTERM ends up to 5 s later.
 
 **Test.** `test_a_script_may_save_if_its_shell_has_the_signal_before_the_launcher`, and `test_a_worker_whose_shell_alone_has_the_signal_is_ended_and_restarted` for the bound.
+
+**Attacked.** A tester of the saves sent SIGTERM to every process, and 0.5 s later to the launcher. Both workers saved, behind one shell and behind two, and neither did at d4c1f8f. A shell with `trap 'kill 0' EXIT` and a helper that ignores the signal ended 5 s later than before.
+
+**Open**, as at d4c1f8f, if the inner of two shells has the signal first, and the outer exits with 143 before it has its own. No fix was tried: `test_a_script_may_save_if_an_inner_shell_has_the_signal_first` is expected to fail.

@@ -9,3 +9,5 @@
 **Fix.** It compares `waited * poll` with `timeout`.
 
 **Test.** `test_a_slow_save_is_waited_for_with_no_timeout`.
+
+**Attacked.** A tester of the saves ran three workers with no timeout and a save of 13 s, at whose end the first writer was killed. The second made it, and the job succeeded.

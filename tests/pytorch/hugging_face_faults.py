@@ -791,6 +791,26 @@ def accelerate_saves_at_a_link_to_a_checkpoint(saver):
     assert_is_whole("first", 1)
 
 
+def accelerate_saves_through_two_launches_links():
+    def work():
+        accelerator, model, steps = accelerated()
+        next(steps)
+        accelerator.save(model.module.state_dict(), "first/out/model.safetensors", True)
+        next(steps)
+        try:
+            accelerator.save_model(model, "second/out")
+        except ringsum.Error:
+            Path("refused").touch()
+
+    Path("volume").mkdir()
+    for launch in "first", "second":
+        Path(launch).mkdir()
+        Path(launch, "out").symlink_to("../volume")
+    with suppress(AssertionError):  # After a refusal the job fails at its end.
+        run(work, 1)
+    assert Path("refused").exists() or steps_in("volume") == 2
+
+
 def accelerate_saves_one_name_in_two_threads():
     class Slow:
         def __reduce__(self):

@@ -136,6 +136,13 @@ def test_a_lone_save_spares_a_checkpoint_that_its_name_leads_to(run, saver):
     run("accelerate_saves_at_a_link_to_a_checkpoint", saver)
 
 
+@pytest.mark.xfail(strict=True, raises=FileExistsError, reason="it looks like another's link")
+def test_a_launch_may_save_its_model_through_its_own_link_over_an_earlier_ones_file(run, tmp_path):
+    run("accelerate_saves_through_two_launches_links")
+    if (tmp_path / "refused").exists():
+        raise FileExistsError
+
+
 def test_a_run_takes_no_draft_from_a_thread_of_its_own(run):
     run("accelerate_saves_one_name_in_two_threads")
 

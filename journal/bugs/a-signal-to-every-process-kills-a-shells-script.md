@@ -11,3 +11,7 @@ since the coordinator had died of the signal too. All save if the launcher alone
 So it is with SIGUSR1 and SIGUSR2, after which the launcher waits for the programs that handle them. That worker then counts as failed, since its shell has died.
 
 **Test.** `test_a_script_may_save_if_its_shell_has_the_signal_before_the_launcher`, `test_so_it_may_if_every_process_is_warned`, and `test_a_worker_whose_shell_alone_has_the_signal_is_ended_and_restarted` for the bound.
+
+**Attacked.** A tester of the saves sent SIGTERM to every process, and 0.5 s later to the launcher. Both workers saved, behind one shell and behind two, and neither did at d4c1f8f. A shell with `trap 'kill 0' EXIT` and a helper that ignores the signal ended 5 s later than before.
+
+**Open**, as at d4c1f8f, if the inner of two shells has the signal first, and the outer exits with 143 before it has its own. No fix was tried: `test_a_script_may_save_if_an_inner_shell_has_the_signal_first` is expected to fail.

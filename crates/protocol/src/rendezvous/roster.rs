@@ -84,6 +84,14 @@ mod tests {
     }
 
     #[test]
+    fn a_restart_takes_the_place_of_its_first_process_at_once() {
+        let mut roster = Roster::default();
+        roster.enrol(founder("w1", 1), None, Duration::ZERO);
+        roster.enrol(founder("w1", 2), Some(Incarnation(1)), Duration::ZERO);
+        assert_eq!(roster.founders()[0].worker.incarnation, Incarnation(2));
+    }
+
+    #[test]
     fn a_restart_settles_its_conflict_though_its_first_process_has_been_dropped() {
         let (mut roster, every) = (Roster::default(), Duration::from_secs(2));
         let now = ENROLMENTS_MISSED * every;

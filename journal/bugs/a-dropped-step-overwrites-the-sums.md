@@ -13,3 +13,5 @@
 **Cost.** That call holds a copy of the sums, 4 bytes a value, even on a worker that has missed nothing. No other call does, nor one before the worker's first step, nor any under PyTorch.
 
 **Attacked**, by its author. After an interrupt at each of that call's 74 points, its repeat left the sums as they were.
+
+**Attacked** by a tester of the ring's last fixes, with three workers and the store as separate processes. One worker was late after each of four loads. The last sums stayed, and all ended with equal weights. No interrupt was sent, and d4c1f8f passed that run too.

@@ -20,3 +20,6 @@ which would refuse one call that is made from two branches.
 
 **Test.** `test_a_call_that_is_left_out_after_a_missed_step_is_an_error`, `test_the_call_after_a_missed_step_may_be_from_another_line` and, expected to fail,
 `test_a_mean_after_catch_up_is_not_given_that_of_the_step_which_it_missed`.
+
+**Attacked** by a tester of the ring's last fixes, with three workers and the store as separate processes. It [refused a right script](a-call-from-two-branches-is-refused-after-a-missed-step.md), which is mended in part.
+Four PyTorch loops passed with a pause and late workers: with and without `model.steps()`, with means above, in and below the step, and with sums from two branches.

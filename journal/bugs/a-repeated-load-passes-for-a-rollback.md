@@ -12,3 +12,5 @@ At its next step the worker raised "other bits".
 **Test.** `test_a_restarts_first_load_may_be_interrupted_and_made_again`. Two processes and a real SIGINT showed it too, and no longer do.
 
 **Attacked**, by its author. An interrupt at each of that call's 110 points left the job's weights.
+
+**Read** by a tester of the ring's last fixes, who saw no way to break it, and ran only its test.

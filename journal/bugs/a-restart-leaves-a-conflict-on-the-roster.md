@@ -11,3 +11,6 @@
 **Test.** `a_restart_settles_its_conflict_though_its_first_process_has_been_dropped`. That seed passes too.
 
 **Cost.** If two workers are refused for their settings and only the later one is launched again with the right ones, the rest wait out `join_timeout`, in place of 10 s.
+
+**Attacked** by a tester of the ring's last fixes, with three workers and the store as separate processes. Two live workers of one name, and one with another shape, still ended the rendezvous within 16 s.
+After a restart, or a relaunch with the right shape, the others waited 14 s for the last worker, and stepped. The simulation's own schedule was not brought about.

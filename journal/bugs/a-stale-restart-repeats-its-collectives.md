@@ -11,3 +11,6 @@ It goes back to the mean, and raises `CallMismatch`. So does each later life, an
 So a repeat's values are not compared if the worker came by a copy, and its first values are not in the answer. A part under its name may be its last life's.
 
 **Test.** `test_a_restart_may_go_back_to_its_loops_top_after_a_stale_gradient`.
+
+**Attacked** by a tester of the ring's last fixes, with three workers and the store as separate processes. A streaming restart that went back to two means of its weights passed, at `min_workers` of 2 and 3.
+One that repeated only `begin()` [was given a wrong answer](a-call-after-a-stale-begin-passes-for-a-repeat.md), which is fixed.

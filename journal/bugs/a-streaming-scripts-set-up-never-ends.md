@@ -11,3 +11,5 @@ It waits for `RINGSUM_JOIN_TIMEOUT` and raises `JoinError`, so that checkpoint i
 A replica's `Collectives` belong to its shared ring, which therefore marks the real one.
 
 **Test.** `test_a_first_worker_may_delete_a_file_once_it_has_made_a_step[streamed]`.
+
+**Attacked** by a tester of the ring's last fixes, with three workers and the store as separate processes. With and without `Collectives`, a streaming job in which one worker was killed and restarted deleted files from before `join`, and ended with equal weights.

@@ -11,3 +11,5 @@
 **Test.** `test_an_interrupt_loses_no_step_that_is_dropped_for_a_copy`.
 
 **Attacked**, by its author. An interrupt at each of that call's 74 points left the job's weights, in both cases.
+
+**Attacked** by a tester of the ring's last fixes, with three workers and the store as separate processes. One worker was late after each of four loads. The last sums stayed, and all ended with equal weights. No interrupt was sent, and d4c1f8f passed that run too.

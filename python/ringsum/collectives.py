@@ -195,6 +195,8 @@ class Collectives:
         self._turn: Turn | None = None
         self._beside: dict[int, set[int]] = {}
         """For a call's site, the others that this worker has called from between the same steps."""
+        self._branches: set[int] = set()
+        """Sites that have shared an answer with another, and so may stand for any call."""
         self._interrupted: tuple[int, str, Callable[[], None]] | None = None
         """A save's round and path, and what makes the rest of its calls."""
         self._known: set[str] = set()
@@ -599,7 +601,7 @@ class Collectives:
             return None
         if self._turn is None or self._turn.round != place.round:
             self._turn = Turn(place.round)
-        self._turn.note_tries(ring._tries)
+        self._turn.note_tries(ring._tries, ring._stale_starts)
         return self._turn
 
     def _ended_turn(self) -> Turn | None:
@@ -948,12 +950,15 @@ class Collectives:
         if (turn := self._current_turn()) is None:
             return
         beside = self._beside.setdefault(site, set())
-        if ring._was_missed and not beside.isdisjoint(answer.sites):
+        is_anothers = site not in self._branches and (beside - self._branches) & {*answer.sites}
+        if ring._was_missed and is_anothers:
             raise CallMismatch(
                 f"{self.name} called a {kind} after a step from catch_up(), where the others made "
                 "another of the script's calls. Make the same calls after each step that "
                 "catch_up() yields as after allreduce(), or make them all after catch_up()"
             )
+        if len(answer.sites) > 1:
+            self._branches.update(answer.sites)
         for other in turn.sites - {site}:
             beside.add(other)
             self._beside[other].add(site)

@@ -20,6 +20,7 @@ class Turn:
         self.sites: set[int] = set()
         """Of its calls that carry values."""
         self._tries: tuple[int, bool] | None = None
+        self._stale_starts = 0
         self._room = _KEPT_BYTES
         self._made: dict[Call, list[tuple[bytes, Parts]]] = {}
         self._due: dict[Call, list[tuple[bytes, Parts]]] = {}
@@ -30,12 +31,13 @@ class Turn:
         self.taken: list[tuple[list[tuple[bytes, Parts]], tuple[bytes, Parts]]] = []
         """Each answer that has been repeated, and the list that it was due in."""
 
-    def note_tries(self, tries: int, *, has_ended: bool = False) -> None:
+    def note_tries(self, tries: int, stale_starts: int = 0, *, has_ended: bool = False) -> None:
         """The ring's count of attempts at a step. That may also end in a `catch_up`."""
-        if (tries, has_ended) != self._tries:
+        if (tries, has_ended) != self._tries or stale_starts > self._stale_starts:
             self._tries = tries, has_ended
             self._due = {call: [*each] for call, each in self._made.items()}
             self._unkept_due = set(self._unkept)
+        self._stale_starts = stale_starts
 
     def has_made(self, call: Call) -> bool:
         return call in self._made or call in self._unkept

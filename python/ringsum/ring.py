@@ -123,6 +123,8 @@ class Ring:
         self._exit = _core.Exit()
         self._store = settings.coordinator, settings.job, settings.secret
         self._wasted_gradients = self._tries = 0
+        self._stale_starts = 0
+        """Since it last began a step. Until it does, the loop may go back to its collectives."""
         self._pending: object | None = None
         self._calling, self._detaching = threading.Lock(), threading.RLock()
         self._pid = os.getpid()
@@ -444,12 +446,13 @@ class Ring:
         if self._end_set_up() or self._undo_change():
             self._has_said_stale = True
             self._note_rest()
-            self._tries += 1  # The loop may go back to its collectives.
+            self._stale_starts += 1
             raise StaleGradient(
                 f"{self.name} has joined a running job, and its script has since changed the "
                 "state. It has the job's again, so compute the gradient afresh. Load weights "
                 "before join() or before load_state_dict(), or call catch_up() after them"
             )
+        self._stale_starts = 0
         self._is_starting = self._has_said_stale = self._is_withheld
         self._note_rest()
 

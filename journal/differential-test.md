@@ -153,6 +153,9 @@ The training audit made **294 runs, and not 300**, on the same cores, with 6,132
 Its `limit` lines were a return after the end, a copy from a later epoch, a set-up's broadcast from a dead rank 0, and samples of a stream or a sampler
 of the script's own. One worker that failed after a job's end said only "no member of the job answers any more".
 
+At `d4c1f8f`, seeds 0 to 999, 8 at a time on 8 busy cores, **none failed**. 794 passed, 100 had a restart after the end, and **106 were refused, so the sweep still exits 1**. Of those, 81 were a lost rank 0 or leader,
+19 a gather or a broadcast without a worker, 5 a worker that was told that the job was over, and 1 a timeout. The round's last fixes came later.
+
 ## Why the limit on refusals is missed
 
 The 107 refusals at `4ee1997`, by what befell the worker that they name:

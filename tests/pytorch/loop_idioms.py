@@ -134,14 +134,15 @@ def count_in_a_metric(owner):
     assert forked_jobs.run(work, 2, restarts=True, min_workers=2) == [0, 0]
 
 
-def split_a_shuffled_stream(fault):
+def split_a_shuffled_stream(fault, step="50", by="global"):
     from ringsum.integrations.accelerate import Accelerator
 
     os.environ.update(MASTER_ADDR="127.0.0.1", MASTER_PORT="1")  # Only Accelerate looks at them.
 
     class Stream(torch.utils.data.IterableDataset):
         def __iter__(self):
-            return iter(torch.tensor(random.sample(range(24), 24), dtype=torch.float32))
+            source = random if by == "global" else random.Random(0)
+            return iter(torch.tensor(source.sample(range(24), 24), dtype=torch.float32))
 
     def work(rank):
         random.seed(0)
@@ -155,7 +156,7 @@ def split_a_shuffled_stream(fault):
                 optimizer.step()
                 optimizer.zero_grad()
                 seen += batch.tolist() if loader.counted else []
-                if (fault, rank, model.step) == ("kill", 1, 50) and once("killed"):
+                if (fault, rank, model.step) == ("kill", 1, int(step)) and once("killed"):
                     die()
         note("last epoch", [seen, loader.lost - lost])
 

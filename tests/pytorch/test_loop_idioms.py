@@ -159,11 +159,26 @@ def test_a_training_metric_leaves_out_the_batches_that_a_restart_replays(tmp_pat
             raise Wrong(counted, real)
 
 
-@pytest.mark.parametrize("fault", ["none", pytest.param("kill", marks=known("it stays behind"))])
+@pytest.mark.parametrize("fault", ["none", "kill"])
 def test_lost_bounds_what_a_split_stream_misses_epochs_after_a_restart(tmp_path, fault):
     (ours, lost), (theirs, _) = job_notes(tmp_path, "last epoch", "split_a_shuffled_stream", fault)
     if (missed := 24 - len({*ours, *theirs})) > 2 * lost:
         raise Wrong(missed, lost)
+
+
+@pytest.mark.parametrize(("step", "by", "lost"), [("47", "global", 6), ("50", "own", 0)])
+def test_a_split_stream_is_lost_in_later_epochs_unless_its_restart_showed_the_old_order(
+    tmp_path, step, by, lost
+):
+    notes = job_notes(tmp_path, "last epoch", "split_a_shuffled_stream", "kill", step, by)
+    assert [count for _, count in notes] == [lost] * 2
+
+
+@known("the restart's generator stays behind")
+def test_a_split_stream_has_all_its_samples_epochs_after_a_restart(tmp_path):
+    (ours, _), (theirs, _) = job_notes(tmp_path, "last epoch", "split_a_shuffled_stream", "kill")
+    if missed := 24 - len({*ours, *theirs}):
+        raise Wrong(missed)
 
 
 @known("the look ends the set-up")

@@ -56,6 +56,8 @@ class Layout:
     """If the loader has one."""
     seed: int | None = None
     """If the sampler is repeatable only when it is drawn by a seed: that of epoch 0."""
+    is_split: bool = dataclasses.field(default=False, compare=False)
+    """Each worker reads all of a stream and keeps its part, so all must have one order."""
 
     def in_batches_of(self, other: "Layout", count: int) -> int:
         """So many of our batches as the other's, as far as their sizes can be told."""
@@ -142,6 +144,10 @@ class Lanes:
         """For unnamed lanes that have been read to their ends, the most batches that they had."""
         self._arrivals: set[str] = set()
         """Workers that came with no task, and have yet to count. No batch made them restart."""
+        self._unchecked: set[str] = set()
+        """Lanes of a split stream whose workers have restarted, and have not counted since."""
+        self._out_of_step: set[str] = set()
+        """Those that did not then show their old order. They may overlap in any later epoch."""
         self._start_epoch()
 
     @property
@@ -258,9 +264,10 @@ class Lanes:
                 task.next, task.waited = task.next + count * task.stride, 0
                 task.tries, task.failed = 0, ()
                 task.is_inexact |= note == ANEW
-                self._lost += count * task.is_inexact
+                self._lost += count * (task.is_inexact or task.lane in self._out_of_step)
                 if members is not None:
                     task.is_reseeded = note == ANEW
+                    self._check(task, note)
                 if note == LAST:
                     self._measure(task)
                     self._end(task)
@@ -268,6 +275,8 @@ class Lanes:
                 task.waited, self._has_waited = task.waited + 1, True
         for task in restarted:
             self._restart(task)
+        if self._ours.is_split:
+            self._unchecked |= {name for name, note in notes.items() if note == RESTARTED}
         arrived = {*self.workers} - before - {task.worker for task in self.plan}
         self._arrivals = (self._arrivals | arrived).intersection(self.workers) - counted
         made = self.position if self.batches_per_epoch is None else self.steps
@@ -287,6 +296,8 @@ class Lanes:
     def cut_epoch_short(self) -> None:
         is_cut, self._lost = self._has_waited and self.batches_per_epoch, self.lost
         self._planned += min(self.position, self.steps_per_epoch) if is_cut else self.position
+        while self._unchecked:
+            self._doubt(self._unchecked.pop(), "has not shown its order before the epoch's end")
         self.epoch, self.last_order = self.epoch + 1, self.order
         self._start_epoch()
 
@@ -370,6 +381,8 @@ class Lanes:
             "top_seed": [*self.top_seed],
             "arrivals": sorted(self._arrivals),
             "sampler_seed": self._seed(),
+            "unchecked": sorted(self._unchecked),
+            "out_of_step": sorted(self._out_of_step),
         }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
@@ -382,6 +395,8 @@ class Lanes:
         self._longest = dict(state.get("longest", {}))
         self.counts_apart = state.get("counts_apart", False)
         self._given_seed = state.get("sampler_seed", "")
+        self._unchecked = {*state.get("unchecked", ())}
+        self._out_of_step = {*state.get("out_of_step", ())}
 
     def _start_epoch(self, done: int = 0) -> None:
         """`done` batches are left out, as if they had been handed round by rank."""
@@ -414,6 +429,23 @@ class Lanes:
     def _lag(self, task: Task) -> int:
         length = self.length if self._ends and self.length else self._front
         return max(0, min(self._front, length) - task.next)
+
+    def _check(self, task: Task, note: int | None) -> None:
+        # A last batch cannot say that it is `ANEW` too.
+        if note and task.is_inexact and task.lane in self._unchecked:
+            self._doubt(task.lane, "has other batches than it had")
+        self._unchecked.discard(task.lane)
+
+    def _doubt(self, lane: str, why: str) -> None:
+        """Nothing brings a restart's generators back in step with the other workers'."""
+        self._out_of_step.add(lane)
+        logger.warning(
+            "%s has restarted, and its stream %s. Unless the order depends on set_epoch() alone, "
+            "its part may overlap the others' in every later epoch, so loader.lost counts all its "
+            "batches from now on",
+            lane,
+            why,
+        )
 
     def _measure(self, task: Task) -> None:
         if not (self.layout.is_named or task.is_inexact):

@@ -165,7 +165,12 @@ class Reader:
         if layout.is_repeatable and not has_looked and collectives.name in theirs:
             self._check_order(layout, collectives.name, theirs[collectives.name]["first"])
         size = max(each["batch_size"] for each in theirs.values())
-        return replace(layout, batch_size=size, seed=seed)
+        return replace(layout, batch_size=size, seed=seed, is_split=self._is_split(workers))
+
+    def _is_split(self, workers: Sequence[str]) -> bool:
+        """Whether a framework deals out one stream, which has not said that it may repeat."""
+        is_shared = self.sampler is None and len(workers) > 1 and self._is_cut_by_a_framework()
+        return is_shared and not any(map(_may_begin_again, self._layers))
 
     def _is_cut_by_a_framework(self) -> bool:
         """Its rank then only picks a share of the order that the script's sampler has drawn."""

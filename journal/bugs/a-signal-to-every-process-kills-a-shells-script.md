@@ -15,3 +15,7 @@ So it is with SIGUSR1 and SIGUSR2, after which the launcher waits for the progra
 **SIGUSR1 attacked** by a tester of the fix, with two workers behind bash and a save of 6 s, against d4c1f8fa. Whether the launcher had it first or 1 s late, and with a `sleep` in the background, the save was lost before and is now made.
 With the launcher alone warned, both save and exit 0. **Open:** if a helper in the background handles that signal and never ends, the script saves, but the launcher then waits until it is stopped. Before, it killed both, and lost the save,
 so the fix stays. `test_a_helper_that_handles_that_warning_does_not_keep_its_worker` is expected to fail.
+
+**Attacked.** A tester of the saves sent SIGTERM to every process, and 0.5 s later to the launcher. Both workers saved, behind one shell and behind two, and neither did at d4c1f8f. A shell with `trap 'kill 0' EXIT` and a helper that ignores the signal ended 5 s later than before.
+
+**Open**, as at d4c1f8f, if the inner of two shells has the signal first, and the outer exits with 143 before it has its own. No fix was tried: `test_a_script_may_save_if_an_inner_shell_has_the_signal_first` is expected to fail.

@@ -33,6 +33,7 @@ from ringsum.integrations.lightning_evaluation import (
 )
 from ringsum.integrations.lightning_logs import is_reduced, reduce_by_name
 from ringsum.integrations.lightning_names import fabric, pl
+from ringsum.integrations.lightning_undoing import callbacks_metrics
 from ringsum.integrations.shares import whole_ones
 from ringsum.torch import DataParallel, Unsupported, private
 from ringsum.torch.loader import EndlessLoader
@@ -224,7 +225,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         if not self._loader.samples:
             self._before_idling = {
                 id(each): (each.update_count, _copied(each.metric_state))
-                for each in self._metrics()
+                for each in [*self._metrics(), *callbacks_metrics(self._trainer())]
             }
         if isinstance(self.model, DataParallel) and self._saves_after(2):
             self.model.flush_at(self.model.step + 2)
@@ -275,7 +276,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
 
     def _has_a_stale_callback(self) -> bool:
         """All call it. One that did not show a copy's state may have applied it since. It has, if
-        its state is now the same as on a worker that is not in doubt."""
+        its state is now the same as on a worker with no copy. A copy may be of the stale state."""
         job = self._job
         own = set() if job.model is None else self._callbacks.stale
         with job.over_present():
@@ -283,7 +284,8 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             if not (keys := {key for each in doubts.values() for key in each}):
                 return bool(own)
             digests = {} if job.model is None else self._callbacks.digests(keys)
-            sure = {key: each for key, each in digests.items() if key not in own}
+            has_copy = job.model is not None and job.model.ring._core.collective_place()[1]
+            sure = {} if has_copy else {key: it for key, it in digests.items() if key not in own}
             parts = job.collectives.gather_objects(sure, what="checksums of callbacks").values()
         return not all(
             any(key in it and it[key] == digests.get(key) for it in parts) for key in own
@@ -401,7 +403,10 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
             self._callbacks.load_state_dict(saved)
             self._forget_old_epoch()
         # A worker that replays, or has nothing to do, is given an old batch. No metric counts it.
-        for metric in self._metrics() if self._before_idling is not None else []:
+        if self._before_idling is None:
+            return
+        noted = [each for each in callbacks_metrics(trainer) if id(each) in self._before_idling]
+        for metric in [*self._metrics(), *noted]:
             count, state = self._before_idling.get(id(metric)) or (0, _copied(metric._defaults))
             for name, value in state.items() if metric.update_count > count else ():
                 setattr(metric, name, value)

@@ -165,7 +165,12 @@ class Reader:
         if layout.is_repeatable and not has_looked and collectives.name in theirs:
             self._check_order(layout, collectives.name, theirs[collectives.name]["first"])
         size = max(each["batch_size"] for each in theirs.values())
-        return replace(layout, batch_size=size, seed=seed)
+        return replace(layout, batch_size=size, seed=seed, is_split=self._is_split(workers))
+
+    def _is_split(self, workers: Sequence[str]) -> bool:
+        """Whether a framework deals out one stream, which has not said that it may repeat."""
+        is_shared = self.sampler is None and len(workers) > 1 and self._is_cut_by_a_framework()
+        return is_shared and not any(map(_may_begin_again, self._layers))
 
     def _is_cut_by_a_framework(self) -> bool:
         """Its rank then only picks a share of the order that the script's sampler has drawn."""
@@ -223,6 +228,14 @@ class Reader:
                 self.close()
             else:
                 self._place = place
+
+    def forget_look(self, lanes: Lanes, *, may_be_in_use: bool) -> None:
+        """A look may have opened this epoch's pass, before the script's `set_epoch`.
+
+        If the look is only now, from inside the first step, a new pass must have the same batches.
+        """
+        if not may_be_in_use or lanes.layout.is_repeatable or self.order != self._order:
+            self.close()
 
     def follow(self) -> None:
         """The script may have changed how its DataLoader loads, as by another `collate_fn`."""

@@ -17,3 +17,7 @@ By reasoning, to refuse every step that has strayed would refuse a last stage on
 By reasoning: only an error on those healthy workers could stop that, and it would end a job for one death. A wrapper that gives `cycle` copies of the batches is not seen, nor is a pass with no batch, as after a resume from an epoch's last step.
 
 **Tests.** `test_an_endless_loop_that_resumes_in_an_epoch_has_all_of_the_next[cycle]` and the three after it. `test_a_cycle_has_the_samples_of_a_worker_that_is_gone` is expected to fail.
+
+**Attacked**, by a tester of the fix, with three processes. The search first held every object of the process, and so a tuple that another thread was building, as `TensorDataset` does for each sample.
+That thread raised `SystemError` at the end of a resumed epoch, in a script with no `cycle`, in 3 runs of 3 and in none before the fix. The search now starts from the batch, which takes three walks and misses a batch that is an `int` or `None`.
+Test: `test_the_search_for_a_cycle_spares_a_tuple_that_another_thread_is_building`.

@@ -16,3 +16,7 @@
 is kept, unless its `epoch` has changed. By reasoning, a stream that shows no `epoch` still keeps its old order if the script holds on to the look's iterator. Test: `test_a_look_from_inside_an_epochs_first_step_costs_it_no_sample`.
 
 **Test.** `test_a_look_at_a_batch_between_epochs_leaves_the_next_its_order[True]`. The tester's three processes now have every sample once in each epoch.
+
+**Attacked again**, by a tester of the fix, with two processes and `accumulation=2`. A second look inside an epoch's first step still began a random sampler again, since the first look's end had hidden the open loop:
+epochs had 16 to 22 of 24 samples, and all 24 before the fix. The loader now counts its open iterators. Test: `test_a_look_from_inside_an_epochs_first_step_costs_it_no_sample[both]`.
+Looks between epochs were right with a kill, and with a `KeyboardInterrupt` and a repeat. With a sampler that counts its own passes, a look by one worker alone raises `Diverged`, as before.

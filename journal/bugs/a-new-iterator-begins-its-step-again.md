@@ -16,3 +16,5 @@ By reasoning, to go on from the next batch instead would have a look use one up,
 
 **Tests.** `test_a_step_has_its_counted_samples_if_each_batch_is_of_a_new_iterator[True]`, and for what must still work `test_a_step_may_be_looked_at_and_begun_again_and_the_last_before_a_break_be_short`.
 The tester's three processes all raise.
+
+**Attacked again**, by a tester of the fix, with two processes and `accumulation=2`: looks between epochs and after every batch, a `KeyboardInterrupt` inside a step and a repeat, and a kill. None was refused by this check. No framework was tried.

@@ -13,3 +13,8 @@ With no pause both had 240. The weights are not affected.
 An update in `on_train_batch_start` comes before the note, and is not taken back.
 
 **Test.** `test_a_training_metric_leaves_out_the_batches_that_a_restart_replays[callback]`.
+
+**Attacked**, by a tester of the fix, with two processes. A callback counted steps in a `SumMetric` that it kept in its `state_dict`. After rank 0's restart the checkpoint had 9 of 10, and 10 before the fix.
+So a callback with a `load_state_dict` or an `on_load_checkpoint` is left as it was before: its state is the job's, and its metrics have the spare batches. Test: `test_a_metric_that_its_callback_saves_has_every_step_after_a_restart`.
+
+**Still open** for such a callback's sum of its own worker's samples. Test: `test_a_training_metric_leaves_out_the_batches_that_a_restart_replays[loading]`, which is expected to fail.

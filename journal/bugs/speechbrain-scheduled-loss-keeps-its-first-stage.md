@@ -11,3 +11,5 @@ Those include `next_switch` and not `current_loss_fn`, so the switch never comes
 **Fix.** `_Recipe` leaves the schedule itself out, and after a load has the loss find the stage that ends at the job's `next_switch`. That also covers a loss that is only in `hparams`.
 
 **Test.** `test_a_restart_has_the_jobs_stage_of_speechbrains_scheduled_loss`. The tester's three workers now all end on L1.
+
+**Reviewed** by a tester of the fix, against SpeechBrain's `find_next_switch`, who found nothing and ran only that test.

@@ -125,8 +125,19 @@ def count_in_a_metric(owner):
                 self.count.update(1)
                 self.real += bool(trainer.train_dataloader.samples)
 
+        class Saving(Counting):
+            def state_dict(self):
+                return {"steps": self.count.sum_value.item()}
+
+            def load_state_dict(self, state):
+                self.count.sum_value.fill_(state["steps"])
+
+        class Loading(Counting):
+            def load_state_dict(self, state):
+                pass
+
         module = Model()
-        counting = Counting()
+        counting = {"saved": Saving, "loading": Loading}.get(owner, Counting)()
         trainer = lightning.Trainer(strategy=RingsumStrategy(), callbacks=[counting], **_QUIET)
         trainer.fit(module, DataLoader(torch.ones(20, 4)))
         note("counts", [counting.count.sum_value.item(), counting.real])

@@ -3,6 +3,8 @@
 import contextlib
 import itertools
 import json
+import sys
+import threading
 
 import pytest
 import torch
@@ -79,6 +81,35 @@ def test_a_resumed_epoch_may_be_zipped_with_a_cycle_and_followed_by_other_data(m
     assert train(model, next(others)) == (-SAMPLES[:6]).tolist()
 
 
+def test_the_search_for_a_cycle_spares_a_tuple_that_another_thread_is_building(model):
+    loader, made = Loader(model, DataLoader(SAMPLES, 2)), []
+    begun, may_end = threading.Event(), threading.Event()
+
+    def parts():
+        yield begun.set()
+        may_end.wait()
+
+    def end_it(frame, event, called):
+        is_search = getattr(called, "__module__", None) == "gc"
+        if event == "c_return" and is_search and frame.f_globals["__name__"] == Loader.__module__:
+            may_end.set()
+            thread.join()
+
+    loader.resume_at(4)
+    (thread := threading.Thread(target=lambda: made.append(tuple(parts())))).start()
+    begun.wait()
+    # A real thread ends it at any moment. This one does so while the search holds what it found.
+    sys.setprofile(end_it)
+    try:
+        for batch in loader:
+            train(model, batch)
+    finally:
+        sys.setprofile(None)
+        may_end.set()
+        thread.join()
+    assert made == [(None,)]
+
+
 @pytest.mark.parametrize("looks", [False, True])
 def test_a_look_at_a_batch_between_epochs_leaves_the_next_its_order(model, looks):
     sampler = DistributedSampler(SAMPLES, num_replicas=1, rank=0)
@@ -112,7 +143,7 @@ def test_a_step_may_be_looked_at_and_begun_again_and_the_last_before_a_break_be_
         batches.close()
 
 
-@pytest.mark.parametrize("at", [0, 1])
+@pytest.mark.parametrize("at", [[0], [1], [0, 1]], ids=["0", "1", "both"])
 def test_a_look_from_inside_an_epochs_first_step_costs_it_no_sample(model, at):
     torch.manual_seed(0)
     batches = BatchSampler(RandomSampler(SAMPLES), 2, False)
@@ -120,7 +151,7 @@ def test_a_look_from_inside_an_epochs_first_step_costs_it_no_sample(model, at):
     for epoch in loader.epochs(2):
         seen, held = [], []
         for index, batch in enumerate(loader):
-            if epoch and index == at:
+            if epoch and index in at:
                 next(iter(loader))
             held.append(batch)
             if index % 2:
@@ -152,11 +183,17 @@ def test_a_restart_has_the_jobs_stage_of_speechbrains_scheduled_loss(tmp_path, k
         raise Wrong(losses)
 
 
-@pytest.mark.parametrize("owner", ["module", "callback"])
+@pytest.mark.parametrize(
+    "owner", ["module", "callback", pytest.param("loading", marks=known("its state is the job's"))]
+)
 def test_a_training_metric_leaves_out_the_batches_that_a_restart_replays(tmp_path, owner):
     for counted, real in job_notes(tmp_path, "counts", "count_in_a_metric", owner):
         if counted != real:
             raise Wrong(counted, real)
+
+
+def test_a_metric_that_its_callback_saves_has_every_step_after_a_restart(tmp_path):
+    assert [x for x, _ in job_notes(tmp_path, "counts", "count_in_a_metric", "saved")] == [10, 10]
 
 
 @pytest.mark.parametrize("fault", ["none", pytest.param("kill", marks=known("it stays behind"))])

@@ -223,9 +223,16 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         if batch_idx == 0:
             self._follow()  # Lightning has just begun to count an epoch from 0.
         if not self._loader.samples:
+            # What a callback loads is the job's, and may come in this very batch.
+            loads = pl.utilities.model_helpers.is_overridden
+            callbacks = [
+                each
+                for each in self._trainer().callbacks
+                if not (loads("load_state_dict", each) or loads("on_load_checkpoint", each))
+            ]
             self._before_idling = {
                 id(each): (each.update_count, _copied(each.metric_state))
-                for each in [*self._metrics(), *callbacks_metrics(self._trainer())]
+                for each in [*self._metrics(), *callbacks_metrics(callbacks)]
             }
         if isinstance(self.model, DataParallel) and self._saves_after(2):
             self.model.flush_at(self.model.step + 2)
@@ -404,7 +411,7 @@ class RingsumStrategy(Following, pl.strategies.DDPStrategy):
         # A worker that replays, or has nothing to do, is given an old batch. No metric counts it.
         if self._before_idling is None:
             return
-        noted = [each for each in callbacks_metrics(trainer) if id(each) in self._before_idling]
+        noted = [x for x in callbacks_metrics(trainer.callbacks) if id(x) in self._before_idling]
         for metric in [*self._metrics(), *noted]:
             count, state = self._before_idling.get(id(metric)) or (0, _copied(metric._defaults))
             for name, value in state.items() if metric.update_count > count else ():

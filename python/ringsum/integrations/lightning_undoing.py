@@ -83,11 +83,12 @@ class Passes:
 
     def _metrics(self) -> list[Metric]:
         own = self._trainer.lightning_module.modules()
-        return [*(x for x in own if isinstance(x, Metric)), *callbacks_metrics(self._trainer)]
+        held = callbacks_metrics(self._trainer.callbacks)
+        return [*(x for x in own if isinstance(x, Metric)), *held]
 
 
-def callbacks_metrics(trainer: Any) -> list[Metric]:
-    roots = [x for each in trainer.callbacks for x in vars(each).values()]
+def callbacks_metrics(callbacks: list[Any]) -> list[Metric]:
+    roots = [x for each in callbacks for x in vars(each).values()]
     modules = (x for root in roots if isinstance(root, torch.nn.Module) for x in root.modules())
     return [each for each in modules if isinstance(each, Metric)]
 

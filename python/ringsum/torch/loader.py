@@ -124,6 +124,7 @@ class Loader:
     """What its `set_epoch` was given for that epoch."""
     _is_asked = _is_measured = _sees_zero = _is_iterating = False
     """Since that load: it has read `epoch`, it has taken `len()`, and `set_epoch(0)` would show."""
+    _open_iterators = 0
     _has_given_all = False
     """Some iterator has come to this step's last batch."""
     _rate_hold: RateHold | None = None
@@ -304,11 +305,12 @@ class Loader:
             self._dealer.set_epoch(told)
         if self._reader is not None and isinstance(self._dealer, Lanes):
             if not self._dealer.position:
-                self._reader.forget_look(self._dealer, may_be_in_use=self._is_iterating)
+                self._reader.forget_look(self._dealer, may_be_in_use=self._open_iterators > 0)
             self._reader.keep_place(self._dealer)
             self._dealer.top = epoch
         self._is_iterating, is_part = True, self._dealer.steps_in_epoch > 0
         try:
+            self._open_iterators += 1
             while not self._epoch_has_ended:
                 for batch in self._next_step():
                     yield batch
@@ -326,6 +328,7 @@ class Loader:
         else:
             self._is_ending = False
         finally:
+            self._open_iterators -= 1
             self._is_iterating = self._is_saved_open = False
             self._model._refusal = refusal  # Not raised, since the script may make no more steps.
             self._model._buffer_sync.undo.hook(is_on=False)
@@ -928,10 +931,13 @@ def is_plain(loader: Any) -> bool:
 
 def _is_in_a_cycle(batch: Any) -> bool:
     """Whether it is the last that an `itertools.cycle` has kept, perhaps in a tuple of `zip`'s."""
-    cycles = [each for each in gc.get_objects() if type(each) is cycle]
-    lasts = [kept[-1] for kept in gc.get_referents(*cycles) if type(kept) is list and kept]
-    lasts += [part for last in lasts if type(last) is tuple for part in last]
-    return any(each is batch for each in lasts)
+    if batch is None or isinstance(batch, int):  # The whole process shares those.
+        return False
+    # Not `get_objects()`: to hold a tuple that another thread is building makes that thread raise.
+    lasts = [batch, *(each for each in gc.get_referrers(batch) if type(each) is tuple)]
+    lists = (each for each in gc.get_referrers(*lasts) if type(each) is list)
+    kept = [each for each in lists if any(x is last for x in each[-1:] for last in lasts)]
+    return any(type(each) is cycle for each in gc.get_referrers(*kept))
 
 
 def _check_length(dataset: Any, rules: Rules) -> None:

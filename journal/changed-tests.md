@@ -243,4 +243,4 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | 327e287c: `test_a_restart_keeps_a_cache_that_the_giver_has_filled_less_far_in_this_step` becomes an expected failure, and `test_a_restart_does_not_add_this_steps_row_to_a_queue_twice` loses its mark | The guess that zeros are a cache's empty rows [was undone](bugs/a-large-buffer-that-is-not-persistent-differs.md). | Checked by another, by reading: **laxer for the cache**, and stricter for the queue. No body has changed, and a third test has only a new reason. The cache's test is right, and shows **a silent wrong answer that 7b28d768 did not have**. That commit had the queue's in its place. The mark is strict, and the README lists the cache as new in this release. |
 | The other changes to existing tests from d9cd52a4 to 327e287c | Each came with a fix, or shows an open bug. | Checked by another, by reading: none is laxer. The set-up's clearing of its own save also demands that rank 1 spares it, and a late buffer's error must name `persistent=False`: both are stricter. The full disk gains the case `freed`, a strict expected failure, beside its two old ones. `a_total_that_loads` and the mixed resumes' `start` gain options that no older caller gives. The rest are new tests. |
 | 4752fe96: `test_a_restart_deletes_no_save_of_a_job_that_is_named_by_an_argument` loses its mark, and its job has two workers and a launcher's environment | [The fix](bugs/a-restart-cannot-find-a-job-named-in-the-script.md) notes the name at a `join` in that environment. | Checked by another, who ran both: **as strict for a real restart, and the old test was wrong.** The old body still fails, but its first life had no rank or coordinator in its environment while its restart had, which no launcher does. The new one fails on d4c1f8fa, still demands exit 0 and the save, and also that a log is cleared. The script that showed the bug passes unchanged. A job with no live member is a new strict expected failure, and in the README. Not in a commit of its own. |
-| That test's first workers now also have the restart's script name | The names are now kept for each script, since another script was refused. | Its assertions are the same, and a new test pins the other name. Not checked by another. |
+| That test's first workers now also have the restart's script name | The names are now kept for each script, since another script was refused. | Its assertions are the same, and a new test pins the other name. Checked by another, who ran both: **as strict for a restart of the same script, and narrower otherwise.** The new one fails on d4c1f8fa, and passes before and after the mend. The old one fails after it, since its first life is pytest and its restart is `-c`. No launcher restarts so, but the system did meet that demand, and no longer does. The new test of the other name asks only that a move is allowed, so the lost case is now a strict expected failure, and in the README. The helper sets the first life's name by a patch, so no test pins how a file's name is read. Real processes showed that it is read rightly, but for `python -m`, which is another expected failure. Not in a commit of its own. |

@@ -25,3 +25,8 @@ The native handler can, and now sets a second byte that children share. It takes
 **That fix lost a save, which is mended.** A tester of the fix found it, with worker and store as separate processes. A script finished one job, forked a child to save it, ran a second job, and exited 1. The child raised, where at d4c1f8fa it saved.
 The exit code was held against every run of the process. Now a run that was closed cleanly has finished for good once its process joins another. With exit code 0, or with no second job, the child saved both before and after.
 Test: `test_a_child_of_a_finished_job_saves_though_its_parents_next_has_failed`.
+
+**That mend was attacked** by a tester of it, with one worker and the store as separate processes, against d4c1f8fa. The child saves, as it did then, if the ring is closed twice, and the parent runs two more jobs and exits 1, or is killed in its second.
+The child of a run that exits 1 with its ring open is still refused once the next has run.
+**Open:** if the parent closes its job, runs the next as another program, and exits 1, the child raises and its save is not made. It saves with exit code 0, and did with either at d4c1f8fa. Only a `join` in the same process marks a run as finished for good.
+The cause is the fix for `sys.exit(1)`, so to undo the mend would not help. `test_so_it_does_if_that_next_job_is_another_program[1]` is expected to fail.

@@ -20,3 +20,9 @@ that share the store, which is what `job=` is for, so a healthy launch would wai
 **The fix refused a correct script.** A second job's set-up moved the first job's save, while that job ran, or while one of its workers had yet to close. It raised as a restart, and its job never began. Before, all exited 0.
 The names are now kept for each script's file name, so another script is not refused. Nor is one kept from those saves, as none was before.
 **Open:** a second launch of the same script is still refused. Nothing is lost, and the fix saves a checkpoint, so it stays. Test: `test_the_next_job_may_move_a_save_of_one_that_is_named_by_an_argument`, whose case `the same` is expected to fail.
+
+**The names for each script were attacked** by a tester of that mend, with two workers a job as separate processes, against d4c1f8fa. A killed worker's restart spares the save, which it then deleted, also under `python -m`,
+with a file name of 200 letters, and with a space, a quote and an accent in it. Another script moves the save, as it did then.
+**Open:** a restart by a script of another name deletes the save. It did at d4c1f8fa too, but not just before this mend. A script that resumes seldom clears its folder, so the mend stays. Test: `test_a_restart_by_another_script_deletes_no_save_of_a_named_job`.
+**Open:** another script is still refused if it has that file name in another folder, or if both are run by `python -m` from a package that imports ringsum, where `sys.argv[0]` is still `-m`. With an empty `__init__.py` it passes, and at d4c1f8fa all did.
+Nothing is lost, and to undo the mend would not help. Test: `test_another_module_of_a_package_may_move_a_save_of_a_named_job`. Both are expected to fail.

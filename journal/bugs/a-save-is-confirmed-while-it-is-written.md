@@ -16,3 +16,7 @@ or is of some other class with no `.result`, is still caught only if it has writ
 `map_async` and `Executor.map` were half written, and are now whole. A dict of futures fails the save, as before. To return a list of a million numbers costs 2 s.
 **A pool's `imap` was still confirmed half written**, though the documents now promised a pool's results. It is awaited too, and is a case of those tests.
 **Open:** a function that returns a thread which it has joined used to save, and is now refused. That is loud, and rarer than to return a running one, so the fix stays. `test_a_function_may_return_a_thread_that_it_has_joined` is expected to fail.
+
+**The wait for `imap` was attacked** by a tester of that mend, with two workers as separate processes, against d4c1f8fa. An `imap` that was read to its end, or whose pool was joined, saves whole as before. One whose task raised was confirmed half written, and now fails the save on both.
+**Open:** the end of a pool's `with` block kills its work, so a `map_async` or `imap` that is returned from inside it never ends. The writer hangs, even past a `timeout` of 5 s, the other worker raises, and the last checkpoint stays.
+That script is wrong, and at d4c1f8fa it replaced the checkpoint with half of one and exited 0, so the fix stays. `test_a_save_fails_if_it_returns_the_result_of_a_terminated_pool` is expected to fail.

@@ -686,6 +686,28 @@ def a_child_saves_once_its_parents_next_job_has_failed():
     assert os.path.exists("first.pt")
 
 
+def a_child_saves_once_its_parent_has_run_a_program(code):
+    def work():
+        accelerator, model, steps = accelerated()
+        next(steps)
+        if not os.fork():
+            wait_for("exited")
+            try:
+                accelerator.save(1, "first.pt")
+            finally:
+                Path("ended").touch()
+                os._exit(0)
+        model.ring.close()
+        program = "import ringsum; ringsum.join({'a': (1,)}).close()"
+        subprocess.run([sys.executable, "-c", program], check=True)
+        sys.exit(code)
+
+    with suppress(*[AssertionError] * code):
+        run(work, 1)
+    Path("exited").touch()
+    wait_for("ended")
+
+
 def a_restart_clears_what_its_set_up_has_saved():
     """The job has yet to make a step."""
     from ringsum import keeping

@@ -213,6 +213,16 @@ def test_a_child_of_a_finished_job_saves_though_its_parents_next_has_failed(run)
     run("a_child_saves_once_its_parents_next_job_has_failed")
 
 
+LOOKS_FAILED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it exits 1")
+
+
+@pytest.mark.parametrize("code", [0, pytest.param(1, marks=LOOKS_FAILED)])
+def test_so_it_does_if_that_next_job_is_another_program(run, tmp_path, code):
+    run("a_child_saves_once_its_parent_has_run_a_program", code)
+    if not (tmp_path / "first.pt").exists():
+        pytest.fail("the child's save was refused")
+
+
 def test_a_restart_before_the_first_step_may_clear_what_its_set_up_has_saved(run):
     run("a_restart_clears_what_its_set_up_has_saved")
 

@@ -10,3 +10,6 @@ Its second mean was silently given the first one's answer.
 **Fix.** That error is counted apart, and only until a step begins. A loop that goes back to its collectives makes them before that.
 
 **Test.** `test_a_call_after_a_stale_begin_is_not_given_the_answer_from_before_it`. The three processes no longer show it, and the earlier fix's script still passes.
+
+**Attacked** by a tester of the last mends, with three workers and the store as separate processes. A loop made eight collectives a step, and went back to its top after `StaleGradient`. One worker was restarted six times, and loaded weights after `join`.
+Every answer was right, as at d4c1f8f.

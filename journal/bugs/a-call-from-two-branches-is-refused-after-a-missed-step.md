@@ -14,3 +14,6 @@ A worker that had been paused for 4 s, or was late, raised `CallMismatch` there.
 **Still open.** If all workers have always taken the same branches, and first differ just after one has missed a step, that one raises. Its answers until then are those of the wrong script, so it cannot tell. Nothing is lost.
 
 **Test.** `test_a_worker_that_has_missed_a_step_may_take_another_branch[apart]` and, expected to fail, `[alike]`.
+
+**Attacked** by a tester of the last mends, with three workers and the store as separate processes. An inner loop made a sum from three branches and a broadcast from two. One worker was paused, or late, or late and killed three times.
+Nothing raised and every answer was right, as at d4c1f8f.

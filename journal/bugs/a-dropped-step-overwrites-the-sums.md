@@ -15,3 +15,6 @@
 **Attacked**, by its author. After an interrupt at each of that call's 74 points, its repeat left the sums as they were.
 
 **Attacked** by a tester of the ring's last fixes, with three workers and the store as separate processes. One worker was late after each of four loads. The last sums stayed, and all ended with equal weights. No interrupt was sent, and d4c1f8f passed that run too.
+
+**Attacked** by a tester of the last mends, with three workers and the store as separate processes. One worker was evicted after loads, and was sent real SIGINTs in `catch_up()`, 68 in two runs. Its sums stayed, and its weights were right after every call.
+At d4c1f8f the sums changed in both runs. On both versions that worker was away as the job ended, and said so.

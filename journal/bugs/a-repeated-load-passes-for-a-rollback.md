@@ -14,3 +14,6 @@ At its next step the worker raised "other bits".
 **Attacked**, by its author. An interrupt at each of that call's 110 points left the job's weights.
 
 **Read** by a tester of the ring's last fixes, who saw no way to break it, and ran only its test.
+
+**Attacked** by a tester of the last mends, with three workers and the store as separate processes. One worker was restarted 14 times in two runs, and was sent real SIGINTs at random times in each life's `catch_up()` and first load.
+No life had wrong weights, and all ended equal. At d4c1f8f that script kept the loaded weights, and raised "other bits".

@@ -23,3 +23,8 @@ A restart that comes when its own lane has ended and others' have not, since it 
 
 **Test.** In `tests/pytorch/test_loop_idioms.py`, `test_lost_bounds_what_a_split_stream_misses_epochs_after_a_restart[kill]` and
 `test_a_split_stream_is_lost_in_later_epochs_unless_its_restart_showed_the_old_order`. `test_a_split_stream_has_all_its_samples_epochs_after_a_restart` is expected to fail.
+
+**Attacked** by a tester of the last mends, with three workers and the store as separate processes. Under Accelerate, streams were shuffled by the epoch or globally, or augmented, with a kill or a pause, accumulation, and resumes on three workers and on two. Trainer was not run.
+All workers had equal states, and `lost` bounded what the last epoch missed. A checkpoint of d4c1f8f loaded, but d4c1f8f raises `TypeError` for a new one's `is_split`.
+The cost showed: with all 48 samples read, `lost` grew by 8 batches of 24 an epoch, for an augmented stream, and for one shuffled by the epoch whose worker was killed near an epoch's end. At d4c1f8f neither grew.
+`test_a_stream_with_a_fixed_order_loses_nothing_epochs_after_a_restart` is expected to fail. The fix stays, since no batch changes.

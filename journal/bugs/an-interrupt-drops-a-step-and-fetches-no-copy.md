@@ -13,3 +13,6 @@
 **Attacked**, by its author. An interrupt at each of that call's 74 points left the job's weights, in both cases.
 
 **Attacked** by a tester of the ring's last fixes, with three workers and the store as separate processes. One worker was late after each of four loads. The last sums stayed, and all ended with equal weights. No interrupt was sent, and d4c1f8f passed that run too.
+
+**Attacked** by a tester of the last mends, with three workers and the store as separate processes. One worker missed its first step (3 runs), or the one after a load (2 runs), and was sent real SIGINTs in `catch_up()` at random times.
+Its weights were right after every call. So they were at d4c1f8f, so no signal fell between the drop and the request.

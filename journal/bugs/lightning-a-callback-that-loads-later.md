@@ -35,3 +35,6 @@ Test: `test_a_restart_that_was_given_a_stale_state_does_not_vouch_for_it`. Nobod
 
 Before that fix, the tester ran 37 jobs of three processes, with a rotation, a linked `last.ckpt`, and saves before the first step and after `fit`. One worker was killed and restarted, or paused for 6 s,
 after each of a checkpoint's gathers. None hung or had a mismatch, and the only wrong checkpoint was the one above. A save on rank 0 alone raised `Unsupported`.
+
+**Attacked** by a tester of the last mends, with three workers and the store as separate processes. That was aimed at the rule that only a worker with no copy vouches. Rank 0 was paused, and then rank 2, or both others, restarted, with a callback that applies its state at its next use or only as training starts.
+None of those four jobs hung or did worse than at d4c1f8f. With both restarted, the second callback's checkpoint lacked 9 steps, and 8 at d4c1f8f, which is the open bug above.

@@ -19,4 +19,4 @@ the simulated device's. The test now allows one write for each upload into that 
 
 No GPU could be had for more. Not run: NCCL, several GPUs, saves and resumes, `Loader` and the frameworks.
 
-Nine more requests, that day and the next, got no machine. So nothing that has changed since 6a7cdcf has run on a GPU.
+Ten more requests, that day and the next, got no machine. So nothing that has changed since 6a7cdcf has run on a GPU.

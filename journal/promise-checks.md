@@ -751,3 +751,47 @@ The campaign's scripts lack these habits. Each was shown at least twice with wor
 P2 to P5, P7, P15, P19, P28, P34, P45, P48, P51, P52, P63, P64, P69, P70, P72, P75, P77, P79, P80, P85, P89, P92, P95 and P98.
 
 The plants, the reproducers and the earlier tests that are expected to fail were not run, and no rule of a checker changed. What the last check did not cover, this one did not either.
+
+## 2027-01-07, at 7244c36
+
+After the round's last fixes: 223 runs, 4,186 faults and 47,475 steps, begun within nine minutes, with 22 jobs on 16 busy cores. Seeds were drawn from 854770812 on.
+
+| kind | runs | faults | also |
+|---|--:|--:|---|
+| `sum` | 22 | 498 | |
+| `talk` | 23 | 577 | 71,752 answers, of which 355 were large; 1,015 saves |
+| `again` | 22 | 425 | 1,061 retries; 65,148 answers; 1,744 saves |
+| `training` | 44 | 546 | |
+| `saves` | 68 | 1,439 | 1,256 just before a call on the disk, with 100 deaths of all and 44 requeues; 4,741 checkpoints read |
+| `scenes` | 44 | 701 | |
+
+No step, gradient or collective was given wrongly, and no save was lost. **Four runs failed, two of them with a new finding:**
+
+| run | what happened | what it is |
+|---|---|---|
+| `talk` 854770883 | A save went on without a worker that was cut off, in a view of one. Its member was killed, and the job never went on. The save is there. | P4, P37. The known issue of answers that die with a short view. |
+| `sum` 854770977 | One of five workers was frozen and evicted, and the other four left or closed. The fifth woke, and raised that the job had finished. All were restarted, and began a new job at step 0. The checker took the two jobs for one, and reported P9, P40 and P46. | P36, and P8's known issue that a run which exits 0 has finished, so that the next need not resume. Checked apart, the jobs' 567 and 236 steps show only that worker's error. |
+| `sum` 854771011 and 854771017 | Three restarts came to a rollback before their first gradient. That load was ignored, called the state's methods, and listed no write-off, though the others listed one. All had the same weights. | P49, as before. **P33. [New](bugs/a-restarts-rollback-lists-no-write-off.md), and open.** The code was there at d4c1f8f. |
+
+The new finding's test failed at its last line in 80 of 80 runs on four busy cores, and passes without its trigger.
+
+One more job ended aloud, as X6 allows. The known issues that showed were workers that come back too late, own files (3 runs), streams (4), the last epoch of Lightning and Trainer (8), and a validation under Fabric (1).
+
+### Verdicts that change
+
+They are against those of d4c1f8f, and rest on these runs and a reading of the known issues.
+
+| promises | were | are | why |
+|---|---|---|---|
+| P16, P17 | broken | kept | their three findings are fixed, those tests pass, and both held here. The known issues of interrupted collectives count against P53 and P56, as before. |
+| P33 | kept in part | broken | the finding above |
+| P93 | kept in part | broken | a new known issue: after a warning ends a worker's shell, a helper that never ends keeps `ringsum run` from restarting that worker. No run met it. |
+
+Of the last check's nine findings from reading, six are fixed, two are fixed in part and one is open. Each of their promises is still broken by a known issue, or as worded.
+
+**In all, 34 are kept, 22 kept in part and 47 broken.** These had no check of their own here, and rest on the checks that imply them, on earlier ones, or on the known issues:
+P2 to P5, P7, P19, P28, P34, P45, P48, P51, P52, P56, P70, P72, P75, P77, P79, P85, P89, P92, P98 and P101.
+
+Most of the fixes since d4c1f8f are for habits that the campaign's scripts lack, so these runs say little about them. Of the earlier tests that are expected to fail, four were run, and still fail: those of the two known issues
+in the table of runs, and two of interrupted collectives. The plants and the reproducers were not run, and no rule of a checker changed.
+Nothing here tested a power cut, a real NFS, cuts under PyTorch, `ddp_hook`, a GPU, a large ring, accuracy or memory.

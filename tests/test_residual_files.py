@@ -170,6 +170,31 @@ def test_the_next_run_announces_damage_that_a_last_flush_dropped(job: Job) -> No
         assert [(lost.worker, math.isnan(lost.norm)) for lost in ring.write_offs] == [("w1", True)]
 
 
+FLUSHES_STEP_1 = """
+import sys, ringsum, numpy as np
+url, state_dir = sys.argv[1:]
+values = np.random.default_rng(0).standard_normal(600_000, np.float32)
+ring = ringsum.join({"w": values.shape}, url, name="w1", state_dir=state_dir, workers=2,
+                    min_workers=2, bits=2)
+ring.request_flush(1)
+for _ in range(3):
+    ring.allreduce({"w": values})
+"""
+
+
+def test_the_next_run_announces_a_residual_whose_worker_never_heard_of_its_commit(job: Job) -> None:
+    """The last that it knows to have counted is a flush's."""
+    command = [sys.executable, "-c", FLUSHES_STEP_1, job.coordinator.url, job.state_dir]
+    with subprocess.Popen(command, env=os.environ | {"RINGSUM_FAILPOINT": "decided@2"}) as victim:
+        ring = job.join("w0", SHAPES, workers=2, min_workers=2, bits=2)
+        steps = [ring.allreduce(gradient(SHAPES)) for _ in range(3)]
+    assert victim.returncode == -signal.SIGKILL
+    assert steps[1].flushed and steps[2].members == ("w0", "w1")
+    crash(ring)
+    for ring in job.found(2, SHAPES, min_workers=2, bits=2):
+        assert sorted(lost.worker for lost in ring.write_offs if lost.norm > 0) == ["w0", "w1"]
+
+
 def write_offs_once_its_machine_is_lost(job: Job, ring: ringsum.Ring) -> list[str]:
     for path in job.state_dir.glob("*.w1.residual.*"):
         path.unlink()

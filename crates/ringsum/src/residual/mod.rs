@@ -95,11 +95,17 @@ impl Residual {
     }
 
     /// The norm of the last residual known to have counted, among those that an earlier life left
-    /// here and whose stamp `matches`. Zero if there is none, and NaN if only a loss is left.
+    /// here and whose stamp `matches`. If that is zero, it is of the next, which may have counted
+    /// unheard. Zero if there is none, and NaN if only a loss is left.
     pub fn leftover(&mut self, matches: impl Fn(Stamp) -> bool) -> f64 {
-        let slot = self.latest(matches).map(|slot| &self.slots[slot]);
-        let is_owed = slot.is_some_and(|slot| slot.loss().is_some());
-        let slot = slot.filter(|slot| slot.stamp().is_some_and(|s| !s.version.is_zero(0)));
+        let Some(latest) = self.latest(matches) else { return 0.0 };
+        let (known, other) = (&self.slots[latest], &self.slots[1 - latest]);
+        let is_next = known.stamp().zip(other.stamp()).is_some_and(|(known, other)| {
+            other.run == known.run && other.version.counted > known.version.counted
+        });
+        let is_owed = known.loss().is_some();
+        let mut slots = [known].into_iter().chain(is_next.then_some(other));
+        let slot = slots.find(|slot| slot.stamp().is_some_and(|s| !s.version.is_zero(0)));
         slot.map_or(if is_owed { f64::NAN } else { 0.0 }, |slot| slot.norm().unwrap_or(f64::NAN))
     }
 

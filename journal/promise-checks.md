@@ -795,3 +795,14 @@ P2 to P5, P7, P19, P28, P34, P45, P48, P51, P52, P56, P70, P72, P75, P77, P79, P
 Most of the fixes since d4c1f8f are for habits that the campaign's scripts lack, so these runs say little about them. Of the earlier tests that are expected to fail, four were run, and still fail: those of the two known issues
 in the table of runs, and two of interrupted collectives. The plants and the reproducers were not run, and no rule of a checker changed.
 Nothing here tested a power cut, a real NFS, cuts under PyTorch, `ddp_hook`, a GPU, a large ring, accuracy or memory.
+
+## 2027-01-07, the campaigns
+
+| what | at | result |
+|---|---|---|
+| the reproducers | 0e806b9 | 152 of 158 say OK. The same six say BAD as written, for the reasons in their bugs' files. |
+| the plants of `make faults` | 7244c36 | All were caught. |
+| its labs, on 12 shared cores where they ask for 16 | 7244c36 | Stopped after 19 of 24. Two found [a missing write-off](bugs/a-last-commit-leaves-a-residual-unannounced.md). Three had four late recoveries, at load averages of up to 260, which were not traced. |
+| its labs again, with that fix, the same seeds and 32 cores | 37393a0 | 1,008 faults, and no wrong answer. **One lab failed**, by [a late recovery](bugs/an-interrupted-leave-repeats-the-flush.md). |
+
+`make rehearsal` was not run on this code.

@@ -195,7 +195,8 @@ def a_harmless_fault_removes_a_worker(forgery: Forgery) -> None:
 
 def delay_recovery(forgery: Forgery, fault: str, seconds: float) -> None:
     run, index = forgery.find(forgery.all("begin", fault=fault)[0])
-    killed = run[index + 1]["since"]
+    # Not a step before `begin`, which would make the delay pass for a healthy step's length.
+    killed = max(run[index]["time"], run[index + 1]["since"])
     for entry in itertools.chain(*forgery.files.values()):
         for key in entry.keys() & {"time", "since"}:
             entry[key] += seconds * (entry[key] > killed)

@@ -15,6 +15,7 @@ import pickle
 import sys
 import time
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from enum import Enum
 from functools import partial
 from pathlib import Path
@@ -163,9 +164,14 @@ class Trainer:
             self.catch_up()
 
     def wait_while_ordered(self, order: Order) -> None:
-        if self.is_ordered(order):
-            _tell_lab(order.value)
+        """An order may be withdrawn and given again between two looks. Each is answered."""
+        answered = None
         while self.is_ordered(order):
+            with suppress(FileNotFoundError):
+                given = order.path(self.options.record, self.name).stat().st_mtime_ns
+                if given != answered:
+                    answered = given
+                    _tell_lab(order.value)
             time.sleep(0.02)
 
     def submit(self) -> None:

@@ -245,3 +245,4 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | 4752fe96: `test_a_restart_deletes_no_save_of_a_job_that_is_named_by_an_argument` loses its mark, and its job has two workers and a launcher's environment | [The fix](bugs/a-restart-cannot-find-a-job-named-in-the-script.md) notes the name at a `join` in that environment. | Checked by another, who ran both: **as strict for a real restart, and the old test was wrong.** The old body still fails, but its first life had no rank or coordinator in its environment while its restart had, which no launcher does. The new one fails on d4c1f8fa, still demands exit 0 and the save, and also that a log is cleared. The script that showed the bug passes unchanged. A job with no live member is a new strict expected failure, and in the README. Not in a commit of its own. |
 | That test's first workers now also have the restart's script name | The names are now kept for each script, since another script was refused. | Its assertions are the same, and a new test pins the other name. Checked by another, who ran both: **as strict for a restart of the same script, and narrower otherwise.** The new one fails on d4c1f8fa, and passes before and after the mend. The old one fails after it, since its first life is pytest and its restart is `-c`. No launcher restarts so, but the system did meet that demand, and no longer does. The new test of the other name asks only that a move is allowed, so the lost case is now a strict expected failure, and in the README. The helper sets the first life's name by a patch, so no test pins how a file's name is read. Real processes showed that it is read rightly, but for `python -m`, which is another expected failure. Not in a commit of its own. |
 | 32f9a4e2: `delay_recovery`, in the checker's tests, delays only what follows the fault's `begin` too | Three tests failed in a full run. A step had committed in the 50 µs between a kill's start and its record, so the forgery made a healthy step 20 s long, and the bound with it. The record of that run is caught now. | Checked by another, by reading: **as strict**. As before, the bypass's test would fail if a healthy step took over 1.7 s. |
+| 5b327838: the lab's worker answers each order to stall, even one that is given again before it has seen the last withdrawn | `test_stalled_trainers_are_skipped_and_nobody_is_removed` failed in a full run: the lab waited 120 s for an answer, while the ring went on. By reading, the worker had missed the 50 ms between two orders. By hand, the old code answers two such orders once, and the new twice. | Checked by another, by reading: **as strict**. No limit, workload or seed has changed. |

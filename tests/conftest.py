@@ -2,7 +2,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from ringsum import joining
+from ringsum.core import joining
 from threaded_job import Job
 
 

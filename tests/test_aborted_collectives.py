@@ -9,7 +9,7 @@ import threading
 import numpy as np
 import pytest
 import ringsum
-from ringsum import exchanges
+from ringsum.core import exchanges
 from support import until
 from threaded_job import SHAPES, crash, gradient
 

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import ringsum
-from ringsum import drafts
+from ringsum.core import drafts
 from support import until
 from threaded_job import crash
 

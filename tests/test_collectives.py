@@ -391,12 +391,12 @@ def test_a_restarted_worker_may_differ_in_its_barriers_and_in_no_other_call(job,
             group.max(5)
 
     with restart(job, set_up) as start_again:
-        monkeypatch.setattr("ringsum.sites._checksum", lambda _: -1)  # The script is edited.
+        monkeypatch.setattr("ringsum.core.sites._checksum", lambda _: -1)  # The script is edited.
         start_again(again)
 
 
 def test_set_up_that_is_too_large_to_keep_is_announced_at_once(job, caplog, monkeypatch):
-    monkeypatch.setattr("ringsum.set_up._LOG_BYTES", 5000)
+    monkeypatch.setattr("ringsum.core.set_up._LOG_BYTES", 5000)
 
     def set_up(group):
         group.broadcast(np.zeros(1000), "w1")
@@ -425,7 +425,7 @@ def test_from_the_top_of_its_loop_a_restarted_worker_gets_the_answers_of_the_cur
 
 
 def test_other_calls_may_follow_a_gather_that_was_too_large(job, monkeypatch):
-    monkeypatch.setattr(ringsum.exchanges, "MAX_BYTES", 2000)
+    monkeypatch.setattr(ringsum.core.exchanges, "MAX_BYTES", 2000)
     _, groups = start(job, 3)
     errors = job.errors(groups, lambda group: group.gather(np.zeros(1000, np.uint8)))
     assert all("too large" in str(error) for error in errors)

@@ -12,12 +12,12 @@ from typing import Any
 
 import pytest
 import ringsum
-from ringsum.doctor import Grade, machine, network
-from ringsum.doctor.check import Check
 from ringsum.lab import Fleet, Topology
 from ringsum.lab.site import Site
 from ringsum.lab.stores import StoreKind
-from ringsum.watch import Observer
+from ringsum.tools.doctor import Grade, machine, network
+from ringsum.tools.doctor.check import Check
+from ringsum.tools.watch import Observer
 from support import needs_root
 from threaded_job import Job, crash
 from watching import command

@@ -2,9 +2,9 @@
 
 import socket
 
-from ringsum.doctor import network, residuals
-from ringsum.doctor.check import Grade
-from ringsum.watch import Observer
+from ringsum.tools.doctor import network, residuals
+from ringsum.tools.doctor.check import Grade
+from ringsum.tools.watch import Observer
 
 
 def test_a_port_that_is_taken_fails(job, monkeypatch):

@@ -7,8 +7,8 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from ringsum import drafts
-from ringsum.drafts import Draft
+from ringsum.core import drafts
+from ringsum.core.drafts import Draft
 
 OLD = {"a": "1", "b": "1", "alias": Path("a"), "sub/c": "1", "sub/in/old/d": "1"}
 NEW = {"a": "2", "b": "2", "alias": Path("b"), "sub/c": "2", "sub/in/new/e": "2", "more/f": "2"}

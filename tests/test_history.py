@@ -14,7 +14,7 @@ import numpy as np
 import psutil
 import pytest
 import ringsum
-from ringsum import sizing
+from ringsum.tools import sizing
 from support import needs_root
 from threaded_job import Job, gradient
 

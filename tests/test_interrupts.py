@@ -16,9 +16,9 @@ import numpy as np
 import pytest
 import ringsum
 import threaded_job
-from ringsum.keeping import keeper
-from ringsum.set_up import SetUp
-from ringsum.state import Access
+from ringsum.core.keeping import keeper
+from ringsum.core.set_up import SetUp
+from ringsum.core.state import Access
 from support import Interrupt, Interruption, until
 from threaded_job import Job, Tensors, gradient, norm_of
 

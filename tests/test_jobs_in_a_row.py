@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 import numpy as np
 import pytest
 import ringsum
-from ringsum import career
+from ringsum.core import career
 from threaded_job import Job, crash
 
 Launch = Callable[..., "Process"]

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 import ringsum
-from ringsum.switches import Switch
+from ringsum.core.switches import Switch
 from test_saving import contents, file_of, folder_of, start, visible
 from threaded_job import crash, gradient
 
@@ -82,7 +82,7 @@ def test_a_restart_may_make_a_temporary_file_in_a_folder_that_holds_a_save(job, 
 
 def test_a_restart_deletes_no_save_that_was_made_since_it_asked_the_job(job, group, out):
     (out / "log").touch()
-    lines = "ringsum.keeping._FRESH_SECONDS = 1e9; os.remove('log'); input('ready\\n')"
+    lines = "ringsum.core.keeping._FRESH_SECONDS = 1e9; os.remove('log'); input('ready\\n')"
     with restart(job.coordinator.url, out, f"{lines}; os.remove('best')") as process:
         process.stdout.readline()
         group.save(file_of("1"), out / "best")
@@ -164,7 +164,7 @@ def test_a_restart_deletes_no_save_through_a_script_of_another_program(job, grou
 def test_a_restart_waits_for_the_job_to_refill_a_store_that_is_empty(job, group, out):
     group.save(file_of("1"), out / "best.pt")
     (out.parent / "log").touch()
-    lines = "ringsum.keeping._REFILL_SECONDS = 1e9; input('ready\\n'); os.remove('../log')"
+    lines = "ringsum.core.keeping._REFILL_SECONDS = 1e9; input('ready\\n'); os.remove('../log')"
     with restart(url := job.coordinator.url, out, f"{lines}; os.remove('best.pt')") as process:
         process.stdout.readline()
         job.coordinator.close()
@@ -175,7 +175,7 @@ def test_a_restart_waits_for_the_job_to_refill_a_store_that_is_empty(job, group,
 
 def test_a_first_start_clears_its_folder_once_the_store_has_stayed_empty(job, out):
     (out / "best.pt").touch()
-    lines = "ringsum.keeping._REFILL_SECONDS = 0.5; os.remove('best.pt')"
+    lines = "ringsum.core.keeping._REFILL_SECONDS = 0.5; os.remove('best.pt')"
     assert errors_of(job.coordinator.url, out, lines, RINGSUM_JOIN_TIMEOUT="0.01") == ""
     assert contents(out) == {}
 

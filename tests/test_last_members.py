@@ -11,8 +11,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 import ringsum
-from ringsum.watch.observer import Observer
-from ringsum.watch.status import State
+from ringsum.tools.watch.observer import Observer
+from ringsum.tools.watch.status import State
 from support import until
 from threaded_job import SHAPES, crash, gradient
 

@@ -40,7 +40,7 @@ def test_a_preempted_job_has_time_to_save_and_is_not_restarted(tmp_path):
 
 
 SIGNALLED_AS_IT_STARTS = """
-import os, signal, time, ringsum.cli
+import os, signal, time, ringsum.tools.cli
 from ringsum.lab import Fleet
 
 def start(fleet, start=Fleet.start):
@@ -50,7 +50,7 @@ def start(fleet, start=Fleet.start):
     signal.raise_signal(signal.SIGTERM)
 
 Fleet.start = start
-ringsum.cli.main()
+ringsum.tools.cli.main()
 """
 
 

@@ -47,13 +47,13 @@ def test_memory_and_descriptors_stay_flat_over_500_changes_of_ring(job: Job) -> 
 
 def test_a_worker_that_has_run_out_of_descriptors_says_so(tmp_path: Path) -> None:
     program = f"""
-import os, resource, ringsum, ringsum.watch
+import os, resource, ringsum, ringsum.tools.watch
 from concurrent.futures import ThreadPoolExecutor
 resource.setrlimit(resource.RLIMIT_NOFILE, (200, 200))
 coordinator = ringsum.Coordinator()
 settings = dict(coordinator=coordinator.url, state_dir="{tmp_path}", join_timeout=5)
 joining = ThreadPoolExecutor().submit(ringsum.join, {SHAPES}, name="w0", workers=2, **settings)
-observer = ringsum.watch.Observer(coordinator.url, "default")
+observer = ringsum.tools.watch.Observer(coordinator.url, "default")
 while not (joining.done() or observer.look().rendezvous):
     pass
 while not joining.done():

@@ -19,8 +19,8 @@ import pytest
 import ringsum
 from ringsum.lab.site import Site
 from ringsum.lab.stores import StoreKind
-from ringsum.watch.observer import Observer
-from ringsum.watch.status import State
+from ringsum.tools.watch.observer import Observer
+from ringsum.tools.watch.status import State
 from support import hold_a_port, until
 from threaded_job import Job, crash, gradient
 

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 import pytest
 import ringsum
-from ringsum import keeping
+from ringsum.core import keeping
 from ringsum.lab.site import Site
 from ringsum.lab.stores import StoreKind
 from support import until

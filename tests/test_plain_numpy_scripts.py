@@ -203,7 +203,7 @@ def saved_in_a_named_job(job, monkeypatch, path, script="-c"):
     with monkeypatch.context() as patch:
         for key, value in given.items():
             patch.setenv(key, value)
-        patch.setattr("ringsum.keeping._SCRIPT", ascii(script), raising=False)
+        patch.setattr("ringsum.core.keeping._SCRIPT", ascii(script), raising=False)
         rings = job.found(2, SHAPES, job="fold-1")
     groups = job.each(rings, ringsum.Collectives)
     job.step(rings)

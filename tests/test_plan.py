@@ -7,7 +7,7 @@ import sys
 import time
 
 import pytest
-from ringsum.forecast import FleetSpec, forecast
+from ringsum.tools.forecast import FleetSpec, forecast
 from threaded_job import Job, gradient
 
 

@@ -6,7 +6,7 @@ import sys
 import numpy as np
 import pytest
 import ringsum
-from ringsum import replaced
+from ringsum.core import replaced
 from test_saving import contents, file_of, folder_of, start, visible
 
 

@@ -279,7 +279,7 @@ def test_an_edited_scripts_other_branch_is_not_given_the_first_ones_answer(
     def script(name: str, is_restart: bool) -> object:
         worker = join(job, name, 2)
         if is_restart:
-            monkeypatch.setattr("ringsum.sites._checksum", lambda _: -1)
+            monkeypatch.setattr("ringsum.core.sites._checksum", lambda _: -1)
             return worker.calls.broadcast_object(1)
         worker.calls.broadcast_object(12345)
         return train(worker, is_restart)

@@ -6,8 +6,8 @@ import itertools
 import numpy as np
 import pytest
 import ringsum
-from ringsum import retries
-from ringsum.state import Access
+from ringsum.core import retries
+from ringsum.core.state import Access
 from support import Interrupt, Interruption
 from test_saving import file_of, start
 from threaded_job import crash, gradient

@@ -14,9 +14,9 @@ from pathlib import Path
 import numpy as np
 import pytest
 import ringsum
-from ringsum import drafts
-from ringsum.watch.observer import Observer
-from ringsum.watch.status import State
+from ringsum.core import drafts
+from ringsum.tools.watch.observer import Observer
+from ringsum.tools.watch.status import State
 from support import until
 from threaded_job import Job, crash
 

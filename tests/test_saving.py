@@ -14,7 +14,8 @@ from pathlib import Path
 
 import pytest
 import ringsum
-from ringsum import CallMismatch, CollectiveTimeout, SaveFailed, drafts, joining, saving
+from ringsum import CallMismatch, CollectiveTimeout, SaveFailed
+from ringsum.core import drafts, joining, saving
 from support import needs_root, until
 from threaded_job import SHAPES, Job, crash, gradient
 
@@ -236,7 +237,7 @@ def test_a_write_that_fails_raises_on_all_and_leaves_the_old_files(job, out, mon
 ON_A_SMALL_DISK = """
 import json, sys
 from pathlib import Path
-from ringsum import drafts
+from ringsum.core import drafts
 
 def write(to):
     json.dump("new" * 2000, open(Path(to, "state") if sys.argv[1] == "model" else to, "w"))

@@ -10,11 +10,11 @@ from pathlib import Path
 
 import pytest
 import ringsum
-from ringsum.doctor import network
-from ringsum.doctor.check import Grade
 from ringsum.lab.bench.channel import Channel
 from ringsum.lab.bench.section import Section
-from ringsum.watch import Observer
+from ringsum.tools.doctor import network
+from ringsum.tools.doctor.check import Grade
+from ringsum.tools.watch import Observer
 
 SHAPES = {"x": (1,)}
 

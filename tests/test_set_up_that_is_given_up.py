@@ -4,10 +4,10 @@ from contextlib import closing
 
 import pytest
 import ringsum
-from ringsum import set_up
-from ringsum.settings import resolve
-from ringsum.watch.observer import Observer
-from ringsum.watch.status import State
+from ringsum.core import set_up
+from ringsum.core.settings import resolve
+from ringsum.tools.watch.observer import Observer
+from ringsum.tools.watch.status import State
 from support import until
 from threaded_job import Job, crash
 

@@ -13,7 +13,7 @@ from ringsum.lab import Topology, shaping
 from ringsum.lab.check import check
 from ringsum.lab.faults import record
 from ringsum.lab.faults.scene import RecordedJob, Scene
-from ringsum.watch import Cause, Status
+from ringsum.tools.watch import Cause, Status
 from support import needs_root
 from watching import blames, look_until, observe
 

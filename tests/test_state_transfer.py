@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 import pytest
 import ringsum
-from ringsum.watch import Observer
+from ringsum.tools.watch import Observer
 from support import until
 from threaded_job import Job, crash
 from watching import look_until

@@ -13,9 +13,9 @@ from ringsum.lab import StoreKind
 from ringsum.lab.faults import scene
 from ringsum.lab.faults.scene import Scene
 from ringsum.lab.faults.workload import Order
-from ringsum.watch import Cause, Observer, State
-from ringsum.watch.metrics import StatusCollector
-from ringsum.watch.terminal import draw
+from ringsum.tools.watch import Cause, Observer, State
+from ringsum.tools.watch.metrics import StatusCollector
+from ringsum.tools.watch.terminal import draw
 from support import hold_a_port, needs_root, until
 from threaded_job import SHAPES, Job, crash, gradient
 from watching import blames, command, look_until, observe

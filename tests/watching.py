@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 import pytest
 from ringsum.lab import Fleet
-from ringsum.watch import Cause, Observer, Status
+from ringsum.tools.watch import Cause, Observer, Status
 
 
 def look_until(observer: Observer, condition: Callable[[Status], object]) -> Status:

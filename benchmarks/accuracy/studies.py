@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from typing import Any
 
-from ringsum.widths import LION_TUNING, MUON_BITS, RELATIVE_STEP_BITS
+from ringsum.core.widths import LION_TUNING, MUON_BITS, RELATIVE_STEP_BITS
 
 from .runs import Run
 

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 import ringsum
 from ringsum import _core
-from ringsum.step import Array
+from ringsum.core.step import Array
 
 COMPUTE_SECONDS = 1.5
 

@@ -10,11 +10,11 @@ Every member gets the same bits, or none gets any. Start at `join`.
 import os
 import sys
 
-from ringsum import keeping
 from ringsum._core import VERSION, simd_level
-from ringsum.collectives import Collectives
-from ringsum.coordinator import Coordinator
-from ringsum.errors import (
+from ringsum.core import keeping
+from ringsum.core.collectives import Collectives
+from ringsum.core.coordinator import Coordinator
+from ringsum.core.errors import (
     BadInput,
     CallMismatch,
     CollectiveTimeout,
@@ -28,11 +28,11 @@ from ringsum.errors import (
     Unfinished,
     WorkerMissing,
 )
-from ringsum.joining import join
-from ringsum.ring import Pending, Ring, WriteOff
-from ringsum.saving import Saved
-from ringsum.state import SharedState
-from ringsum.step import Report, Step, TensorReport
+from ringsum.core.joining import join
+from ringsum.core.ring import Pending, Ring, WriteOff
+from ringsum.core.saving import Saved
+from ringsum.core.state import SharedState
+from ringsum.core.step import Report, Step, TensorReport
 
 __version__ = VERSION
 
@@ -68,6 +68,6 @@ if keeping.is_worker() and "--multiprocessing-fork" not in sys.orig_argv:
     keeping.keeper.start()
 
 if "RINGSUM_DRILL" in os.environ:
-    from ringsum.drill import probe
+    from ringsum.tools.drill import probe
 
     probe.install()

@@ -1,5 +1,5 @@
 """`python -m ringsum` is the `ringsum` command."""
 
-from ringsum.cli import main
+from ringsum.tools.cli import main
 
 main()

@@ -4,8 +4,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ringsum.settings import Settings
-from ringsum.state import Access
+from ringsum.core.settings import Settings
+from ringsum.core.state import Access
 
 _Array = NDArray[np.float32]
 

@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 import pytest
-from ringsum.cli.compare import conclusion
+from ringsum.tools.cli.compare import conclusion
 
 # Least squares. The quantization error never dies down, since the two gradients stay opposite.
 SCRIPT = """

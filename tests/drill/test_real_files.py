@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 from ringsum import Error
-from ringsum.drill import confinement, fence
-from ringsum.drill.fence import Fence, kernel_version
+from ringsum.tools.drill import confinement, fence
+from ringsum.tools.drill.fence import Fence, kernel_version
 
 REAL = "three weeks of training"
 NEEDS_LANDLOCK = pytest.mark.skipif(not kernel_version(), reason="this kernel has no Landlock")

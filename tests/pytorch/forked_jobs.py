@@ -12,7 +12,7 @@ from pathlib import Path
 
 import ringsum
 import torch._dynamo  # An optimizer would import it in every worker.
-from ringsum import ending
+from ringsum.core import ending
 
 _FORK = multiprocessing.get_context("fork")
 _LIMIT_SECONDS = 400

@@ -106,7 +106,7 @@ def wait_for(*names):
 
 def call_at_stages(call):
     """In a save, and in the removal that follows it."""
-    from ringsum.drafts import Draft
+    from ringsum.core.drafts import Draft
 
     def around(name, usual):
         def method(self):
@@ -616,7 +616,7 @@ def a_replaced_runs_child_saves(answer=True):
         accelerator, _, steps = accelerated()
         next(steps)
         Path("last").write_text("100")
-        ringsum.replaced._ask = lambda _: answer
+        ringsum.core.replaced._ask = lambda _: answer
         fork = multiprocessing.get_context("fork")
         (child := fork.Process(None, accelerator.save, args=(1, "last"))).start()
         child.join()
@@ -710,7 +710,7 @@ def a_child_saves_once_its_parent_has_run_a_program(code):
 
 def a_restart_clears_what_its_set_up_has_saved():
     """The job has yet to make a step."""
-    from ringsum import keeping
+    from ringsum.core import keeping
 
     def work():
         accelerator, _, _ = accelerated()
@@ -728,7 +728,7 @@ def a_lone_save_freezes_after_the_stores_answer():
     """The next run begins just then, and saves step 100."""
 
     def ask(_):
-        ringsum.replaced._ask = lambda _: False
+        ringsum.core.replaced._ask = lambda _: False
 
         def write(draft):
             save_file({"weight": torch.full([4], 100.0)}, f"{draft}/model.safetensors")
@@ -739,7 +739,7 @@ def a_lone_save_freezes_after_the_stores_answer():
     def work():
         accelerator, model, steps = accelerated()
         next(steps)
-        ringsum.replaced._ask = ask
+        ringsum.core.replaced._ask = ask
         with suppress(ringsum.Error, OSError):
             accelerator.save_model(model, "out")
 
@@ -765,7 +765,7 @@ def two_runs_save_and_one_freezes(saver, frozen):
             Path(f"{name} has trained").touch()
             wait_for("new has trained" if name == frozen else "frozen")
             if name == "old":
-                model.collectives.timeout, ringsum.replaced._ask = 1.0, lambda _: None
+                model.collectives.timeout, ringsum.core.replaced._ask = 1.0, lambda _: None
             Path.replace = replace
             with pytest.raises(ringsum.Error, match=" run ") if name == "old" else nullcontext():
                 {
@@ -916,7 +916,7 @@ def accelerate_saves_in_a_run_that_may_be_replaced(saver):
     def work():
         accelerator, model, steps = accelerated()
         model.collectives.timeout, answer = 1.0, None
-        ringsum.replaced._ask = lambda _: answer
+        ringsum.core.replaced._ask = lambda _: answer
         Path("out").mkdir()
         file = Path("out/model.safetensors")
         save = {

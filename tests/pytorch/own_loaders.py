@@ -13,8 +13,9 @@ import transformers.trainer
 from forked_jobs import die, note, notes, run
 from lightning.pytorch.callbacks import ModelCheckpoint
 from lightning_faults import Module, rows, trainer_of
-from ringsum import WorkerMissing, ending
-from ringsum.errors import Unfinished
+from ringsum import WorkerMissing
+from ringsum.core import ending
+from ringsum.core.errors import Unfinished
 from ringsum.torch import Unsupported
 from torch.utils.data import (
     BatchSampler,

@@ -14,7 +14,7 @@ import ringsum
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as checkpoints
-from ringsum import drafts
+from ringsum.core import drafts
 
 
 def a_writer_is_lost(layout, how, *stages):

@@ -9,7 +9,7 @@ from pathlib import Path
 import ringsum.torch
 import torch
 import torch.distributed as dist
-from ringsum.drafts import Draft
+from ringsum.core.drafts import Draft
 
 RANK, FOLDER = int(os.environ["RANK"]), Path(sys.argv[1])
 BEST, FINAL = FOLDER / "best.pt", FOLDER / "final.pt"

@@ -9,7 +9,7 @@ import pytest
 import ringsum
 import torch
 from launching import DEVICES, NEEDS_GPU, SIMULATED, assert_identical
-from ringsum.outputs import Outputs
+from ringsum.core.outputs import Outputs
 from ringsum.torch import DataParallel, device, simulated
 from ringsum.torch.bridge import HostBridge
 from ringsum.torch.simulated import SimulatedDevice

@@ -8,7 +8,7 @@ import pytest
 import ringsum
 import torch
 from launching import assert_identical
-from ringsum.state import Access
+from ringsum.core.state import Access
 from ringsum.torch import DataParallel, packing
 from support import until
 from torch import nn

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 import ringsum.torch
 import torch
-from ringsum import drafts, own_saves, replaced
+from ringsum.core import drafts, own_saves, replaced
 from threaded_job import crash
 
 WEIGHTS = {"weight": torch.arange(4.0)}

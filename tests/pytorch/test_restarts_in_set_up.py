@@ -174,10 +174,10 @@ def after_step(step):
 
 def test_a_new_job_does_not_begin_on_the_stand_in_that_a_lingering_one_has_caused(tmp_path):
     program = """
-ask, notes = ringsum.keeping.ask_job, ringsum.keeping.Notes(has_foreign_group=True)
-ringsum.keeping.ask_job = lambda: notes
+ask, notes = ringsum.core.keeping.ask_job, ringsum.core.keeping.Notes(has_foreign_group=True)
+ringsum.core.keeping.ask_job = lambda: notes
 dist.init_process_group("gloo")
-ringsum.keeping.ask_job = ask
+ringsum.core.keeping.ask_job = ask
 try:
     ringsum.torch.DataParallel(net := torch.nn.Linear(4, 4), torch.optim.SGD(net.parameters()))
 except ringsum.torch.Unsupported as error:

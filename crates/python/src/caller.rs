@@ -11,13 +11,13 @@ use ringsum::{Caller, CallerError, Error, NoState, SharedState};
 use crate::state::Access;
 
 mod exceptions {
-    pyo3::import_exception!(ringsum.errors, BadInput);
-    pyo3::import_exception!(ringsum.errors, Error);
-    pyo3::import_exception!(ringsum.errors, JoinError);
-    pyo3::import_exception!(ringsum.errors, OutcomeUnknown);
-    pyo3::import_exception!(ringsum.errors, StaleGradient);
-    pyo3::import_exception!(ringsum.errors, StepAborted);
-    pyo3::import_exception!(ringsum.errors, TooFarBehind);
+    pyo3::import_exception!(ringsum.core.errors, BadInput);
+    pyo3::import_exception!(ringsum.core.errors, Error);
+    pyo3::import_exception!(ringsum.core.errors, JoinError);
+    pyo3::import_exception!(ringsum.core.errors, OutcomeUnknown);
+    pyo3::import_exception!(ringsum.core.errors, StaleGradient);
+    pyo3::import_exception!(ringsum.core.errors, StepAborted);
+    pyo3::import_exception!(ringsum.core.errors, TooFarBehind);
 }
 
 /// A `ringsum.state.Access`, unless the model is not shared.

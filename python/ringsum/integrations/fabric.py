@@ -17,12 +17,12 @@ from torch import nn
 from torch.optim import Optimizer
 from torch.utils.data import BatchSampler, DistributedSampler
 
-from ringsum.collectives import Collectives
+from ringsum.core.collectives import Collectives
+from ringsum.core.saving import Saved
 from ringsum.integrations.job import OPERATIONS, Job, overriding
 from ringsum.integrations.keyed import by_key
 from ringsum.integrations.lightning_names import fabric
 from ringsum.integrations.shares import Recut, recut_in_each_pass
-from ringsum.saving import Saved
 from ringsum.torch import DataParallel, Unsupported, backend
 from ringsum.torch.private import rank_and_size
 

@@ -17,7 +17,8 @@ from typing import NamedTuple
 import torch
 import torch.distributed as dist
 
-from ringsum import Saved, switches
+from ringsum import Saved
+from ringsum.core import switches
 from ringsum.integrations.job import STATE_FILE, Job, overriding
 
 _SENT_BYTES = 1 << 25

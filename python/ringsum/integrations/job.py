@@ -18,10 +18,10 @@ import torch.distributed as dist
 from torch import nn
 from torch.optim import Optimizer
 
-from ringsum import ending
-from ringsum.errors import CallMismatch
+from ringsum.core import ending
+from ringsum.core.errors import CallMismatch
+from ringsum.core.settings import rank_in
 from ringsum.integrations.left_to_rank_0 import watch
-from ringsum.settings import rank_in
 from ringsum.torch import DataParallel, Loader, Unsupported, backend, private
 
 logger = logging.getLogger("ringsum")

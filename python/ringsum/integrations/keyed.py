@@ -10,7 +10,7 @@ from dataclasses import fields, is_dataclass
 from enum import Enum
 from typing import Any
 
-from ringsum.collectives import Collectives
+from ringsum.core.collectives import Collectives
 from ringsum.integrations.job import overriding
 
 

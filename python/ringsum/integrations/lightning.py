@@ -20,7 +20,7 @@ import torch
 from torch.optim import Optimizer
 from torchmetrics import Metric
 
-from ringsum import ending
+from ringsum.core import ending
 from ringsum.integrations.fabric import STATE_KEY, Following
 from ringsum.integrations.job import Job, logger, overriding, received, sendable
 from ringsum.integrations.left_to_rank_0 import watch, watched

@@ -12,7 +12,7 @@ import torch
 import torch.distributed as dist
 from torch.utils import data
 
-from ringsum.errors import WorkerMissing
+from ringsum.core.errors import WorkerMissing
 from ringsum.integrations import shares
 from ringsum.integrations.fabric import KNOWN_ORDERS, wrapped_order
 from ringsum.integrations.job import Job, overriding

@@ -27,9 +27,9 @@ from typing import Any, NamedTuple
 import torch
 from torch.optim import Optimizer
 
-from ringsum import drafts, own_saves, replaced
-from ringsum.drafts import Draft, _sync, check_room, delete, mark_for, new_token, save_alone
-from ringsum.errors import CallMismatch, CollectiveTimeout, Error, SaveFailed, Unfinished
+from ringsum.core import drafts, own_saves, replaced
+from ringsum.core.drafts import Draft, _sync, check_room, delete, mark_for, new_token, save_alone
+from ringsum.core.errors import CallMismatch, CollectiveTimeout, Error, SaveFailed, Unfinished
 from ringsum.integrations.folders import alone, link_or_copy
 from ringsum.integrations.job import Job, overriding
 from ringsum.torch.checkpoint import digest

@@ -10,8 +10,8 @@ from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 from typing import Any
 
-from ringsum import saving
-from ringsum.errors import SaveFailed
+from ringsum.core import saving
+from ringsum.core.errors import SaveFailed
 from ringsum.integrations.folders import alone
 from ringsum.integrations.job import Job
 

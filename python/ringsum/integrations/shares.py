@@ -17,8 +17,8 @@ import torch.distributed as dist
 from torch.utils._pytree import tree_leaves
 from torch.utils.data import BatchSampler, DataLoader, RandomSampler, SequentialSampler
 
+from ringsum.core.settings import _LAUNCHERS
 from ringsum.integrations.job import Job, overriding, portable
-from ringsum.settings import _LAUNCHERS
 from ringsum.torch import shards
 from ringsum.torch.reading import is_stream, ranked_layers
 from ringsum.torch.support import Unsupported

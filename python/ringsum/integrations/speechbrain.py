@@ -34,8 +34,8 @@ from speechbrain.utils.train_logger import TrainLogger
 from torch.nn.modules.batchnorm import _BatchNorm
 from torch.utils.data import DataLoader
 
-from ringsum import drafts
-from ringsum.errors import BadInput
+from ringsum.core import drafts
+from ringsum.core.errors import BadInput
 from ringsum.integrations.job import Job, Registered, overriding, start_backend_early
 from ringsum.integrations.left_to_rank_0 import watch, watching
 from ringsum.torch import Loader, Unsupported

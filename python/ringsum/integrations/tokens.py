@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from torch import Tensor, nn
 
-from ringsum.step import Step
+from ringsum.core.step import Step
 from ringsum.torch import private
 from ringsum.torch.exchange import Exchange, Metadata, Outcome
 

@@ -37,9 +37,9 @@ from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_N
 from transformers.trainer_callback import ExportableState
 from transformers.trainer_pt_utils import LabelSmoother, LengthGroupedSampler
 
-from ringsum.collectives import Collectives
-from ringsum.errors import WorkerMissing
-from ringsum.exchanges import TooLarge
+from ringsum.core.collectives import Collectives
+from ringsum.core.errors import WorkerMissing
+from ringsum.core.exchanges import TooLarge
 from ringsum.integrations import folders, on_save, shares
 from ringsum.integrations.accelerate import (
     Gathering,

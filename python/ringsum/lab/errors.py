@@ -3,7 +3,7 @@
 import os
 import shutil
 
-from ringsum.errors import Error
+from ringsum.core.errors import Error
 
 
 class LabError(Error):

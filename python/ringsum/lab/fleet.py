@@ -12,9 +12,10 @@ from pathlib import Path
 from queue import Empty
 from typing import Any
 
-from ringsum import _core, set_up
-from ringsum.ending import UNFINISHED, VERDICT_FILE, find_finishers
-from ringsum.keeping import NOTES_FILE, RESTARTED
+from ringsum import _core
+from ringsum.core import set_up
+from ringsum.core.ending import UNFINISHED, VERDICT_FILE, find_finishers
+from ringsum.core.keeping import NOTES_FILE, RESTARTED
 from ringsum.lab import replica
 from ringsum.lab.errors import LabError
 from ringsum.lab.network import Network

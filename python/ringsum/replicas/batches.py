@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from torch import Tensor
 
-from ringsum.step import Array
+from ringsum.core.step import Array
 from ringsum.torch import private
 from ringsum.torch.packing import bytes_of
 from ringsum.torch.support import Unsupported

@@ -6,11 +6,11 @@ import weakref
 from collections.abc import Callable
 from typing import Any, TypeVar
 
-from ringsum import ending, own_saves
-from ringsum.collectives import Collectives
-from ringsum.errors import Error
+from ringsum.core import ending, own_saves
+from ringsum.core.collectives import Collectives
+from ringsum.core.errors import Error
+from ringsum.core.saving import PathLike, Saved
 from ringsum.replicas import writing
-from ringsum.saving import PathLike, Saved
 from ringsum.torch import backend
 
 T = TypeVar("T")

@@ -8,15 +8,15 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from ringsum.errors import BadInput
+from ringsum.core.errors import BadInput
+from ringsum.core.ring import Ring
+from ringsum.core.settings import resolve
+from ringsum.core.step import Step
 from ringsum.replicas import batches, layout, writing
 from ringsum.replicas.gradients import Gradients, shared_bytes
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.ring import SharedRing
 from ringsum.replicas.state import Shares
-from ringsum.ring import Ring
-from ringsum.settings import resolve
-from ringsum.step import Step
 from ringsum.torch.exchange import Exchange, Metadata, Outcome
 from ringsum.torch.support import Unsupported
 

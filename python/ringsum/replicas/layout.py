@@ -8,7 +8,7 @@ import torch.distributed as dist
 from torch import Tensor, nn
 from torch.utils.data import Sampler
 
-from ringsum.settings import SettingError
+from ringsum.core.settings import SettingError
 from ringsum.torch import backend, discovery, private
 from ringsum.torch.support import Unsupported, check_parameters
 

@@ -12,12 +12,12 @@ import torch.distributed as dist
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from ringsum.core.saving import PathLike, Saved
+from ringsum.core.step import Array
 from ringsum.replicas import layout, loading, writing
 from ringsum.replicas.batches import Batches
 from ringsum.replicas.collectives import ReplicaCollectives
 from ringsum.replicas.exchange import ReplicaExchange
-from ringsum.saving import PathLike, Saved
-from ringsum.step import Array
 from ringsum.torch import checkpoint, parallel, private
 from ringsum.torch.guard import NOT_SYNCHRONIZED
 from ringsum.torch.progress import forget_step

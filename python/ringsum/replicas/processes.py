@@ -23,7 +23,7 @@ from typing import Any, TypeVar
 import psutil
 import torch.distributed as dist
 
-from ringsum.errors import Error
+from ringsum.core.errors import Error
 from ringsum.torch import private
 from ringsum.torch.support import Unsupported
 

@@ -11,11 +11,11 @@ from collections.abc import Callable, Mapping
 from types import SimpleNamespace
 from typing import Any, TypeVar, cast
 
-from ringsum.errors import BadInput
+from ringsum.core.errors import BadInput
+from ringsum.core.ring import Ring
+from ringsum.core.step import Array, Step
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.state import Shares
-from ringsum.ring import Ring
-from ringsum.step import Array, Step
 
 _FIXED = (
     "name",

@@ -11,8 +11,8 @@ import numpy as np
 import torch
 import torch.distributed as dist
 
+from ringsum.core.state import Access, Buffer, Bytes, SharedState
 from ringsum.replicas.processes import Processes
-from ringsum.state import Access, Buffer, Bytes, SharedState
 
 _PIECE_BYTES = 16 << 20
 

@@ -11,7 +11,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from ringsum.awaiting import awaited
+from ringsum.core.awaiting import awaited
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.scope import locally
 from ringsum.torch import private

@@ -15,12 +15,12 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from ringsum import ending, keeping, own_saves
-from ringsum.collectives import Collectives
-from ringsum.errors import WorkerMissing
-from ringsum.exchanges import some_of
-from ringsum.ring import Ring
-from ringsum.settings import launcher_rank
+from ringsum.core import ending, keeping, own_saves
+from ringsum.core.collectives import Collectives
+from ringsum.core.errors import WorkerMissing
+from ringsum.core.exchanges import some_of
+from ringsum.core.ring import Ring
+from ringsum.core.settings import launcher_rank
 from ringsum.torch import foreign, private, rotation
 from ringsum.torch.support import Unsupported
 

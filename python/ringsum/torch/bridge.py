@@ -10,7 +10,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from ringsum.outputs import Outputs
+from ringsum.core.outputs import Outputs
 from ringsum.torch.background import Courier
 from ringsum.torch.memory import allocate, as_array
 from ringsum.torch.private import user_counter

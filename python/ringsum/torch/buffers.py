@@ -16,11 +16,11 @@ import numpy as np
 import torch
 from torch import nn
 
-from ringsum.collectives import Collectives
-from ringsum.errors import BadInput
-from ringsum.ring import Ring
-from ringsum.set_up import BUFFERS
-from ringsum.step import Array, Step
+from ringsum.core.collectives import Collectives
+from ringsum.core.errors import BadInput
+from ringsum.core.ring import Ring
+from ringsum.core.set_up import BUFFERS
+from ringsum.core.step import Array, Step
 from ringsum.torch import private
 from ringsum.torch.exchange import is_void
 from ringsum.torch.packing import bytes_of, checksum

@@ -13,8 +13,8 @@ from urllib.parse import quote
 import torch
 from torch import nn
 
-from ringsum.errors import Error
-from ringsum.ring import Ring
+from ringsum.core.errors import Error
+from ringsum.core.ring import Ring
 from ringsum.torch import private
 from ringsum.torch.progress import Progress
 from ringsum.torch.support import Unsupported

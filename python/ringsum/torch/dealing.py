@@ -25,8 +25,8 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from ringsum.errors import Error
-from ringsum.exchanges import by_number
+from ringsum.core.errors import Error
+from ringsum.core.exchanges import by_number
 
 logger = logging.getLogger("ringsum")
 

@@ -16,7 +16,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from ringsum.outputs import Outputs, Piece
+from ringsum.core.outputs import Outputs, Piece
 from ringsum.torch import background
 from ringsum.torch.bridge import Arrival, Bridge, Event
 from ringsum.torch.memory import NUMPY_DTYPES, allocate, as_array

@@ -13,7 +13,7 @@ import torch
 from torch import Tensor
 from torch.optim import Optimizer
 
-from ringsum.ring import Ring
+from ringsum.core.ring import Ring
 from ringsum.torch import private
 
 logger = logging.getLogger("ringsum")

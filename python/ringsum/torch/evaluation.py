@@ -7,8 +7,8 @@ from typing import Any
 
 from torch.utils.data import DataLoader
 
-from ringsum.collectives import ROLL_CALL
-from ringsum.settings import rank_in
+from ringsum.core.collectives import ROLL_CALL
+from ringsum.core.settings import rank_in
 from ringsum.torch import shards
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.reading import ranked_layers, samples_in

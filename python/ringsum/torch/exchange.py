@@ -11,10 +11,10 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from ringsum.errors import BadInput, Error, OutcomeUnknown, StaleGradient, StepAborted
-from ringsum.joining import join
-from ringsum.ring import Pending
-from ringsum.step import Array, Step
+from ringsum.core.errors import BadInput, Error, OutcomeUnknown, StaleGradient, StepAborted
+from ringsum.core.joining import join
+from ringsum.core.ring import Pending
+from ringsum.core.step import Array, Step
 from ringsum.torch import private
 from ringsum.torch.bridge import Bridge, Event, HostBridge
 from ringsum.torch.cuda import CudaDevice

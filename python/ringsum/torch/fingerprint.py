@@ -8,7 +8,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from ringsum.step import Array
+from ringsum.core.step import Array
 from ringsum.torch import private
 from ringsum.torch.packing import bytes_of
 

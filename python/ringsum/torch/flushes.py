@@ -2,7 +2,7 @@
 
 import logging
 
-from ringsum.ring import Ring
+from ringsum.core.ring import Ring
 
 logger = logging.getLogger("ringsum")
 

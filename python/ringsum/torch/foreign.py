@@ -14,8 +14,8 @@ from typing import Any, NoReturn
 
 import torch.distributed as dist
 
-from ringsum import keeping
-from ringsum.set_up import SetUp
+from ringsum.core import keeping
+from ringsum.core.set_up import SetUp
 from ringsum.torch import private
 from ringsum.torch.support import Unsupported
 

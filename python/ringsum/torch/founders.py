@@ -13,12 +13,12 @@ import numpy as np
 from torch import Tensor
 
 from ringsum import _core
-from ringsum.collectives import Collectives
-from ringsum.errors import TooFarBehind
-from ringsum.exchanges import Answer, some_of
-from ringsum.ring import Ring
-from ringsum.set_up import START
-from ringsum.step import Array, Step
+from ringsum.core.collectives import Collectives
+from ringsum.core.errors import TooFarBehind
+from ringsum.core.exchanges import Answer, some_of
+from ringsum.core.ring import Ring
+from ringsum.core.set_up import START
+from ringsum.core.step import Array, Step
 from ringsum.torch import private
 from ringsum.torch.checkpoint import digest
 from ringsum.torch.replica import Diverged, Replica

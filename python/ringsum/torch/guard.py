@@ -7,7 +7,7 @@ import torch
 from torch import nn
 from torch.optim import Optimizer
 
-from ringsum.errors import BadInput
+from ringsum.core.errors import BadInput
 from ringsum.torch import private
 from ringsum.torch.support import Unsupported, check_optimizers
 

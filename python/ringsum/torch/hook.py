@@ -15,9 +15,9 @@ from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
-from ringsum.collectives import Collectives
-from ringsum.saving import PathLike, Saved
-from ringsum.step import Step
+from ringsum.core.collectives import Collectives
+from ringsum.core.saving import PathLike, Saved
+from ringsum.core.step import Step
 from ringsum.torch import private
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.discards import Discards

@@ -18,8 +18,8 @@ from typing import Any, Literal
 
 import numpy as np
 
-from ringsum.exchanges import by_number
-from ringsum.step import Array
+from ringsum.core.exchanges import by_number
+from ringsum.core.step import Array
 from ringsum.torch.dealing import ABSENT_STEPS, SMALLEST_STEP, TRIES
 from ringsum.torch.support import Unsupported
 

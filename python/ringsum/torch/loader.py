@@ -16,10 +16,10 @@ import numpy as np
 from torch import nn
 from torch.utils import data
 
-from ringsum.collectives import Collectives
-from ringsum.errors import BadInput
-from ringsum.set_up import _AT_TOP
-from ringsum.step import Step
+from ringsum.core.collectives import Collectives
+from ringsum.core.errors import BadInput
+from ringsum.core.set_up import _AT_TOP
+from ringsum.core.step import Step
 from ringsum.torch import shards
 from ringsum.torch.dealing import Dealer, Pass, Rules
 from ringsum.torch.exchange import is_void

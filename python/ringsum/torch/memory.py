@@ -15,7 +15,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from ringsum.outputs import BFLOAT16
+from ringsum.core.outputs import BFLOAT16
 from ringsum.torch import private
 
 NUMPY_DTYPES: dict[torch.dtype, np.dtype[Any]] = {

@@ -7,7 +7,7 @@ from torch import Tensor
 from torch.amp.grad_scaler import GradScaler
 from torch.utils.hooks import RemovableHandle
 
-from ringsum.errors import BadInput
+from ringsum.core.errors import BadInput
 
 logger = logging.getLogger("ringsum")
 

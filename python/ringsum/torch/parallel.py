@@ -23,10 +23,10 @@ from torch import Tensor, nn
 from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 
-from ringsum import ending
-from ringsum.errors import BadInput
-from ringsum.saving import PathLike, Saved
-from ringsum.step import Array, Step
+from ringsum.core import ending
+from ringsum.core.errors import BadInput
+from ringsum.core.saving import PathLike, Saved
+from ringsum.core.step import Array, Step
 from ringsum.torch import backend, founders, private
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.carrying import Carrying

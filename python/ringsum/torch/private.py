@@ -30,7 +30,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.utils._python_dispatch import _disable_current_modes
 from torch.utils._pytree import keystr, tree_flatten_with_path, tree_leaves, tree_map, tree_map_only
 
-from ringsum.settings import SettingError, launcher_rank
+from ringsum.core.settings import SettingError, launcher_rank
 from ringsum.torch.support import Unsupported
 
 _FRAMES_SEARCHED = 12

@@ -12,8 +12,8 @@ from torch import Tensor
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_post_hook
 
-from ringsum.errors import BadInput
-from ringsum.step import Step
+from ringsum.core.errors import BadInput
+from ringsum.core.step import Step
 from ringsum.torch.discovery import unwrap
 from ringsum.torch.support import Unsupported
 

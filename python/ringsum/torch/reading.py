@@ -20,9 +20,9 @@ from typing import Any
 import torch
 from torch.utils import data
 
-from ringsum.collectives import Collectives
-from ringsum.exchanges import by_number
-from ringsum.settings import rank_in
+from ringsum.core.collectives import Collectives
+from ringsum.core.exchanges import by_number
+from ringsum.core.settings import rank_in
 from ringsum.torch import drawing, shards
 from ringsum.torch.dealing import TRIES
 from ringsum.torch.lanes import MARKS, Lanes, Layout, Task

@@ -17,9 +17,9 @@ from torch import nn
 from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 
-from ringsum.errors import Error
-from ringsum.state import Buffer
-from ringsum.step import Array, Step
+from ringsum.core.errors import Error
+from ringsum.core.state import Buffer
+from ringsum.core.step import Array, Step
 from ringsum.torch import fingerprint, private
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.discovery import find_scaler, saved

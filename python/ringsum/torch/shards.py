@@ -27,7 +27,7 @@ import torch
 from torch import Tensor
 from torch.utils.data import DataLoader, Dataset, default_collate, default_convert
 
-from ringsum.errors import Error
+from ringsum.core.errors import Error
 from ringsum.torch.support import Unsupported
 
 ADVICE = (

@@ -7,8 +7,8 @@ from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import LBFGS, Optimizer
 
-from ringsum import ending
-from ringsum.errors import Error
+from ringsum.core import ending
+from ringsum.core.errors import Error
 
 _DTYPES = (torch.float32, torch.bfloat16, torch.float16)
 

@@ -16,7 +16,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from ringsum.step import Array
+from ringsum.core.step import Array
 from ringsum.torch import fingerprint, private
 from ringsum.torch.packing import checksum
 

@@ -10,9 +10,9 @@ from torch import Tensor
 from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle
 
-from ringsum.settings import resolve_width
+from ringsum.core.settings import resolve_width
+from ringsum.core.widths import LION_TUNING, MUON_BITS, RELATIVE_STEP_BITS, is_compression_off
 from ringsum.torch.updates import before_any_update
-from ringsum.widths import LION_TUNING, MUON_BITS, RELATIVE_STEP_BITS, is_compression_off
 
 logger = logging.getLogger("ringsum")
 

@@ -9,9 +9,9 @@ from dataclasses import dataclass
 
 import ringsum
 from ringsum import _core
+from ringsum.core.timeline import Event
 from ringsum.lab.bench.gradients import Floats, Gradients, Sampler, Tensors
 from ringsum.lab.bench.job import Backend, BenchJob
-from ringsum.timeline import Event
 
 _TCP_BUFFER_BYTES = 1 << 20
 

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from enum import Enum
 from typing import Any
 
-from ringsum.widths import DEFAULT_COMPRESSION
+from ringsum.core.widths import DEFAULT_COMPRESSION
 
 SIMULATED_BUS_BYTES_PER_S = 12e9
 """Each way, as PCIe 3 with 16 lanes gives."""

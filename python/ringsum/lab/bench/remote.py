@@ -14,13 +14,13 @@ from ipaddress import IPv4Address
 import numpy as np
 
 import ringsum
+from ringsum.core.settings import resolve
 from ringsum.lab.bench import worker
 from ringsum.lab.bench.channel import Channel
 from ringsum.lab.bench.conductor import Record, conduct
 from ringsum.lab.bench.job import BenchJob
 from ringsum.lab.bench.section import Section
 from ringsum.lab.errors import LabError
-from ringsum.settings import resolve
 
 FAN_OUT = 16
 

@@ -3,11 +3,11 @@
 import math
 import os
 
-from ringsum.forecast import FleetSpec, forecast
 from ringsum.lab import StoreKind
 from ringsum.lab.bench.job import BenchJob
 from ringsum.lab.bench.local import run_locally
 from ringsum.lab.bench.result import summarize
+from ringsum.tools.forecast import FleetSpec, forecast
 
 # Far more than a core's share of the caches. A worker then needs 0.6 GB.
 _VALUES = 32_000_000

@@ -2,9 +2,9 @@
 
 from collections.abc import Iterator
 
+from ringsum.core.timeline import Event
 from ringsum.lab.bench.conductor import Record
 from ringsum.lab.bench.job import BenchJob
-from ringsum.timeline import Event
 
 _PHASES = "step"
 _SUBJECTS = {"add": "tensor", "write": "bytes"}

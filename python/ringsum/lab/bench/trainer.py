@@ -16,10 +16,10 @@ from torch import Tensor, nn
 
 import ringsum.torch
 from ringsum import _core
+from ringsum.core.timeline import Event
 from ringsum.lab.bench.backends import Meeting, Summer, sleep_until
 from ringsum.lab.bench.gradients import Floats, Gradients, Sampler, Tensors
 from ringsum.lab.bench.job import SIMULATED_BUS_BYTES_PER_S, BenchJob, Device
-from ringsum.timeline import Event
 
 
 class _PacedModel(nn.Module):

@@ -12,7 +12,7 @@ from types import FrameType
 from typing import TypeVar
 
 import ringsum
-from ringsum import joining, ring
+from ringsum.core import joining, ring
 
 T = TypeVar("T")
 

@@ -27,7 +27,7 @@ from torch.distributed.fsdp import fully_shard
 from torch.distributed.optim import ZeroRedundancyOptimizer
 
 import ringsum.replicas
-from ringsum import ending
+from ringsum.core import ending
 from ringsum.lab.faults import record
 from ringsum.lab.faults.workload import Order, _tell_lab
 from ringsum.torch.private import local

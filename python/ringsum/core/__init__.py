@@ -1,0 +1,1 @@
+"""The NumPy interface: `join`, `Ring`, `Step`, the settings, the errors and the collectives."""

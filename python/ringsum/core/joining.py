@@ -1,0 +1,178 @@
+"""`join`, the way into a job."""
+
+import _thread
+import logging
+import operator
+import threading
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ringsum import _core
+from ringsum.core.career import Career
+from ringsum.core.errors import JoinError
+from ringsum.core.keeping import keeper, note_named_job
+from ringsum.core.options import Options
+from ringsum.core.ring import Ring
+from ringsum.core.settings import SettingError, Settings, resolve
+from ringsum.core.state import Access, Arrays, Serialized, SharedState
+from ringsum.core.widths import WIDTHS, is_compression_off, wider_tensors
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
+
+logger = logging.getLogger("ringsum")
+
+_half_written: set[int] = set()
+"""The digests of states in which a `join` that raised has left a part of a copy."""
+
+
+def join(
+    shapes: Mapping[str, Sequence[int]],
+    coordinator: str | None = None,
+    *,
+    name: str | None = None,
+    workers: int | None = None,
+    bits: int | None = None,
+    exact: Iterable[str] = (),
+    state: SharedState | Sequence[NDArray[Any]] | None = None,
+    **options: "Unpack[Options]",
+) -> Ring:
+    """Joins a job, and returns when its first ring has formed, or has taken this worker in.
+
+    Every number and string also comes from `RINGSUM_<NAME>`. The name and the number of workers
+    also come from torchrun, mpirun or Slurm, so `join(shapes)` is usually enough.
+
+    Args:
+        shapes: Each tensor's name and shape. The same on every worker, in any order.
+        coordinator: `ringsum://host:port`, or `etcd://a:2379,b:2379,c:2379`.
+        name: This worker's. A worker that restarts under the same name gets its residual back.
+        workers: How many the first ring waits for. More may join later.
+        bits: From 1 to 8 for every value, or 32 for no compression. Muon needs 4. By default
+            `compression=16` chooses, and gives most tensors 2.
+        exact: Tensors to sum uncompressed, such as a loss or a count of frames.
+        state: The model and optimizer, for a worker that is new or too far behind: a list of
+            arrays that the trainer updates in place, or a `SharedState`. It is touched only on the
+            caller's thread, inside `join`, `finish`, `allreduce` or `catch_up`, and in a restart's
+            set-up also inside `load_state_dict` or a save. Without it, a worker that joins a
+            running job simply starts at its current step.
+        options: See `Compression`, `Network`, `Timeouts` and `Recovery` in `ringsum.core.options`.
+
+    Raises:
+        JoinError: The message says what differs from the other workers, or who is missing.
+    """
+    if unknown := options.keys() - Options.__optional_keys__:
+        raise TypeError(f"join() got an unexpected keyword argument {min(unknown)!r}")
+    access = _access(state, options.get("save_state"), options.get("load_state"))
+    if is_compression_off():
+        logger.warning("RINGSUM_UNCOMPRESSED is set, so every tensor travels as float32")
+        bits, options["compression"], options["tensor_bits"] = 32, None, None
+    given = {"coordinator": coordinator, "name": name, "workers": workers, "bits": bits, **options}
+    settings = resolve(shares_model=access is not None, **given)
+    checked = {key: _shape(key, shape) for key, shape in shapes.items()}
+    exact, divisor = set(exact), options.get("divisor")
+    widths = _widths(checked, exact, options.get("tensor_bits") or {}, settings)
+    tensors = [(key, checked[key], key in exact, widths.get(key)) for key in sorted(checked)]
+    if divisor is not None and (divisor not in exact or checked[divisor] not in ((1,), (2,))):
+        raise SettingError(f"divisor must name 1 or 2 exact values, and not {divisor!r}")
+    divisor_index = None if divisor is None else sorted(checked).index(divisor)
+
+    log = _core.Log()
+    try:
+        config = _core.Config(tensors, divisor_index, settings, log)
+    except ValueError as error:
+        raise SettingError(str(error)) from None
+    # `start` waits on a lock that an interrupt can break, and only the main thread is interrupted.
+    relay = threading.Thread(target=_relay, args=(log, settings.name), daemon=True)
+    _thread.start_new_thread(relay.start, ())
+    career = Career(settings, tensors)
+    note_named_job(settings)
+    # `ringsum.torch`, which gives the divisor, watches over its model by itself.
+    watched = access if divisor is None else None
+    before = watched.digest() if watched and _half_written else None
+    try:
+        core = _core.Ring(config, access)
+    except BaseException:
+        if watched and watched.is_half_written and (digest := watched.digest()) is not None:
+            _half_written.add(digest)
+        raise
+    try:
+        if before in _half_written and core.has_copy():
+            _half_written.discard(before)
+        elif before in _half_written:
+            raise JoinError(
+                f"{settings.name} would start a new run from a state that is half overwritten, "
+                "since an earlier join() was interrupted while it loaded the job's. Restart this "
+                "worker, or set the state anew before you call join() again"
+            )
+        career.enter(core)
+        keeper.note_join()
+        note_named_job(settings)  # The store may have been down until now.
+        return Ring(core, checked, settings, widths | dict.fromkeys(exact, 32), watched)
+    except BaseException:
+        # After Ctrl-C, the traceback would keep this worker alive, and its name from the retry.
+        core.detach()
+        raise
+
+
+def _access(
+    state: SharedState | Sequence[NDArray[Any]] | None,
+    save: Callable[[], bytes] | None,
+    load: Callable[[bytes], object] | None,
+) -> Access | None:
+    if save is not None and load is not None and state is None:
+        return Access(Serialized(save, load), is_in_place=False)
+    if save is not None or load is not None:
+        raise SettingError("give both save_state and load_state, or neither, and not with state")
+    if state is None:
+        return None
+    if isinstance(state, Sequence):
+        if not all(isinstance(array, np.ndarray) and array.flags.writeable for array in state):
+            raise SettingError("state must hold NumPy arrays that can be written to in place")
+        return Access(Arrays(state), is_in_place=True)
+    if not all(callable(getattr(state, call, None)) for call in ("describe", "prepare", "loaded")):
+        kind = type(state).__name__
+        raise SettingError(f"state must be a list of arrays or a SharedState, and is a {kind}")
+    return Access(state, is_in_place=True)
+
+
+def _widths(
+    shapes: Mapping[str, tuple[int, ...]],
+    exact: set[str],
+    widths: Mapping[str, int],
+    settings: Settings,
+) -> dict[str, int]:
+    """Of the tensors that have their own: the caller's, and those that `compression` chooses."""
+    if unknown := exact - shapes.keys():
+        raise SettingError(f"exact names tensors that shapes does not: {sorted(unknown)}")
+    if unknown := widths.keys() - shapes.keys():
+        raise SettingError(f"tensor_bits names tensors that shapes does not: {sorted(unknown)}")
+    if wrong := {key: width for key, width in widths.items() if width not in WIDTHS}:
+        raise SettingError(f"tensor_bits must be from 1 to 8, or 32, and has {wrong}")
+    if settings.compression is None:
+        return dict(widths)
+    free = {key: shape for key, shape in shapes.items() if key not in exact and key not in widths}
+    wider = wider_tensors(free, settings.compression)
+    logger.info(
+        "%s: compression=%g gives %d tensors %d bits a value, and %d small ones more; "
+        "see ring.tensor_bits",
+        *(settings.name, settings.compression, len(free) - len(wider), settings.bits, len(wider)),
+    )
+    return {**wider, **widths}
+
+
+def _shape(name: str, shape: Sequence[int]) -> tuple[int, ...]:
+    try:
+        sizes = tuple(map(operator.index, shape))
+        if isinstance(name, str) and min(sizes, default=0) >= 0:
+            return sizes
+    except TypeError:
+        pass
+    raise SettingError(f"shapes must map names to tuples of sizes, not {name!r} to {shape!r}")
+
+
+def _relay(log: _core.Log, name: str) -> None:
+    for level, line in iter(log.read, None):
+        logger.log(level, "%s: %s", name, line)

@@ -1,0 +1,211 @@
+"""Fills in `join`'s arguments from the environment and the defaults, and checks them."""
+
+import os
+import re
+import socket
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from ringsum.core.errors import JoinError
+from ringsum.core.widths import (
+    DEFAULT_COMPRESSION,
+    MOST_COMPRESSION,
+    WIDTHS,
+    bits_for,
+    narrows_first_hops,
+)
+
+# The variables that hold a worker's rank and the number of workers, innermost launcher first.
+_LAUNCHERS = (
+    ("RANK", "WORLD_SIZE"),
+    ("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"),
+    ("PMI_RANK", "PMI_SIZE"),
+    ("SLURM_PROCID", "SLURM_NTASKS"),
+)
+
+
+class SettingError(JoinError, ValueError):
+    """An argument of `join` is missing or makes no sense."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Settings:
+    """All that a worker is told, as `join` documents it."""
+
+    coordinator: str
+    job: str
+    name: str
+    rank: int | None
+    """The launcher's, or that of a name like w3 in the environment."""
+    workers: int
+    rack: str
+    bits: int
+    compression: float | None
+    """What chose `bits`, unless the caller did."""
+    schedule: str
+    min_workers: int
+    heartbeat_timeout: float
+    step_timeout: float
+    straggler_wait: float | None
+    """None for `auto`."""
+    state_dir: str | None
+    threads: int | None
+    join_timeout: float
+    write_off_after: float
+    history: int | None
+    secret: str | None
+    listen: str | None
+    advertise: str | None
+    tuning: list[tuple[str, str]]
+    shares_model: bool
+    same_start: bool
+
+    def __post_init__(self) -> None:
+        if not 1 <= self.min_workers <= self.workers:
+            raise SettingError(
+                f"min_workers is {self.min_workers}, and must be from 1 to workers ({self.workers})"
+            )
+        if self.bits not in WIDTHS:
+            raise SettingError(f"bits is {self.bits}, and must be from 1 to 8, or 32")
+        for key in (
+            "heartbeat_timeout",
+            "step_timeout",
+            "join_timeout",
+            "write_off_after",
+            "threads",
+        ):
+            if (value := getattr(self, key)) is not None and not value > 0:
+                raise SettingError(f"{key} is {value}, and must be above zero")
+        if self.history is not None and self.history < 0:
+            raise SettingError(f"history is {self.history}, and must not be negative")
+        if self.same_start and not self.shares_model:
+            raise SettingError("same_start needs state, or save_state and load_state")
+
+    @property
+    def narrow_first_hops(self) -> bool:
+        return self.compression is not None and narrows_first_hops(self.bits)
+
+    def __repr__(self) -> str:
+        return f"Settings(job={self.job!r}, name={self.name!r})"  # never the secret
+
+
+def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
+    """Takes each setting from `given`, else from `RINGSUM_<NAME>`, else from the launcher."""
+
+    def setting(key: str, parse: Callable[[Any], Any], default: object = None) -> Any:
+        value = given.get(key)
+        if value is None:
+            value = os.environ.get(f"RINGSUM_{key.upper()}") or default
+        try:
+            return None if value is None else parse(value)
+        except (ValueError, OSError) as error:
+            raise SettingError(f"{key} cannot be {value!r}: {error}") from None
+
+    def required(key: str, parse: Callable[[Any], Any], default: object = None) -> Any:
+        if (value := setting(key, parse, default)) is None:
+            raise SettingError(
+                f"{key} is not set: pass it to join(), set RINGSUM_{key.upper()}, "
+                "or start the workers with `ringsum run`"
+            )
+        return value
+
+    rank, size = launcher_rank()
+    if replica := os.environ.get("RINGSUM_REPLICA"):
+        if given.get("name") is None:
+            raise SettingError(
+                "RINGSUM_REPLICA says that this process is one of a replica's, and only "
+                "ringsum.replicas.DataParallel can train so. The integrations, ddp_hook and the "
+                "ringsum backend need each process to be a worker: see docs/replicas.md"
+            )
+        rank, size = replica, None  # The launcher counts only this replica's processes.
+    coordinator = required("coordinator", str)
+    workers = required("workers", _whole, size)
+    bits, compression = resolve_width(given)
+    return Settings(
+        coordinator=coordinator,
+        job=setting("job", str, launcher_job()),
+        name=required("name", str, None if rank is None else f"w{rank}"),
+        rank=setting("rank", _whole, rank or rank_in(os.environ.get("RINGSUM_NAME", ""))),
+        workers=workers,
+        rack=setting("rack", str, ""),
+        bits=bits,
+        compression=compression,
+        schedule=setting("schedule", str, "auto"),
+        min_workers=setting("min_workers", _whole, workers // 2 + 1),
+        heartbeat_timeout=setting("heartbeat_timeout", float, setting("patience", float, 3.0)),
+        straggler_wait=setting("straggler_wait", _wait),
+        step_timeout=setting("step_timeout", float, 600.0),
+        state_dir=setting("state_dir", os.path.abspath),
+        threads=setting("threads", _whole),
+        join_timeout=setting("join_timeout", float, 300.0),
+        write_off_after=setting("write_off_after", float, 600.0),
+        history=setting("history", _whole, None),
+        secret=setting("secret", str),
+        listen=setting("listen", socket_address),
+        advertise=setting("advertise", socket_address),
+        tuning=[(key, str(v).lower()) for key, v in (given.get("tuning") or {}).items()],
+        shares_model=shares_model,
+        same_start=given.get("same_start", False),
+    )
+
+
+def resolve_width(given: Mapping[str, Any]) -> tuple[int, float | None]:
+    """`bits` and `compression`. Either one in `given` overrides both in the environment."""
+    keys = ("bits", "compression")
+    asked = {key: given[key] for key in keys if given.get(key) is not None}
+    asked = asked or {key: v for key in keys if (v := os.environ.get(f"RINGSUM_{key.upper()}"))}
+    if len(asked) > 1:
+        raise SettingError("give bits or compression, and not both")
+    key, value = next(iter(asked.items()), ("compression", DEFAULT_COMPRESSION))
+    try:
+        if key == "bits":
+            return _whole(value), None
+        if not 1 <= float(value) <= MOST_COMPRESSION:
+            raise ValueError(f"it must be from 1 to {MOST_COMPRESSION}")
+    except ValueError as error:
+        raise SettingError(f"{key} cannot be {value!r}: {error}") from None
+    return bits_for(float(value)), float(value)
+
+
+def _wait(value: str | float) -> float | None:
+    if value == "auto":
+        return None
+    if not float(value) >= 0:
+        raise ValueError("it must be a number of seconds, inf or auto")
+    return float(value)
+
+
+def _whole(value: str | float) -> int:
+    if not float(value).is_integer():
+        raise ValueError("it must be a whole number")
+    return int(value)
+
+
+def launcher_rank() -> tuple[str | None, str | None]:
+    for rank, size in _LAUNCHERS:
+        if rank in os.environ:
+            return os.environ[rank], os.environ.get(size)
+    return None, None
+
+
+def rank_in(name: str) -> int | None:
+    """The rank that a default name was made from."""
+    return int(name[1:]) if re.fullmatch("w[0-9]+", name) else None
+
+
+def launcher_job() -> str:
+    run_id = os.environ.get("TORCHELASTIC_RUN_ID", "none")
+    if os.environ.get("RINGSUM_REPLICA"):
+        run_id = "none"  # Each replica has a torchrun of its own.
+    return os.environ.get("SLURM_JOB_ID") or (run_id if run_id != "none" else "default")
+
+
+def socket_address(text: str) -> str:
+    """From `host` or `host:port` to `ip:port`. IPv6 addresses go in brackets."""
+    host, colon, port = text.rpartition(":")
+    if not colon or text.endswith("]"):
+        host, port = text, "0"
+    family, *_, address = socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_STREAM)[0]
+    ip = f"[{address[0]}]" if family == socket.AF_INET6 else address[0]
+    return f"{ip}:{int(port)}"

@@ -1,0 +1,74 @@
+"""The `ringsum` command. Each subcommand has a file, which imports heavy things only when run."""
+
+import signal
+import sys
+from types import FrameType
+from typing import Annotated
+
+import typer
+
+from ringsum import _core
+from ringsum.core.errors import Error
+from ringsum.tools.cli import (
+    bench,
+    check,
+    compare,
+    coordinator,
+    doctor,
+    drill,
+    lab,
+    plan,
+    run,
+    status,
+)
+
+# Options after the first word of a worker's command belong to that command.
+_TAKES_A_COMMAND = {"allow_interspersed_args": False}
+
+app = typer.Typer(
+    help="Compressed, atomic, fault-tolerant gradient sums over ordinary Ethernet.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+)
+app.command(context_settings=_TAKES_A_COMMAND)(run.run)
+app.command(context_settings=_TAKES_A_COMMAND)(drill.drill)
+app.command(context_settings=_TAKES_A_COMMAND)(lab.lab)
+app.command(context_settings=_TAKES_A_COMMAND)(compare.compare)
+app.command()(coordinator.coordinator)
+app.command()(status.status)
+app.command()(doctor.doctor)
+app.command()(bench.bench)
+app.command()(plan.plan)
+app.command()(check.check)
+
+
+def _print_version(wanted: bool) -> None:
+    if wanted:
+        typer.echo(f"ringsum {_core.VERSION}")
+        raise typer.Exit
+
+
+@app.callback()
+def _common_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Print it, and exit.")
+    ] = False,
+) -> None:
+    pass
+
+
+def main() -> None:
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        # An ignored signal stays ignored: that is how nohup works.
+        if signal.getsignal(number) is not signal.SIG_IGN:
+            signal.signal(number, _unwind)
+    try:
+        app(prog_name="ringsum")
+    except Error as error:
+        sys.exit(f"ringsum: {error}")
+
+
+def _unwind(number: int, frame: FrameType | None) -> None:
+    """Leaves through every `with` block, so that each cleans up."""
+    sys.exit(128 + number)

@@ -1,0 +1,91 @@
+"""`ringsum lab`: a whole job on a shaped network of namespaces, with faults if asked."""
+
+from dataclasses import replace
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from ringsum.lab import Fleet, StoreKind, Topology
+from ringsum.tools.cli import options
+from ringsum.tools.cli.check import check, require_checkout
+
+_FAULTS = "Faults, under a load of the lab's own that takes the place of COMMAND"
+
+
+def lab(
+    workers: options.Workers,
+    command: Annotated[list[str] | None, typer.Argument(help="What each worker runs.")] = None,
+    store: options.Store = StoreKind.COORDINATOR,
+    restarts: options.Restarts = 0,
+    processes: options.Processes = None,
+    rate: options.Rate = None,
+    rack_size: options.RackSize = Topology.rack_size,
+    oversubscription: options.Oversubscription = Topology.oversubscription,
+    queue: options.HostQueue = Topology.queue,
+    mtu: options.Mtu = Topology.mtu,
+    loss: options.Loss = Topology.loss,
+    record: Annotated[
+        Path | None,
+        typer.Option(help="Where to record what every caller saw.", rich_help_panel=_FAULTS),
+    ] = None,
+    faults: Annotated[
+        str,
+        typer.Option(help="In order, such as kill,split,kill-at-voted.", rich_help_panel=_FAULTS),
+    ] = "",
+    random_faults: Annotated[
+        int, typer.Option(min=0, help="How many to draw after those.", rich_help_panel=_FAULTS)
+    ] = 0,
+    seed: Annotated[
+        int, typer.Option(help="Decides kinds, victims and delays.", rich_help_panel=_FAULTS)
+    ] = 0,
+    schedule: Annotated[
+        str, typer.Option(help="auto, flat, nested or direct.", rich_help_panel=_FAULTS)
+    ] = "auto",
+    layout: Annotated[
+        str, typer.Option(help="A replica's: sharded, whole or zero.", rich_help_panel=_FAULTS)
+    ] = "sharded",
+    values: Annotated[
+        float, typer.Option(min=1, help="In each gradient.", rich_help_panel=_FAULTS)
+    ] = 1e5,
+    compute: Annotated[
+        float, typer.Option(min=0, help="Mean seconds between steps.", rich_help_panel=_FAULTS)
+    ] = 0.02,
+    # --signals and --forks gain faults inside and between calls; how many more bugs they find was
+    # not measured. Off since they disturb the timing of the other faults. Give them after a change
+    # to calls or to what a child inherits. See journal/interrupts.md and
+    # journal/forked-children.md.
+    signals: Annotated[
+        float, typer.Option(min=0, help="A second, that interrupt calls.", rich_help_panel=_FAULTS)
+    ] = 0.0,
+    forks: Annotated[
+        float, typer.Option(min=0, help="A second, by each worker.", rich_help_panel=_FAULTS)
+    ] = 0.0,
+    allowance: options.Allowance = 0.0,
+) -> None:
+    """Like `run`, with each worker on a host of its own, in racks, on shaped links. Needs root."""
+    topology = Topology(rate, rack_size, oversubscription, queue, mtu, loss=loss)
+    if record and not command:
+        require_checkout()
+        from ringsum.lab.faults import nemesis
+        from ringsum.lab.faults.scene import RecordedJob
+
+        job = RecordedJob(workers, store, topology, schedule, int(values), compute)
+        job = replace(job, signals=signals, forks=forks)
+        if processes:
+            job = replace(job, processes=processes, layout=layout, flushes=0.05)
+        kinds = [*filter(None, faults.split(",")), *nemesis.draw(job, random_faults, seed)]
+        nemesis.run(job, kinds, record, seed, lambda line: typer.echo(line, err=True))
+        return check(record, allowance)
+    if not command or record or faults or random_faults:
+        raise typer.BadParameter("give either a COMMAND, or --record and any faults")
+
+    with Fleet(command, workers, processes=processes, store=store, topology=topology) as fleet:
+        store_host = fleet.network.hosts[store.hosts[0]]
+        typer.echo(
+            f"[ringsum] job {fleet.env['RINGSUM_JOB']} at {fleet.store.url}; "
+            f"reach it with: nsenter --net={store_host.namespace.path}",
+            err=True,
+        )
+        fleet.start()
+        raise typer.Exit(fleet.wait(restarts))

@@ -1,0 +1,103 @@
+"""Options that several subcommands share."""
+
+from typing import Annotated
+
+import typer
+
+from ringsum.core.settings import launcher_job
+from ringsum.lab import Queue, StoreKind, parse_rate
+from ringsum.tools.watch import Observer
+
+_NETWORK = "The lab's network"
+
+
+def _rate(text: str) -> float:
+    try:
+        return parse_rate(text)
+    except ValueError as error:
+        raise typer.BadParameter(str(error)) from None
+
+
+def observer(coordinator: str, job: str | None, secret: str | None = None) -> Observer:
+    try:
+        return Observer(coordinator, job or launcher_job(), secret)
+    except ValueError as error:
+        raise typer.BadParameter(str(error), param_hint="--coordinator") from None
+
+
+Coordinator = Annotated[
+    str | None,
+    typer.Option(
+        envvar="RINGSUM_COORDINATOR",
+        metavar="URL",
+        help="ringsum://host:port, or etcd://a:2379,...",
+    ),
+]
+JobName = Annotated[str | None, typer.Option(envvar="RINGSUM_JOB", help="As its workers have it.")]
+Command = Annotated[list[str], typer.Argument(help="What each worker runs.", show_default=False)]
+Workers = Annotated[int, typer.Option("--workers", "-n", min=1, help="How many workers to start.")]
+Processes = Annotated[
+    int | None,
+    typer.Option(
+        min=1, help="Each worker is a replica of so many processes. See ringsum.replicas."
+    ),
+]
+Store = Annotated[
+    StoreKind, typer.Option(help="The embedded coordinator, or three members of a real etcd.")
+]
+# Gains a job that gets its dead workers back; the gain was not measured by itself. Off since a
+# restart runs the script's set-up again, and repeats a script's own error. Turn it on once `ringsum
+# drill` passes. See journal/restarts-and-resumes.md.
+Restarts = Annotated[
+    int,
+    typer.Option(
+        min=0, help="How many times a worker that fails is started again, unless the job is over."
+    ),
+]
+# Gains fewer false alarms: without 2 s of it, 4 of 140 recoveries were late by 0.4 to 2.0 s. Off
+# since it loosens the documented bound. Give it on a busy machine. See journal/fault-testing.md.
+Allowance = Annotated[
+    float,
+    typer.Option(min=0, help="Seconds by which a recovery may pass its bound, on a busy machine."),
+]
+Loss = Annotated[
+    float,
+    typer.Option(
+        min=0,
+        max=1,
+        help="The share of packets that is lost, such as 0.01.",
+        rich_help_panel=_NETWORK,
+    ),
+]
+Rate = Annotated[
+    float | None,
+    typer.Option(
+        "--rate",
+        parser=_rate,
+        metavar="RATE",
+        help="Of each worker's link, each way, such as 100mbit or 10gbit.",
+        rich_help_panel=_NETWORK,
+    ),
+]
+SlowLink = Annotated[
+    float | None,
+    typer.Option(
+        parser=_rate, metavar="RATE", help="Of the last worker's link.", rich_help_panel=_NETWORK
+    ),
+]
+StateBytes = Annotated[
+    float | None,
+    typer.Option(min=0, help="Of the model and its optimizer. By default 12 a value, as in AdamW."),
+]
+RackSize = Annotated[int, typer.Option(min=1, help="Workers in a rack.", rich_help_panel=_NETWORK)]
+Oversubscription = Annotated[
+    float,
+    typer.Option(min=1, help="A rack's links together, over its uplink.", rich_help_panel=_NETWORK),
+]
+HostQueue = Annotated[
+    Queue,
+    typer.Option(help="Whether urgent packets pass a host's own data.", rich_help_panel=_NETWORK),
+]
+Mtu = Annotated[
+    int, typer.Option(min=576, max=65535, help="The largest packet.", rich_help_panel=_NETWORK)
+]

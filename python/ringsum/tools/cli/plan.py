@@ -1,0 +1,101 @@
+"""`ringsum plan`: what to expect from a fleet, before running on it."""
+
+import json
+from typing import Annotated
+
+import typer
+
+from ringsum.tools import sizing
+from ringsum.tools.cli import options
+from ringsum.tools.forecast import FleetSpec, forecast
+
+
+def plan(
+    workers: Annotated[int, typer.Option("--workers", "-n", min=2)],
+    values: Annotated[float, typer.Option(min=1, help="In a gradient.")],
+    rate: options.Rate,
+    processes: options.Processes = None,
+    tensors: Annotated[int, typer.Option(min=1, help="In a gradient.")] = FleetSpec.tensors,
+    rack_size: options.RackSize = FleetSpec.rack_size,
+    oversubscription: options.Oversubscription = FleetSpec.oversubscription,
+    cores: Annotated[
+        float, typer.Option(min=0.01, help="For each worker's sum.")
+    ] = FleetSpec.cores,
+    slowness: Annotated[
+        float, typer.Option(min=0, help="A busy core's time over an Emerald Rapids Xeon's.")
+    ] = FleetSpec.slowness,
+    # Gains a forecast for this machine's cores: an EPYC took 1.8 to 2.2 times the default Xeon's
+    # time. Off since it keeps every core busy. Turn it on, on an idle machine of the fleet. See
+    # journal/machines-and-scale.md.
+    measure: Annotated[
+        bool, typer.Option("--measure", help="Find --slowness by keeping this machine busy.")
+    ] = False,
+    round_trip_ms: Annotated[float, typer.Option(min=0)] = FleetSpec.round_trip * 1e3,
+    backward: Annotated[
+        float, typer.Option(min=0, help="Seconds of all a step's backward passes together.")
+    ] = 0,
+    micro_batches: Annotated[
+        int, typer.Option(min=1, help="In a step. The sum overlaps only the last backward pass.")
+    ] = 1,
+    bits: Annotated[int | None, typer.Option(help="By default as for compression=16.")] = None,
+    schedule: str = FleetSpec.schedule,
+    state_bytes: options.StateBytes = None,
+    as_json: Annotated[bool, typer.Option("--json")] = False,
+) -> None:
+    """Predict the time of a step, and say what limits it."""
+    assert rate is not None
+    if measure:
+        from ringsum.lab.bench.slowness import measure_slowness
+
+        slowness = measure_slowness()
+    narrow_first_hops, bits = bits is None, FleetSpec.bits if bits is None else bits
+    fleet = FleetSpec(
+        workers=workers,
+        values=int(values),
+        rate=rate,
+        tensors=tensors,
+        rack_size=rack_size,
+        oversubscription=oversubscription,
+        cores=cores,
+        slowness=slowness,
+        round_trip=round_trip_ms * 1e-3,
+        bits=bits,
+        narrow_first_hops=narrow_first_hops,
+        schedule=schedule,
+    )
+    try:
+        step = forecast(fleet)
+    except ValueError as error:
+        raise typer.BadParameter(str(error)) from None
+    last_backward = backward / micro_batches
+    cost, exposed = step.cost, step.exposed(last_backward)
+    memory = sizing.memory(
+        values, workers, bits=bits, state=state_bytes, is_replica=bool(processes)
+    )
+    if as_json:
+        figures = {"seconds": step.seconds, "exposed_seconds": exposed, "floor_seconds": step.floor}
+        figures |= {"core_seconds": step.core_seconds, "slowness": slowness}
+        figures |= {"memory_bytes": memory.usual, "peak_memory_bytes": memory.peak}
+        typer.echo(json.dumps(figures | {"limited_by": step.limited_by, "hops": cost.hops}))
+        return
+
+    limits = ", ".join(f"{name} {seconds:.3g} s" for name, seconds in step.limits.items())
+    uses = ", ".join(f"{use} {size / 1e9:.2g}" for use, size in memory.parts.items())
+    lines = {
+        "schedule": f"{cost.schedule}: {cost.compression:.1f}x compression, {cost.hops} hops",
+        "blocking call": f"{step.seconds:.3g} s, {step.seconds / step.floor:.2f}x the wire floor",
+        "limited by": f"{step.limited_by} ({limits})",
+        "exposed": f"{exposed:.3g} s, after a last backward pass of {last_backward:.3g} s",
+        "a float32 ring": f"{step.floor * 32 / bits:.3g} s at best",
+        "CPU": f"{step.core_seconds:.2g} core-seconds a step, at a slowness of {slowness:.2f}",
+        "each worker": f"{cost.sockets} connections, and "
+        f"{memory.usual / 1e9:.3g} GB beside its gradient",
+        "peak memory": f"{memory.peak / 1e9:.3g} GB through faults and restarts ({uses})",
+    }
+    if processes:
+        lines["each replica"] = (
+            f"{processes} processes, which are one worker here. Their own sum, and copying "
+            f"{4e-9 * values:.3g} GB to shared memory and back, come on top"
+        )
+    for name, text in lines.items():
+        typer.echo(f"{name:>14}  {text}")

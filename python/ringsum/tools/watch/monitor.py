@@ -1,0 +1,64 @@
+"""Looks at a job once a second, however many people watch it, and remembers the figures."""
+
+import threading
+import time
+from collections import deque
+from dataclasses import asdict
+from typing import Any
+
+from ringsum.tools.watch.figures import FIGURES
+from ringsum.tools.watch.observer import Observer
+from ringsum.tools.watch.status import Sample
+from ringsum.tools.watch.terminal import summary
+
+LOOK_EVERY_SECONDS = 1.0
+_POINTS_KEPT = 1800
+
+
+class Monitor:
+    def __init__(self, observer: Observer) -> None:
+        self._observer = observer
+        self._points: deque[dict[str, float | None]] = deque(maxlen=_POINTS_KEPT)
+        self._plotted_step = -1
+        self._lock = threading.Lock()
+        self.look()
+
+    def look(self) -> None:
+        status = self._observer.look()
+        with self._lock:
+            self.status = status
+            if status.ring and status.metrics:
+                fresh = self._take_fresh(status.metrics.recent)
+                point = {figure.field: figure.median(fresh) for figure in FIGURES}
+                self._points.append(
+                    point | {"time": time.time(), "members": len(status.ring.members)}
+                )
+
+    def _take_fresh(self, recent: list[Sample]) -> list[Sample]:
+        # Another run of the job starts again from step 0.
+        if recent and recent[-1].step < self._plotted_step - 1:
+            self._plotted_step = -1
+        fresh = [sample for sample in recent if sample.step > self._plotted_step]
+        if fresh:
+            self._plotted_step = fresh[-1].step
+        return fresh
+
+    def page_data(self) -> dict[str, Any]:
+        with self._lock:
+            status, points = self.status, list(self._points)
+        plots = [{**asdict(figure), "now": figure.now(status)} for figure in FIGURES]
+        members = len(status.ring.members) if status.ring else None
+        plots.append(
+            {"field": "members", "label": "members", "unit": "", "now": members}
+            | {"meaning": "Workers in the ring"}
+        )
+        return {
+            "job": status.job,
+            "state": status.state,
+            "summary": summary(status),
+            "findings": [asdict(finding) for finding in status.findings],
+            # Pairs, since JavaScript would reorder an object's keys if they look like numbers.
+            "racks": [(rack, list(workers.items())) for rack, workers in status.racks().items()],
+            "plots": plots,
+            "points": points,
+        }

@@ -1,0 +1,76 @@
+"""Serves the page, the status as JSON, and the metrics. No request reaches the job itself."""
+
+import json
+import socket
+from dataclasses import asdict
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from importlib.resources import files
+from ipaddress import ip_address
+from urllib.parse import urlsplit
+
+from prometheus_client import CollectorRegistry
+from prometheus_client.exposition import choose_encoder
+
+from ringsum.tools.watch.metrics import StatusCollector
+from ringsum.tools.watch.monitor import Monitor
+
+_FILES = {
+    "/": ("index.html", "text/html; charset=utf-8"),
+    "/page.css": ("page.css", "text/css"),
+    "/page.js": ("page.js", "text/javascript"),
+}
+
+
+class Server(ThreadingHTTPServer):
+    def __init__(self, host: str, port: int, monitor: Monitor) -> None:
+        self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        super().__init__((host, port), _Handler)
+        self.monitor = monitor
+        self.metrics = CollectorRegistry()
+        self.metrics.register(StatusCollector(lambda: monitor.status))
+        self.is_private = _is_loopback(str(self.server_address[0]))
+        self.url = f"http://{f'[{host}]' if ':' in host else host}:{self.server_port}/"
+
+
+class _Handler(BaseHTTPRequestHandler):
+    server: Server
+    timeout = 10
+
+    def do_GET(self) -> None:
+        path, monitor = urlsplit(self.path).path, self.server.monitor
+        host = urlsplit(f"//{self.headers.get('Host', '')}").hostname or ""
+        # Otherwise any web site could read this one, by pointing a name of its own at 127.0.0.1.
+        if self.server.is_private and not _is_loopback(host):
+            self.send_error(HTTPStatus.FORBIDDEN, "this server answers only to localhost")
+        elif path in _FILES:
+            name, kind = _FILES[path]
+            self._send((files(__package__) / "page" / name).read_bytes(), kind)
+        elif path == "/page.json":
+            self._send(json.dumps(monitor.page_data()).encode(), "application/json")
+        elif path == "/status.json":
+            self._send(json.dumps(asdict(monitor.status)).encode(), "application/json")
+        elif path == "/metrics":
+            encode, kind = choose_encoder(self.headers.get("Accept", ""))
+            self._send(encode(self.server.metrics), kind)
+        else:
+            self.send_error(HTTPStatus.NOT_FOUND)
+
+    def _send(self, body: bytes, kind: str) -> None:
+        self.send_response(HTTPStatus.OK)
+        self.send_header("Content-Type", kind)
+        self.send_header("Content-Length", str(len(body)))
+        self.send_header("Cache-Control", "no-store")
+        self.send_header("Content-Security-Policy", "default-src 'self'; img-src data:")
+        self.end_headers()
+        self.wfile.write(body)
+
+    def log_message(self, format: str, *args: object) -> None:
+        """A line for each poll would bury everything else."""
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

@@ -1,5 +1,10 @@
 """The errors that ringsum raises. None of them comes with a partial result."""
 
+BROKEN = 70
+"""The exit code of a worker whose restart would fail in the same way."""
+LOST = 75
+"""The exit code of a worker whose whole job must start again."""
+
 
 class Error(Exception):
     """The base of all. Raised as itself, it means that this worker cannot go on."""

@@ -1,8 +1,17 @@
-"""A ring that speaks in parameters: their gradients go in, and their averages come out."""
+"""A ring that speaks in parameters: their gradients go in, and their averages come out.
+
+    exchange.begin(weight)
+    with exchange.handing_in():
+        loss.backward()
+    exchange.set_gradients(exchange.averages(exchange.finish()))
+
+It serves a ring in lockstep as well as one that goes on without some workers.
+"""
 
 import logging
 import time
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
+from contextlib import contextmanager
 from functools import cached_property, partial
 from itertools import compress
 from typing import Any, NamedTuple, TypeVar
@@ -16,6 +25,7 @@ from ringsum.core.joining import join
 from ringsum.core.ring import Pending
 from ringsum.core.step import Array, Step
 from ringsum.torch import private
+from ringsum.torch.autograd import GradientHooks
 from ringsum.torch.bridge import Bridge, Event, HostBridge
 from ringsum.torch.cuda import CudaDevice
 from ringsum.torch.device import DeviceBridge
@@ -82,6 +92,8 @@ class Exchange:
         self._has_padding: dict[str, Tensor] = {}
         self._pending: Pending | None = None
         self._last_refusal = "none"
+        self._refusal: tuple[str, str] | None = None
+        self._is_handing_in = False
         self._written_off = -1
         self._weight: float | None = None
         """None while this worker abstains."""
@@ -139,19 +151,31 @@ class Exchange:
             return HostBridge(self._outputs)
         return DeviceBridge(self._outputs, device, self._values)
 
-    def begin(self, weight: float | None, loss_scale: float) -> None:
+    def begin(
+        self,
+        weight: float | None,
+        loss_scale: float = 1.0,
+        *,
+        is_sum: bool = False,
+        unscaled: bool = False,
+    ) -> None:
         """With a weight of None this worker abstains, and so is not among the step's members.
 
         Gradients are unscaled on the way in, so that a residual outlives a change of scale.
+
+        Args:
+            is_sum: The gradients are sums over `weight` things, and not their means.
+            unscaled: The averages are wanted without the loss scale.
         """
         if loss_scale < _LEAST_LOSS_SCALE:
             why = "the loss scale has fallen to zero: no scale made the gradients finite"
             raise Error(f"{why}. The last refusal: {self._last_refusal}")
         self.abandon()
         self.bridge.flush()  # Ctrl-C may have cut the last one short.
-        self.discard()
-        self._weight, self._factor, self._into = weight, (weight or 0) / loss_scale, {}
-        self._open(loss_scale)
+        self.withdraw()
+        self._weight, self._into = weight, {}
+        self._factor = (1.0 if is_sum else weight or 0.0) / loss_scale
+        self._open(1.0 if unscaled else loss_scale)
         self._pending = self._begin_attempt()
 
     def abandon(self) -> None:
@@ -163,11 +187,27 @@ class Exchange:
         finally:
             self._close()
 
-    def discard(self) -> None:
+    def withdraw(self) -> None:
         """From now on this worker abstains from this step."""
         self._weight, self._lacking, self._handed_in = None, dict(self._slots), {}
         self._bucket, self._values_added, self._bucket_ends = [], 0, 0
-        self._has_padding = {}
+        self._has_padding, self._refusal = {}, None
+
+    def refuse(self, tensor: str, reason: str) -> None:
+        """Makes this step a `BadInput` on every member."""
+        self._refusal = tensor, reason
+
+    @contextmanager
+    def handing_in(self) -> Iterator[None]:
+        """Around a step's last backward pass, so that each gradient leaves once it is whole."""
+        self._hooks.refresh()
+        self._is_handing_in = True
+        try:
+            yield
+        finally:
+            self._is_handing_in = False
+        for parameter in self.lacking():
+            self.add(parameter, parameter.grad)
 
     def lacking(self) -> list[Tensor]:
         """The parameters that have no gradient in this step yet."""
@@ -197,8 +237,13 @@ class Exchange:
         if self._values_added >= self._bucket_ends:
             self._send_bucket()
 
-    def finish(self, metadata: Callable[[], Metadata] = dict) -> Outcome:
-        """If the outcome is a step, `averages` must follow."""
+    def finish(
+        self, metadata: Callable[[], Metadata] = dict, note: Callable[[], bytes] = bytes
+    ) -> Outcome:
+        """If the outcome is a step, `averages` must follow.
+
+        `metadata` and `note` are called for each attempt, since a copy may land between two.
+        """
 
         def attempt() -> Outcome:
             pending, self._pending = self._pending, None
@@ -211,6 +256,10 @@ class Exchange:
             else:
                 for name, values in {"(used)": used, **metadata()}.items():
                     pending.add(name, values)
+            if self._refusal:
+                pending.refuse(*self._refusal)
+            if data := note():
+                pending.note(data)
             return pending.finish()
 
         try:
@@ -233,7 +282,7 @@ class Exchange:
             self.abandon()
             raise
         finally:
-            self.discard()
+            self.withdraw()
 
     def next_missed(self) -> Outcome | None:
         """What the others did next, or None if this worker has caught up with them."""
@@ -242,7 +291,7 @@ class Exchange:
             return None
         return self._persist(lambda: next(self.ring.catch_up(refusals=True), None))
 
-    def averages(self, step: Step, loss_scale: float) -> dict[Tensor, Tensor]:
+    def averages(self, step: Step, loss_scale: float = 1.0) -> dict[Tensor, Tensor]:
         """The average gradient of each parameter that some member used in the latest step."""
         counts = [] if is_void(step) else step.sums["(used)"].tolist()
         used = {name: p for p, name, _ in compress(self._slots.values(), counts)}
@@ -277,6 +326,10 @@ class Exchange:
             averages[parameter] = average
         return averages
 
+    def set_gradients(self, gradients: Mapping[Tensor, Tensor]) -> None:
+        """Every other parameter's `.grad` becomes None."""
+        private.set_gradients({p: gradients.get(p) for p in self._names}, self.bridge.own_users)
+
     def overflowed(self, parameter: Tensor) -> Tensor:
         """A gradient that makes a GradScaler skip its step."""
         return self._filled(parameter, torch.inf)
@@ -286,6 +339,15 @@ class Exchange:
 
     def culprit(self, refusal: BadInput) -> Tensor | None:
         return next((p for p, name in self._names.items() if name == refusal.tensor), None)
+
+    @cached_property
+    def _hooks(self) -> GradientHooks:
+        return GradientHooks(self._names, self._on_gradient)
+
+    @torch.compiler.disable
+    def _on_gradient(self, parameter: Tensor) -> None:
+        if self._is_handing_in and self._hooks.is_final(parameter):
+            self.add(parameter, parameter.grad)
 
     def _send_bucket(self) -> None:
         bucket, self._bucket = self._bucket, []
@@ -366,7 +428,7 @@ class Exchange:
             except BadInput:
                 raise
             except StaleGradient:
-                self.discard()
+                self.withdraw()
             except (StepAborted, OutcomeUnknown) as error:
                 # A worker that the ring needs may take longer than that to fetch the model.
                 quiet = self.ring._core.seconds_since_transfer()

@@ -40,9 +40,10 @@ from ringsum.torch.guard import DRY_RUN, NOT_SUMMED, NOT_SYNCHRONIZED, Guard
 from ringsum.torch.lanes import NOTE_FLOATS
 from ringsum.torch.overflows import Bystanders, note_overflow
 from ringsum.torch.repeats import Repeats
-from ringsum.torch.replica import Diverged, Replica, Stateful, Tracked
+from ringsum.torch.replica import Replica, Stateful, Tracked
 from ringsum.torch.signals import SignalHold
 from ringsum.torch.support import (
+    Diverged,
     Unsupported,
     check_layers,
     check_only_model,
@@ -520,7 +521,7 @@ class DataParallel(nn.Module):
         self._note_eviction()
         self.ringsum_state.note_copy()
         self._is_stale = True
-        self._exchange.discard()
+        self._exchange.withdraw()
 
     def _note_eviction(self) -> None:
         """Nothing can stop a write that a frozen leader had begun, so it fails the job."""
@@ -617,7 +618,7 @@ class DataParallel(nn.Module):
         """The script may keep a graph that was cut until this worker has caught up."""
         self._is_idle = True
         self._carrying.keep()
-        self._exchange.discard()
+        self._exchange.withdraw()
         if not (self._forward_syncs and self.require_backward_grad_sync):
             # A script may read `.grad` between micro-batches, where DDP never leaves it None.
             for parameter in filter(private.is_plain, self._summed):
@@ -673,7 +674,7 @@ class DataParallel(nn.Module):
 
     def _begin(self) -> None:
         """Unless the exchange is begun too, it ignores this pass's gradients."""
-        self._exchange.discard()
+        self._exchange.withdraw()
         if self._replica.is_dry_run:
             self._pass = private.Pass(self._finish_dry_run)
             return

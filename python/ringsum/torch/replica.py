@@ -26,7 +26,7 @@ from ringsum.torch.discovery import find_scaler, saved
 from ringsum.torch.packing import Path, Unpacking, pack
 from ringsum.torch.progress import Progress, forget_step
 from ringsum.torch.stages import Stages
-from ringsum.torch.support import Unsupported
+from ringsum.torch.support import Diverged, Unsupported
 from ringsum.torch.weak import WeakHook
 
 logger = logging.getLogger("ringsum")
@@ -43,10 +43,6 @@ _PARTS = (
     "GradScaler",
 )
 _TRACKED_PARTS = fingerprint.PARTS - len(_PARTS)
-
-
-class Diverged(Error):
-    """This worker's replica is not that of the others. A restart gives it theirs."""
 
 
 class Stateful(Protocol):

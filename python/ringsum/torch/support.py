@@ -17,6 +17,10 @@ class Unsupported(Error):
     """The script does something that would train on wrong gradients. The message says what."""
 
 
+class Diverged(Error):
+    """The workers' replicas differ. The message says in what."""
+
+
 def check_parameters(parameters: Mapping[str, nn.Parameter]) -> torch.device:
     """Returns the device that they are all on."""
     if not parameters:

@@ -33,6 +33,15 @@ class _Kind(enum.Enum):
     UNCHECKED = enum.auto()
 
 
+def for_optimizers(
+    parameters: Mapping[str, Tensor], optimizers: Sequence[Optimizer], settings: Mapping[str, Any]
+) -> dict[str, Any]:
+    """`settings` for `join`, with the `bits` and `tuning` that these optimizers need."""
+    bits = choose_bits(parameters, optimizers, settings)
+    settings = {**settings, "bits": bits}
+    return {**settings, "tuning": choose_tuning(optimizers, settings)}
+
+
 def choose_bits(
     parameters: Mapping[str, Tensor], optimizers: Sequence[Optimizer], settings: Mapping[str, Any]
 ) -> int | None:

@@ -1,13 +1,14 @@
 """Fills in `join`'s arguments from the environment and the defaults, and checks them."""
 
 import os
-import re
-import socket
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
-from ringsum.core.errors import JoinError
+from ringsum.core import launchers
+from ringsum.core.addresses import socket_address
+from ringsum.core.launchers import SettingError as SettingError
+from ringsum.core.launchers import rank_in as rank_in
 from ringsum.core.widths import (
     DEFAULT_COMPRESSION,
     MOST_COMPRESSION,
@@ -15,18 +16,6 @@ from ringsum.core.widths import (
     bits_for,
     narrows_first_hops,
 )
-
-# The variables that hold a worker's rank and the number of workers, innermost launcher first.
-_LAUNCHERS = (
-    ("RANK", "WORLD_SIZE"),
-    ("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"),
-    ("PMI_RANK", "PMI_SIZE"),
-    ("SLURM_PROCID", "SLURM_NTASKS"),
-)
-
-
-class SettingError(JoinError, ValueError):
-    """An argument of `join` is missing or makes no sense."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -37,7 +26,7 @@ class Settings:
     job: str
     name: str
     rank: int | None
-    """The launcher's, or that of a name like w3 in the environment."""
+    """The script's, the launcher's, or that of a name like w3."""
     workers: int
     rack: str
     bits: int
@@ -110,23 +99,26 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
             )
         return value
 
-    rank, size = launcher_rank()
-    if replica := os.environ.get("RINGSUM_REPLICA"):
-        if given.get("name") is None:
-            raise SettingError(
-                "RINGSUM_REPLICA says that this process is one of a replica's, and only "
-                "ringsum.replicas.DataParallel can train so. The integrations, ddp_hook and the "
-                "ringsum backend need each process to be a worker: see docs/replicas.md"
-            )
-        rank, size = replica, None  # The launcher counts only this replica's processes.
+    if os.environ.get("RINGSUM_REPLICA") and given.get("name") is None:
+        raise SettingError(
+            "RINGSUM_REPLICA says that this process is one of a replica's, and only "
+            "ringsum.replicas.DataParallel can train so. The integrations, ddp_hook and the "
+            "ringsum backend need each process to be a worker: see docs/replicas.md"
+        )
+    said = {
+        key: setting(key, parse)
+        for key, parse in (("name", str), ("rank", _whole), ("workers", _whole))
+        if given.get(key) is not None
+    }
+    place = launchers.place(**said)
     coordinator = required("coordinator", str)
-    workers = required("workers", _whole, size)
+    workers = required("workers", _whole, place.workers)
     bits, compression = resolve_width(given)
     return Settings(
         coordinator=coordinator,
-        job=setting("job", str, launcher_job()),
-        name=required("name", str, None if rank is None else f"w{rank}"),
-        rank=setting("rank", _whole, rank or rank_in(os.environ.get("RINGSUM_NAME", ""))),
+        job=setting("job", str, launchers.job_name(workers)),
+        name=place.name or required("name", str),
+        rank=place.rank,
         workers=workers,
         rack=setting("rack", str, ""),
         bits=bits,
@@ -136,7 +128,7 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         heartbeat_timeout=setting("heartbeat_timeout", float, setting("patience", float, 3.0)),
         straggler_wait=setting("straggler_wait", _wait),
         step_timeout=setting("step_timeout", float, 600.0),
-        state_dir=setting("state_dir", os.path.abspath),
+        state_dir=setting("state_dir", _folder),
         threads=setting("threads", _whole),
         join_timeout=setting("join_timeout", float, 300.0),
         write_off_after=setting("write_off_after", float, 600.0),
@@ -179,33 +171,18 @@ def _wait(value: str | float) -> float | None:
 def _whole(value: str | float) -> int:
     if not float(value).is_integer():
         raise ValueError("it must be a whole number")
-    return int(value)
+    return int(float(value))
+
+
+def _folder(path: str | os.PathLike[str]) -> str:
+    if "://" in os.fspath(path):
+        raise ValueError("it must be a folder of this machine, and not a URL")
+    return os.path.abspath(os.path.expanduser(path))
 
 
 def launcher_rank() -> tuple[str | None, str | None]:
-    for rank, size in _LAUNCHERS:
-        if rank in os.environ:
-            return os.environ[rank], os.environ.get(size)
-    return None, None
+    _, rank, workers = launchers.place()
+    return None if rank is None else str(rank), None if workers is None else str(workers)
 
 
-def rank_in(name: str) -> int | None:
-    """The rank that a default name was made from."""
-    return int(name[1:]) if re.fullmatch("w[0-9]+", name) else None
-
-
-def launcher_job() -> str:
-    run_id = os.environ.get("TORCHELASTIC_RUN_ID", "none")
-    if os.environ.get("RINGSUM_REPLICA"):
-        run_id = "none"  # Each replica has a torchrun of its own.
-    return os.environ.get("SLURM_JOB_ID") or (run_id if run_id != "none" else "default")
-
-
-def socket_address(text: str) -> str:
-    """From `host` or `host:port` to `ip:port`. IPv6 addresses go in brackets."""
-    host, colon, port = text.rpartition(":")
-    if not colon or text.endswith("]"):
-        host, port = text, "0"
-    family, *_, address = socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_STREAM)[0]
-    ip = f"[{address[0]}]" if family == socket.AF_INET6 else address[0]
-    return f"{ip}:{int(port)}"
+launcher_job = launchers.job_name

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from ringsum.core.settings import launcher_job
+from ringsum.core.launchers import job_name
 from ringsum.lab import Queue, StoreKind, parse_rate
 from ringsum.tools.watch import Observer
 
@@ -20,7 +20,7 @@ def _rate(text: str) -> float:
 
 def observer(coordinator: str, job: str | None, secret: str | None = None) -> Observer:
     try:
-        return Observer(coordinator, job or launcher_job(), secret)
+        return Observer(coordinator, job or job_name(), secret)
     except ValueError as error:
         raise typer.BadParameter(str(error), param_hint="--coordinator") from None
 
@@ -45,13 +45,14 @@ Processes = Annotated[
 Store = Annotated[
     StoreKind, typer.Option(help="The embedded coordinator, or three members of a real etcd.")
 ]
-# Gains a job that gets its dead workers back; the gain was not measured by itself. Off since a
-# restart runs the script's set-up again, and repeats a script's own error. Turn it on once `ringsum
-# drill` passes. See journal/restarts-and-resumes.md.
+# Gains a job that gets its dead workers back. Off since a lockstep script that does not resume
+# would train from its start again, as under torchrun. Turn it on for a `Job`, or a script that
+# resumes. See journal/who-is-in-a-job.md.
 Restarts = Annotated[
     int,
     typer.Option(
-        min=0, help="How many times a worker that fails is started again, unless the job is over."
+        min=0,
+        help="How many times a failed worker is started again, in lockstep with all.",
     ),
 ]
 # Gains fewer false alarms: without 2 s of it, 4 of 140 recoveries were late by 0.4 to 2.0 s. Off

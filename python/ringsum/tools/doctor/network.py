@@ -8,7 +8,7 @@ from ipaddress import ip_address
 import psutil
 
 from ringsum import _core
-from ringsum.core.settings import socket_address
+from ringsum.core.addresses import socket_address
 from ringsum.tools.doctor.check import Check, Grade
 from ringsum.tools.watch import Cause, Observer, State, Status
 

@@ -1,0 +1,180 @@
+"""What launchers tell a worker through its environment, and what it tells `ringsum run`.
+
+The script's word comes first, then `RINGSUM_` variables, then the innermost launcher. A launcher
+that did not give a worker its rank says nothing about the size of its job.
+"""
+
+import os
+import re
+from pathlib import Path
+from typing import NamedTuple
+
+from ringsum.core.errors import JoinError
+
+REPORTS = "_RINGSUM_REPORTS"
+"""Names the folder in which `ringsum run` looks for the two files below."""
+LOCKSTEP, FINISHED = "lockstep", "finished-"
+
+# The variables that hold a rank and a size, innermost launcher first.
+_VARIABLES = (
+    ("RANK", "WORLD_SIZE"),
+    ("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"),
+    ("PMI_RANK", "PMI_SIZE"),
+    ("SLURM_PROCID", "SLURM_NTASKS"),
+)
+
+
+class SettingError(JoinError, ValueError):
+    """An argument of `join` is missing or makes no sense."""
+
+
+class Place(NamedTuple):
+    """A worker's place in its job. Whatever nobody has said is None."""
+
+    name: str | None
+    rank: int | None
+    workers: int | None
+
+
+class _Launcher(NamedTuple):
+    rank: int
+    size: int | None
+    variables: tuple[str, str]
+
+    def __str__(self) -> str:
+        return " and ".join(f"{key}={_get(key)}" for key in self.variables if _get(key))
+
+
+def place(name: str | None = None, rank: int | None = None, workers: int | None = None) -> Place:
+    """Completes what the script has said, and refuses sources that contradict one another."""
+    launcher = _innermost()
+    if name is None and rank is None:
+        name, rank = _get("RINGSUM_NAME"), _number("RINGSUM_RANK")
+        rank = rank_in(name or "") if rank is None else rank
+        _refuse_an_inherited_rank(rank, launcher)
+    elif name is None and rank_in(_get("RINGSUM_NAME") or "") is None:
+        name = _get("RINGSUM_NAME")
+    rank = rank_in(name or "") if rank is None else rank
+    workers = _number("RINGSUM_WORKERS") if workers is None else workers
+
+    if launcher and rank is None:
+        rank = launcher.rank
+        if name is None:
+            _refuse_a_stale_rank(launcher)
+            if launcher.size and workers and launcher.size < workers:
+                raise SettingError(
+                    f"this job has {workers} workers, but this one's rank would come from a "
+                    f"launcher that started fewer ({launcher}). Give each worker its own rank= or "
+                    "RINGSUM_RANK"
+                )
+    if launcher and workers is None:
+        if rank != launcher.rank:
+            raise SettingError(
+                f"this worker has rank {rank}, but its launcher says {launcher}, so that cannot "
+                "tell how many workers there are. Give workers= or RINGSUM_WORKERS"
+            )
+        workers = launcher.size
+    return Place(name or (None if rank is None else f"w{rank}"), rank, workers)
+
+
+def job_name(workers: int | None = None) -> str:
+    """The name of a job that was given none."""
+    return ".".join(naming_variables(workers).values()) or "default"
+
+
+def naming_variables(workers: int | None = None) -> dict[str, str]:
+    """Slurm's allocation, and within it the launch that started all of this job's workers."""
+    names = ["SLURM_JOB_ID"]
+    for launcher in reversed(_launchers()):
+        if workers and launcher.size and workers > launcher.size:
+            continue
+        match launcher.variables[0], _get("TORCHELASTIC_RUN_ID"):
+            case "SLURM_PROCID", _ if len(_launchers()) == 1 or _is_copied(launcher):
+                names += ["SLURM_STEP_ID"]
+            case "OMPI_COMM_WORLD_RANK", None:
+                names += ["PMIX_NAMESPACE"]
+            case "RANK", "none":  # torchrun without --rdzv-id
+                names += ["MASTER_ADDR", "MASTER_PORT"]
+            case "RANK", _:
+                names += ["TORCHELASTIC_RUN_ID"]
+    return {name: value for name in names if (value := _get(name))}
+
+
+def is_restart() -> bool:
+    """Whether a launcher says that it has started this worker before."""
+    counts = ("RINGSUM_RESTART_COUNT", "TORCHELASTIC_RESTART_COUNT", "SLURM_RESTART_COUNT")
+    return any(map(_number, counts))
+
+
+def report_lockstep() -> None:
+    """Tells `ringsum run` that no worker of this job can be restarted alone."""
+    _report(LOCKSTEP)
+
+
+def report_finished() -> None:
+    """Tells `ringsum run` that the job has its result, whichever workers it lost on the way."""
+    _report(f"{FINISHED}{_get('RINGSUM_NAME')}")
+
+
+def rank_in(name: str) -> int | None:
+    """The rank that a default name was made from."""
+    return int(name[1:]) if re.fullmatch("w[0-9]+", name) else None
+
+
+def _report(word: str) -> None:
+    if folder := _get(REPORTS):
+        Path(folder, word).touch()
+
+
+def _launchers() -> list[_Launcher]:
+    if (replica := _number("RINGSUM_REPLICA")) is not None:
+        # The others count the processes of this replica, or the servers.
+        return [_Launcher(replica, None, ("RINGSUM_REPLICA", "RINGSUM_WORKERS"))]
+    ranks = {variables: _number(variables[0]) for variables in _VARIABLES}
+    return [_Launcher(n, _number(keys[1]), keys) for keys, n in ranks.items() if n is not None]
+
+
+def _innermost() -> _Launcher | None:
+    return next(iter(_launchers()), None)
+
+
+def _is_copied(outer: _Launcher) -> bool:
+    """As by `RANK=$SLURM_PROCID`, or by Slurm's own PMI."""
+    inner = _launchers()[0]
+    is_a_launcher = _get("TORCHELASTIC_RUN_ID") or _get("OMPI_COMM_WORLD_RANK")
+    return not is_a_launcher and inner[:2] == outer[:2]
+
+
+def _refuse_an_inherited_rank(rank: int | None, launcher: _Launcher | None) -> None:
+    is_torchrun = launcher and launcher.variables[0] == "RANK" and _get("TORCHELASTIC_RUN_ID")
+    if launcher and is_torchrun and launcher.size != 1 and rank not in (None, launcher.rank):
+        raise SettingError(
+            f"RINGSUM_NAME or RINGSUM_RANK makes this worker rank {rank}, but torchrun says "
+            f"{launcher}. Unset them, or set RINGSUM_REPLICA if these processes are one worker"
+        )
+
+
+def _refuse_a_stale_rank(launcher: _Launcher) -> None:
+    """A RANK that was exported in front of srun or mpirun is the same in all their tasks."""
+    if launcher.variables[0] != "RANK" or _get("TORCHELASTIC_RUN_ID") or not launcher.size:
+        return
+    for outer in _launchers()[1:2]:
+        is_a_batch_script = outer.variables[0] == "SLURM_PROCID" and not _get("SLURM_STEP_ID")
+        if not is_a_batch_script and (outer.size or 0) >= launcher.size and not _is_copied(outer):
+            raise SettingError(
+                f"{launcher} contradict {outer}. Unset the wrong pair, or say which is meant "
+                "with RINGSUM_RANK and RINGSUM_WORKERS"
+            )
+
+
+def _get(key: str) -> str | None:
+    return os.environ.get(key) or None
+
+
+def _number(key: str) -> int | None:
+    text = _get(key)
+    if text is None or (key == "RANK" and text == "-1"):  # Many scripts write that for no rank.
+        return None
+    if not re.fullmatch(r"\s*[0-9]+(\.0*)?\s*", text):
+        raise SettingError(f"{key} cannot be {text!r}: it must be a whole number, from 0 up")
+    return int(float(text))

@@ -1,0 +1,100 @@
+"""Who is in a job, and what it is called, under each mix of launchers."""
+
+import os
+
+import pytest
+import ringsum
+from ringsum.core.settings import resolve
+
+BATCH = "SLURM_JOB_ID=70 SLURM_PROCID=0 SLURM_NTASKS=1"
+SRUN = "SLURM_JOB_ID=70 SLURM_STEP_ID=2 SLURM_PROCID=3 SLURM_NTASKS=4"
+TORCHRUN = "RANK=5 WORLD_SIZE=8 MASTER_ADDR=head MASTER_PORT=29500 TORCHELASTIC_RUN_ID="
+MPIRUN = "OMPI_COMM_WORLD_RANK=1 OMPI_COMM_WORLD_SIZE=2 PMIX_NAMESPACE=991"
+
+
+@pytest.fixture
+def settings(monkeypatch):
+    def under(variables, **given):
+        environment = dict(pair.split("=") for pair in variables.split())
+        monkeypatch.setattr(os, "environ", environment | {"HOME": "/home/lark"})
+        try:
+            return resolve(coordinator="ringsum://127.0.0.1:1", **given)
+        finally:
+            monkeypatch.undo()
+
+    return under
+
+
+@pytest.mark.parametrize(
+    ("variables", "given", "expected"),
+    [
+        (BATCH, {}, ("w0", 1, "70")),
+        (BATCH, {"rank": 1, "workers": 2}, ("w1", 2, "70")),
+        (f"{BATCH} SLURM_NTASKS=2 RANK=1 WORLD_SIZE=2", {}, ("w1", 2, "70")),
+        (SRUN, {}, ("w3", 4, "70.2")),
+        (SRUN, {"name": "lark"}, ("lark", 4, "70.2")),
+        (SRUN, {"rank": 13, "workers": 16}, ("w13", 16, "70")),
+        (f"{SRUN} RANK=3 WORLD_SIZE=4", {}, ("w3", 4, "70.2")),
+        (f"{SRUN} PMI_RANK=3 PMI_SIZE=4", {}, ("w3", 4, "70.2")),
+        (f"{SRUN} RANK=-1", {}, ("w3", 4, "70.2")),
+        (f"{SRUN} {TORCHRUN}A", {}, ("w5", 8, "70.A")),
+        (f"{SRUN} {TORCHRUN}A RINGSUM_JOB=speech", {}, ("w5", 8, "speech")),
+        (f"{TORCHRUN}none", {}, ("w5", 8, "head.29500")),
+        (f"{BATCH} {MPIRUN}", {}, ("w1", 2, "70.991")),
+        ("RINGSUM_NAME=w0 RINGSUM_WORKERS=1", {"rank": 1, "workers": 2}, ("w1", 2, "default")),
+        ("RINGSUM_NAME=w7 RINGSUM_WORKERS=32", {}, ("w7", 32, "default")),
+        ("RANK=5 WORLD_SIZE=4", {}, ("w5", 4, "default")),
+    ],
+)
+def test_the_script_and_then_the_innermost_launcher_place_a_worker(
+    settings, variables, given, expected
+):
+    found = settings(variables, **given)
+    assert (found.name, found.workers, found.job) == expected
+
+
+@pytest.mark.parametrize(
+    ("variables", "given", "named"),
+    [
+        (BATCH, {"workers": 2}, "SLURM_NTASKS=1"),
+        (BATCH, {"name": "w1"}, "SLURM_PROCID=0"),
+        (f"{BATCH} RINGSUM_NAME=w1", {}, "SLURM_PROCID=0"),
+        (f"{SRUN} RANK=0 WORLD_SIZE=1", {}, "RANK=0 and WORLD_SIZE=1 contradict SLURM_PROCID=3"),
+        (f"{SRUN} RANK=0 WORLD_SIZE=4", {}, "contradict"),
+        (f"{MPIRUN} RANK=0 WORLD_SIZE=1", {}, "contradict OMPI_COMM_WORLD_RANK=1"),
+        (f"{TORCHRUN}A RINGSUM_NAME=w0", {}, "torchrun says RANK=5"),
+        ("RANK=two WORLD_SIZE=4", {}, "RANK cannot be 'two'"),
+    ],
+)
+def test_sources_that_disagree_on_a_workers_place_are_named(settings, variables, given, named):
+    with pytest.raises(ringsum.JoinError, match=named):
+        settings(variables, **given)
+
+
+@pytest.mark.parametrize(
+    ("text", "address"),
+    [
+        ("::1", "[::1]:0"),
+        ("[::1]:7500", "[::1]:7500"),
+        (":7500", "0.0.0.0:7500"),
+        ("*:7500", "0.0.0.0:7500"),
+        (7500, "0.0.0.0:7500"),
+        ("lo", "127.0.0.1:0"),
+        (" lo:7500 ", "127.0.0.1:7500"),
+        ("127.0.0.2", "127.0.0.2:0"),
+    ],
+)
+def test_an_address_is_read_as_people_write_it(settings, text, address):
+    assert settings(BATCH, listen=text).listen == address
+
+
+@pytest.mark.parametrize("text", ["lo:http", "127.0.0.1:70000", "a..b"])
+def test_a_wrong_address_is_told_how_to_write_one(settings, text):
+    with pytest.raises(ringsum.JoinError, match="Write an IP address"):
+        settings(BATCH, listen=text)
+
+
+def test_a_state_dir_may_begin_with_a_tilde_and_is_no_url(settings):
+    assert settings(f"{BATCH} RINGSUM_STATE_DIR=~/state").state_dir == "/home/lark/state"
+    with pytest.raises(ringsum.JoinError, match="not a URL"):
+        settings(BATCH, state_dir="s3://bucket/state")

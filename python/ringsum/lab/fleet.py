@@ -13,9 +13,8 @@ from queue import Empty
 from typing import Any
 
 from ringsum import _core
-from ringsum.core import set_up
-from ringsum.core.ending import UNFINISHED, VERDICT_FILE, find_finishers
-from ringsum.core.keeping import NOTES_FILE, RESTARTED
+from ringsum.core.errors import BROKEN, LOST
+from ringsum.core.launchers import FINISHED, LOCKSTEP, REPORTS
 from ringsum.lab import replica
 from ringsum.lab.errors import LabError
 from ringsum.lab.network import Network
@@ -25,6 +24,8 @@ from ringsum.lab.stores import StoreKind
 from ringsum.lab.topology import Topology
 
 _LOOK_EVERY_SECONDS = 0.5
+_LAST_WORDS_SECONDS = 3.0
+"""How long the rest of a lockstep job have to name a loss, before they are killed."""
 
 
 class Fleet:
@@ -51,6 +52,7 @@ class Fleet:
         self._output, self._processes = output, processes
         self._deadline: float | None = None
         """When the workers that have been asked to stop are killed."""
+        self._generation = 0
         if processes:
             command = [sys.executable, "-I", "-S", replica.__file__, str(processes), *command]
         with ExitStack() as stack:
@@ -108,50 +110,87 @@ class Fleet:
     def wait(self, restarts: int = 0, *, keeps_store: bool = False) -> int:
         """Waits for all the workers, starting each one that fails again up to `restarts` times.
 
-        Returns 0 if every worker's last run succeeded, and else the code of the first to fail
-        for good, as a shell would give it. With `keeps_store`, a member of the store that ends is
-        started again.
+        In lockstep, or after exit code 75, all start again together. Returns 0 if every worker's
+        last run succeeded, and else the code of the first to fail for good, as a shell would give
+        it. With `keeps_store`, a member of the store that ends is started again.
         """
-        waiting = [worker for worker in self.workers.values() if worker.starts]
+        started = [worker for worker in self.workers.values() if worker.starts]
+        waiting = started.copy()
         failures: dict[Process, int] = {}
         """The exit code of each worker's last run that failed by itself."""
         first_failure = 0
         while waiting:
             is_stranded = self._wait_for_an_end(waiting, keeps_store)
-            for worker in [worker for worker in waiting if not worker.running]:
-                code = failures[worker] if is_stranded else worker.returncode or 0
+            ended = [worker for worker in waiting if not worker.running]
+            codes = {worker.returncode for worker in ended} - {0}
+            is_loss = LOST in codes or (codes and (self.directory / LOCKSTEP).exists())
+            if is_loss and self._deadline is None and not self._finishers():
+                if code := self._start_all_again(started, restarts):
+                    return code
+                waiting, first_failure = started.copy(), 0
+                continue
+            for worker in ended:
+                code = failures.get(worker, LOST) if is_stranded else worker.returncode or 0
                 failures[worker] = code
-                may_restart = code not in (0, UNFINISHED) and worker.starts <= restarts
+                may_restart = code not in (0, BROKEN) and worker.starts <= restarts
                 may_restart &= self._deadline is None
                 if may_restart and not is_stranded and not self._is_over():
                     self._announce(worker, code, f"restart {worker.starts} of {restarts}")
-                    worker.start({RESTARTED: "1"})
-                    if self._deadline is not None:  # The signal came in between.
-                        worker.ask_to_stop()
+                    self._start_again(worker)
                     continue
                 waiting.remove(worker)
                 if code != 0:
                     is_over = may_restart or is_stranded
                     left = "the job is over" if is_over else f"{len(waiting)} still running"
                     self._announce(worker, code, left)
-                    first_failure = first_failure or (code if code > 0 else 128 - code)
+                    first_failure = first_failure or _as_a_shell_gives(code)
         return first_failure
 
     def has_succeeded(self) -> bool:
-        """Whether the workers that finished found that the job had, and then all exited with 0."""
-        with suppress(OSError, ValueError):
-            finished = find_finishers(Path(self.env[VERDICT_FILE]).read_text())
-            codes = {name: worker.returncode for name, worker in self.workers.items()}
-            return UNFINISHED not in codes.values() and {*map(codes.get, finished)} == {0}
-        return False
+        """Whether some workers found that the job has its result, and then all exited with 0."""
+        codes = {name: worker.returncode for name, worker in self.workers.items()}
+        return BROKEN not in codes.values() and {*map(codes.get, self._finishers())} == {0}
 
-    def look(self, suffix: str = "") -> dict[str, Any] | None:
+    def look(self) -> dict[str, Any] | None:
         """The job's status as the native observer gives it, or None if the store is down."""
         # Threads stay in the namespace in which they were started.
         with next(iter(self.store.members.values())).on_its_host(), suppress(ConnectionError):
-            observer = _core.Observer(self.store.url, self.env["RINGSUM_JOB"] + suffix, self.secret)
+            observer = _core.Observer(self.store.url, self.env["RINGSUM_JOB"], self.secret)
             return dict(json.loads(observer.look()))
         return None
+
+    def _finishers(self) -> set[str]:
+        return {path.name.removeprefix(FINISHED) for path in self.directory.glob(f"{FINISHED}*")}
+
+    def _start_all_again(self, workers: Sequence[Process], restarts: int) -> int:
+        """Ends this generation. Returns 0 if it has started another, and else the job's code."""
+        began = time.monotonic()
+        order: list[Process] = []
+        while True:
+            order += [each for each in workers if each not in order and not each.running]
+            deadline = self._deadline or began + _LAST_WORDS_SECONDS
+            if len(order) == len(workers) or time.monotonic() > deadline:
+                break
+            with suppress(Empty):
+                self.site.supervisor.exits.get(timeout=0.1)
+        kill_together(workers)
+        failed = [each for each in order if each.returncode]
+        cause = min(failed, key=lambda each: (each.returncode != BROKEN, each.returncode == LOST))
+        code = cause.returncode or 0
+        if code == BROKEN or self._generation >= restarts or self._deadline is not None:
+            self._announce(cause, code, "the job is over")
+            return _as_a_shell_gives(code)
+        self._generation += 1
+        self._announce(cause, code, f"restart {self._generation} of {restarts}, of all workers")
+        for worker in workers:
+            self._start_again(worker)
+        return 0
+
+    def _start_again(self, worker: Process) -> None:
+        counts = {"RINGSUM_RESTART_COUNT": worker.starts, "RINGSUM_GENERATION": self._generation}
+        worker.start({key: str(count) for key, count in counts.items()})
+        if self._deadline is not None:  # The signal came in between.
+            worker.ask_to_stop()
 
     def _wait_for_an_end(self, workers: Sequence[Process], keeps_store: bool) -> bool:
         """Returns True if we had to end them all, since they were restarted too late."""
@@ -177,18 +216,16 @@ class Fleet:
         if len(workers) == len(self.workers) or any(worker.starts == 1 for worker in workers):
             return False
         names = {worker.name for worker in workers}
-        return any(
-            (rendezvous := (self.look(suffix) or {}).get("rendezvous"))
-            and names == set(rendezvous["present"])
-            and len(names) < rendezvous["workers"]
-            for suffix in ("", set_up.SUFFIX)
-        )
+        rendezvous = (self.look() or {}).get("rendezvous")
+        if not rendezvous:
+            return False
+        return names == set(rendezvous["present"]) and len(names) < rendezvous["workers"]
 
     def _is_over(self) -> bool:
         """A restart needs a ring to come back to, or else all the workers to start a new one."""
         workers = self.workers.values()
-        has_ended = any(worker.returncode in (0, UNFINISHED) for worker in workers)
-        return has_ended and not any(worker.running for worker in workers)
+        has_ended = any(worker.returncode in (0, BROKEN) for worker in workers)
+        return bool(self._finishers()) or (has_ended and not any(w.running for w in workers))
 
     def _announce(self, worker: Process, code: int, consequence: str) -> None:
         fate = f"exited with code {code}" if code >= 0 else f"died ({signal.strsignal(-code)})"
@@ -211,8 +248,8 @@ class Fleet:
             **{key: os.environ.get(key, value) for key, value in defaults.items()},
             "RINGSUM_COORDINATOR": self.store.url,
             "RINGSUM_SECRET": self.secret,
-            VERDICT_FILE: str(self.directory / "verdict"),
-            NOTES_FILE: str(self.directory / "notes"),
+            REPORTS: str(self.directory),
+            "RINGSUM_GENERATION": "0",
             "RINGSUM_WORKERS": str(len(names)),
             # As torchrun sets them, so that a DistributedDataParallel script runs unchanged.
             "WORLD_SIZE": str(len(names)),
@@ -230,3 +267,7 @@ class Fleet:
         if self.site.network:
             env["RINGSUM_RACK"] = self.site.network.hosts[name].rack
         return env
+
+
+def _as_a_shell_gives(code: int) -> int:
+    return code if code > 0 else 128 - code

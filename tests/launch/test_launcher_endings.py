@@ -140,57 +140,27 @@ def words_of(process: psutil.Process) -> list[str]:
 
 
 @pytest.mark.parametrize(
-    ("lost", "last_line", "succeeds"),
-    [("w2", "pass", True), ("w0", "pass", False), ("w2", "assert ring.name != 'w0'", False)],
-    ids=["survived", "without rank 0", "rank 0 fails afterwards"],
+    ("last_lines", "succeeds"),
+    [
+        ("report_finished()", True),
+        ("pass", False),
+        ("report_finished(); assert ring.name != 'w1'", False),
+    ],
+    ids=["finished", "nobody says so", "a finisher fails afterwards"],
 )
-def test_the_exit_code_is_the_jobs_own_verdict(tmp_path, lost, last_line, succeeds):
+def test_a_lost_worker_is_excused_only_if_the_rest_finish_the_job(tmp_path, last_lines, succeeds):
     (tmp_path / "train.py").write_text(f"""
 import os, numpy, ringsum
+from ringsum.core.launchers import report_finished
 with ringsum.join({{"x": (4,)}}) as ring:
-    collectives = ringsum.Collectives(ring)
     for step in range(3):
         ring.allreduce({{"x": numpy.ones(4, numpy.float32)}})
-        if ring.name == {lost!r}:
+        if ring.name == "w0":
             os._exit(9)
-    collectives.finish()
-{last_line}
+{last_lines}
 """)
     with launch(tmp_path, f"exec {sys.executable} train.py", "-n3") as launcher:
         assert (launcher.wait(300) == 0) == succeeds
-
-
-RAISES = """
-import pathlib, sys, numpy, ringsum
-def main():
-    with ringsum.join({"w": (8,)}, min_workers=2) as ring:
-        collectives = ringsum.Collectives(ring)
-        for step in range(3):
-            assert not (ring.name == "w0" and step == 1 and sys.argv[1] == "in training")
-            ring.allreduce({"w": numpy.ones(8, "f")})
-        collectives.save(lambda to: pathlib.Path(to).write_text("done"), "final", is_result=True)
-        assert ring.name != "w0"
-        collectives.finish()
-main()
-"""
-
-
-@pytest.mark.parametrize("when", ["in training", "in its export"])
-def test_a_numpy_script_that_raises_after_the_last_step_is_not_excused(tmp_path, when):
-    (tmp_path / "train.py").write_text(RAISES)
-    with launch(tmp_path, f"exec '{sys.executable}' train.py '{when}'", "-n3") as launcher:
-        assert (launcher.wait(120) == 0) == (when == "in training")
-    assert (tmp_path / "final").exists()
-
-
-@pytest.mark.parametrize("when", ["in training", "in its export"])
-def test_nor_is_one_that_catches_its_exception_and_exits_with_an_error(tmp_path, when):
-    """Its ring has been freed by the time that it exits."""
-    ending = "try:\n    sys.exit(main())\nexcept AssertionError:\n    pass\nsys.exit(1)\n"
-    (tmp_path / "train.py").write_text(RAISES.removesuffix("main()\n") + ending)
-    with launch(tmp_path, f"exec '{sys.executable}' train.py '{when}'", "-n3") as launcher:
-        assert launcher.wait(120) == (0 if when == "in training" else 1)
-    assert (tmp_path / "final").exists()
 
 
 SAVES_ON_A_SIGNAL = """

@@ -1,0 +1,41 @@
+"""`ringsum run` starts a lockstep job again whole."""
+
+import subprocess
+import sys
+
+import pytest
+
+SCRIPT = """
+import os, pathlib, sys, time
+from ringsum.core.launchers import is_restart, report_lockstep
+rank, generation = os.environ["RANK"], int(os.environ["RINGSUM_GENERATION"])
+print(generation, is_restart())
+pathlib.Path(f"{generation}-{rank}").touch()
+while len([*pathlib.Path().glob(f"{generation}-*")]) < 3:
+    time.sleep(0.01)
+if generation < 2:
+    exec(sys.argv[1] if rank == "1" else "time.sleep(600)")
+"""
+
+
+def run(folder, failure, restarts):
+    options = ["-n3", f"--restarts={restarts}", sys.executable, "-c", SCRIPT, failure]
+    command = [sys.executable, "-m", "ringsum", "run", *options]
+    return subprocess.run(command, cwd=folder, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("failure", ["report_lockstep(); os.kill(os.getpid(), 9)", "sys.exit(75)"])
+def test_a_loss_ends_even_stuck_workers_and_starts_all_in_a_new_generation(tmp_path, failure):
+    done = run(tmp_path, failure, restarts=2)
+    assert done.returncode == 0
+    starts = [f"[w{rank}] {n} {n > 0}" for rank in range(3) for n in range(3)]
+    assert sorted(done.stdout.splitlines()) == starts
+
+
+@pytest.mark.parametrize(("code", "generations"), [(3, 2), (70, 1)])
+def test_a_lockstep_job_that_may_not_restart_ends_with_its_culprits_code(
+    tmp_path, code, generations
+):
+    done = run(tmp_path, f"report_lockstep(); sys.exit({code})", restarts=1)
+    assert (done.returncode, len(done.stdout.splitlines())) == (code, 3 * generations)
+    assert f"w1 exited with code {code}; the job is over" in done.stderr

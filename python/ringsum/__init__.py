@@ -10,17 +10,19 @@ Every member gets the same bits, or none gets any. Start at `join`.
 import os
 import sys
 
-from ringsum._core import VERSION, simd_level
+from ringsum._core import NOTES_BYTES, VERSION, simd_level
 from ringsum.core import keeping
 from ringsum.core.collectives import Collectives
 from ringsum.core.coordinator import Coordinator
 from ringsum.core.errors import (
     BadInput,
     CallMismatch,
+    Cancelled,
     CollectiveTimeout,
     Error,
     JoinError,
     OutcomeUnknown,
+    RingDead,
     SaveFailed,
     StaleGradient,
     StepAborted,
@@ -37,8 +39,10 @@ from ringsum.core.step import Report, Step, TensorReport
 __version__ = VERSION
 
 __all__ = [
+    "NOTES_BYTES",
     "BadInput",
     "CallMismatch",
+    "Cancelled",
     "CollectiveTimeout",
     "Collectives",
     "Coordinator",
@@ -48,6 +52,7 @@ __all__ = [
     "Pending",
     "Report",
     "Ring",
+    "RingDead",
     "SaveFailed",
     "Saved",
     "SharedState",

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::catch_up::Failure;
-use crate::refusal::Refusal;
 use crate::view::Peer;
 
 /// Whatever went wrong in the caller's own code, such as an interrupt.
@@ -12,9 +11,6 @@ pub type CallerError = Arc<dyn std::error::Error + Send + Sync>;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
-    /// Every member gets this one. Nothing changed.
-    #[error("{0}")]
-    BadInput(Refusal),
     /// Nothing changed, and the call may be made again.
     #[error("{0}")]
     StepAborted(String),
@@ -34,6 +30,9 @@ pub enum Error {
     /// The job that we were joining ended meanwhile. A new one may be forming.
     #[error("no member of the job answers any more")]
     JobGone,
+    /// This ring can never commit again, so the job must start anew.
+    #[error("{0}")]
+    RingDead(String),
     /// This worker cannot go on. The job may.
     #[error("{0}")]
     Failed(String),
@@ -60,6 +59,12 @@ impl Error {
     pub fn name_taken(Peer { name, address, .. }: &Peer) -> Self {
         Self::Join(format!(
             "a worker named {name} is already running, at {address}; give each worker its own name"
+        ))
+    }
+
+    pub(crate) fn replaced(job: &str) -> Self {
+        Self::RingDead(format!(
+            "another run of job '{job}' has taken this one's place in the store"
         ))
     }
 
@@ -90,7 +95,7 @@ impl From<Failure> for Error {
             Failure::NameTaken(bearer) => Self::name_taken(&bearer),
             Failure::MissedCheckpoint => Self::missed_checkpoint(),
             Failure::JobGone => Self::JobGone,
-            Failure::MembersDead => Self::Failed(
+            Failure::MembersDead => Self::RingDead(
                 "every member of the job has died before this worker was admitted; restart it with \
                  the others, and they resume from a checkpoint"
                     .to_owned(),

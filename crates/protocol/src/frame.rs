@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use ringsum_engine::{HELD_CHUNK, Pass};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::notes::{Note, total_bytes};
 use crate::roll::Roll;
 use crate::view::RingId;
 
@@ -23,6 +24,8 @@ pub const LABEL_BYTES: usize = 24;
 const CHUNK: u8 = 4;
 const GATHER: u8 = 1;
 const REFUSED: u8 = 2;
+/// A frame with more notes than this is of a size that will not come again, and would clog its pool.
+const POOLED_NOTES_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Label {
@@ -117,13 +120,23 @@ impl Frame {
         self.buffer.len()
     }
 
-    /// The roll, which only the held chunk carries, and what lies between that and the droppers.
-    pub(crate) fn split(&self) -> Option<(Roll, &[u8])> {
+    /// The roll and the notes, which only the held chunk carries, and the body that follows them.
+    pub(crate) fn parts(&self) -> Option<(Roll, Vec<Note<'_>>, &[u8])> {
         let (payload, _) = self.cut_off_droppers()?;
-        match self.label.chunk {
-            HELD_CHUNK => postcard::take_from_bytes(payload).ok(),
-            _ => Some((Roll::default(), payload)),
-        }
+        let ((roll, notes), body) = match self.label.chunk {
+            HELD_CHUNK => postcard::take_from_bytes(payload).ok()?,
+            _ => (Default::default(), payload),
+        };
+        Some((roll, notes, body))
+    }
+
+    /// The roll and the body.
+    pub(crate) fn split(&self) -> Option<(Roll, &[u8])> {
+        self.parts().map(|(roll, _, body)| (roll, body))
+    }
+
+    pub(crate) fn notes(&self) -> Vec<Note<'_>> {
+        self.parts().map(|(_, notes, _)| notes).unwrap_or_default()
     }
 
     /// The values or the refusal in a frame that has been checked.
@@ -145,6 +158,9 @@ impl fmt::Debug for Frame {
 
 impl Drop for Frame {
     fn drop(&mut self) {
+        if self.len > POOLED_NOTES_BYTES && total_bytes(&self.notes()) > POOLED_NOTES_BYTES {
+            return;
+        }
         // Clones let go under the lock, so exactly one of them finds that it is the last.
         let mut free = self.pool.free.lock();
         let buffer = std::mem::take(&mut self.buffer);

@@ -18,6 +18,7 @@
 //! - `non_finite`: whose gradients are NaN round after round.
 //! - `skipping`: closing a round without the latest of them.
 //! - `roll`: who added no gradient to a round, and whether the next step is a flush.
+//! - `notes`: what each member's caller tells the others in a round.
 //! - `traffic`, `slow_link`: which flow, if any, held a round up, and whether our link is to blame.
 //! - [`Consensus`] joins these, and leaves by a flush.
 //! - [`CatchUp`] brings a worker back into the ring, from the members' [`History`].
@@ -46,6 +47,7 @@ mod message;
 mod names;
 mod non_finite;
 mod norms;
+mod notes;
 mod outlier;
 mod refusal;
 pub mod rendezvous;
@@ -80,6 +82,7 @@ pub use history::{History, Retention, Sharding};
 pub use message::Message;
 pub use names::some_of;
 pub use non_finite::NON_FINITE_LIMIT;
+pub use notes::{NOTES_BYTES, Notes};
 pub use outlier::Gradients;
 pub use refusal::{Grounds, Refusal};
 pub use reports::Fault;

@@ -6,15 +6,16 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use pyo3::prelude::*;
 use pyo3::{PyTraverseError, PyVisit};
-use ringsum::{Caller, CallerError, Error, NoState, SharedState};
+use ringsum::{Caller, CallerError, Cancelled, Error, NoState, SharedState};
 
 use crate::state::Access;
 
 mod exceptions {
-    pyo3::import_exception!(ringsum.core.errors, BadInput);
+    pyo3::import_exception!(ringsum.core.errors, Cancelled);
     pyo3::import_exception!(ringsum.core.errors, Error);
     pyo3::import_exception!(ringsum.core.errors, JoinError);
     pyo3::import_exception!(ringsum.core.errors, OutcomeUnknown);
+    pyo3::import_exception!(ringsum.core.errors, RingDead);
     pyo3::import_exception!(ringsum.core.errors, StaleGradient);
     pyo3::import_exception!(ringsum.core.errors, StepAborted);
     pyo3::import_exception!(ringsum.core.errors, TooFarBehind);
@@ -35,9 +36,19 @@ impl Callbacks {
         py: Python<'_>,
         call: impl FnOnce(&mut dyn Caller) -> Result<T, Error> + Send,
     ) -> PyResult<T> {
+        self.block_until(None, py, call)
+    }
+
+    /// The same, for a call that is cancelled once a `threading.Event` is set.
+    pub fn block_until<T: Send>(
+        &self,
+        cancel: Option<&Py<PyAny>>,
+        py: Python<'_>,
+        call: impl FnOnce(&mut dyn Caller) -> Result<T, Error> + Send,
+    ) -> PyResult<T> {
         let call = || match &self.0 {
-            Some(access) => call(&mut Interpreter(Access::new(access))),
-            None => call(&mut Interpreter(NoState)),
+            Some(access) => call(&mut Interpreter { state: Access::new(access), cancel }),
+            None => call(&mut Interpreter { state: NoState, cancel }),
         };
         py.detach(call).map_err(|error| to_python(py, error))
     }
@@ -68,18 +79,25 @@ impl Cancel {
     }
 }
 
-struct Interpreter<S>(S);
+struct Interpreter<'a, S> {
+    state: S,
+    cancel: Option<&'a Py<PyAny>>,
+}
 
-impl<S: SharedState> Caller for Interpreter<S> {
+impl<S: SharedState> Caller for Interpreter<'_, S> {
     fn check_interrupt(&mut self) -> Result<(), CallerError> {
         if CANCEL.with(|cancel| cancel.get().is_some_and(|is_set| is_set.load(Relaxed))) {
             return Err(Arc::new(exceptions::Error::new_err("the call was cancelled")));
         }
-        attached(|py| py.check_signals())
+        let is_cancelled = attached(|py| {
+            py.check_signals()?;
+            self.cancel.map_or(Ok(false), |it| it.bind(py).call_method0("is_set")?.is_truthy())
+        })?;
+        if is_cancelled { Err(Arc::new(Cancelled)) } else { Ok(()) }
     }
 
     fn state(&mut self) -> &mut dyn SharedState {
-        &mut self.0
+        &mut self.state
     }
 }
 
@@ -90,17 +108,15 @@ pub fn attached<T>(call: impl FnOnce(Python<'_>) -> PyResult<T>) -> Result<T, Ca
 pub fn to_python(py: Python<'_>, error: Error) -> PyErr {
     let message = error.to_string();
     match error {
-        Error::BadInput(refusal) => {
-            let steps = refusal.rounds();
-            exceptions::BadInput::new_err((message, refusal.worker, refusal.tensor, steps))
-        }
         Error::StepAborted(_) => exceptions::StepAborted::new_err(message),
         Error::OutcomeUnknown(_) => exceptions::OutcomeUnknown::new_err(message),
         Error::StaleGradient { counted } => exceptions::StaleGradient::new_err((message, counted)),
+        Error::RingDead(_) => exceptions::RingDead::new_err(message),
         Error::TooFarBehind(_) => exceptions::TooFarBehind::new_err(message),
         Error::Join(_) | Error::JobGone => exceptions::JoinError::new_err(message),
         Error::Caller(error) => match error.downcast_ref::<PyErr>() {
             Some(raised) => raised.clone_ref(py),
+            None if error.is::<Cancelled>() => exceptions::Cancelled::new_err(message),
             None => exceptions::Error::new_err(message),
         },
         Error::Failed(_) | Error::Closed => exceptions::Error::new_err(message),

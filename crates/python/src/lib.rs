@@ -22,6 +22,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     // The first array runs Python code to find NumPy, and would panic if a signal handler raised.
     numpy::PyArray1::<f32>::zeros(module.py(), 0, false);
     module.add("VERSION", ringsum::VERSION)?;
+    module.add("NOTES_BYTES", ringsum::NOTES_BYTES)?;
     module.add_function(wrap_pyfunction!(config::own_secret, module)?)?;
     module.add("SHORTEST_SECRET", ringsum_secure::SHORTEST_SECRET)?;
     module.add_function(wrap_pyfunction!(simd_level, module)?)?;

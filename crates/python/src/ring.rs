@@ -7,11 +7,12 @@ use numpy::ndarray::ArrayView1;
 use numpy::{PyArray1, PyUntypedArray};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use pyo3::types::PyTuple;
+use pyo3::types::{IntoPyDict, PyDict, PyTuple};
 use pyo3::{PyTraverseError, PyVisit};
 use ringsum::{
     Absence, Caller, Checkpoint, Error, Floats, Gradient, Key, Place, Report, Step, Wait,
 };
+use ringsum_protocol::Round;
 
 use crate::arrays::{Borrowed, plain_bytes};
 use crate::caller::{Callbacks, to_python};
@@ -28,6 +29,7 @@ struct RawStep {
     number: u64,
     members: Py<PyTuple>,
     skipped: Vec<String>,
+    notes: Py<PyDict>,
     flushed: bool,
     attempts: u32,
     /// For each tensor, the energies of our error, of our residual and of the sum.
@@ -46,8 +48,8 @@ struct RawStep {
 #[pyclass(frozen, get_all)]
 pub struct RawError {
     message: String,
-    /// The worker, tensor and repeats of `BadInput`, or none for `StaleGradient`.
-    culprit: Option<(String, String, u32)>,
+    /// The other arguments of `BadInput`, or none for `StaleGradient`.
+    culprit: Option<Py<PyTuple>>,
     /// Of `StaleGradient`.
     counted: Option<bool>,
 }
@@ -69,8 +71,15 @@ pub struct Ring {
 #[pymethods]
 impl Ring {
     #[new]
-    fn new(py: Python<'_>, config: &Config, callbacks: Callbacks) -> PyResult<Self> {
-        let ring = callbacks.block(py, |caller| ringsum::Ring::join(&config.0, caller))?;
+    #[pyo3(signature = (config, callbacks, cancel=None))]
+    fn new(
+        py: Python<'_>,
+        config: &Config,
+        callbacks: Callbacks,
+        cancel: Option<Py<PyAny>>,
+    ) -> PyResult<Self> {
+        let ring = callbacks
+            .block_until(cancel.as_ref(), py, |caller| ringsum::Ring::join(&config.0, caller))?;
         Ok(Self {
             ring: Threaded::new(ring),
             callbacks,
@@ -144,18 +153,25 @@ impl Ring {
         _ = std::mem::replace(&mut *self.unclaimed.lock(), outcome);
     }
 
-    fn finish(&self, py: Python<'_>) -> PyResult<()> {
-        self.submit(py, |caller| self.ring.finish(caller))
+    #[pyo3(signature = (note=None))]
+    fn finish(&self, py: Python<'_>, note: Option<&[u8]>) -> PyResult<()> {
+        self.submit(py, |caller| self.ring.finish(note, caller))
     }
 
     /// A whole step, for one release of the GIL.
-    fn allreduce(&self, py: Python<'_>, gradients: Vec<Bound<'_, PyUntypedArray>>) -> PyResult<()> {
+    #[pyo3(signature = (gradients, note=None))]
+    fn allreduce(
+        &self,
+        py: Python<'_>,
+        gradients: Vec<Bound<'_, PyUntypedArray>>,
+        note: Option<&[u8]>,
+    ) -> PyResult<()> {
         let gradients = gradients
             .into_iter()
             .enumerate()
             .map(|(tensor, array)| self.borrow(tensor, array, 1.0));
         let gradients = gradients.collect::<PyResult<Vec<_>>>()?;
-        self.submit(py, |caller| self.ring.allreduce(gradients, caller))
+        self.submit(py, |caller| self.ring.allreduce(gradients, note, caller))
     }
 
     fn next_missed(&self, py: Python<'_>) -> PyResult<()> {
@@ -313,6 +329,10 @@ impl Ring {
         self.callbacks.block(py, |caller| self.ring.leave(timeout, caller))
     }
 
+    fn cancel(&self, py: Python<'_>) {
+        py.detach(|| self.ring.cancel());
+    }
+
     fn close(&self, py: Python<'_>, finished: bool) {
         crate::exit::watch_exit_code();
         py.detach(|| self.ring.close_as(finished));
@@ -337,12 +357,7 @@ impl Ring {
     /// Raises only those errors after which the same call may be made again.
     fn keep(&self, py: Python<'_>, outcome: Result<Step, Error>) -> PyResult<()> {
         let outcome = match outcome {
-            Ok(step) => Py::new(py, self.raw(py, step)?)?.into_any(),
-            Err(Error::BadInput(refusal)) => {
-                let (message, repeats) = (refusal.to_string(), refusal.rounds());
-                let culprit = (refusal.worker, refusal.tensor, repeats);
-                Py::new(py, RawError { message, culprit: Some(culprit), counted: None })?.into_any()
-            }
+            Ok(step) => self.raw(py, step)?,
             Err(error @ Error::StaleGradient { counted }) => {
                 Py::new(py, RawError { message: error.to_string(), culprit: None, counted })?
                     .into_any()
@@ -366,8 +381,10 @@ impl Ring {
     fn raw(
         &self,
         py: Python<'_>,
-        Step { number, members, skipped, flushed, report }: Step,
-    ) -> PyResult<RawStep> {
+        Step { number, round, notes, flushed, report }: Step,
+    ) -> PyResult<Py<PyAny>> {
+        let notes = notes.by_name(&round).into_py_dict(py)?.unbind();
+        let Round { members, skipped, refusal, .. } = round;
         let known = self.names.lock().take().filter(|(known, _)| Arc::ptr_eq(known, &members));
         let tuple = match known {
             Some((_, tuple)) => tuple,
@@ -375,7 +392,14 @@ impl Ring {
         };
         *self.names.lock() = Some((members, tuple.clone_ref(py)));
 
-        let Report { measures, summary, tensors, attempts } = report;
+        let Some(Report { measures, summary, tensors, attempts }) = report else {
+            let refusal = refusal.expect("only a refusal has no sums");
+            let (message, repeats) = (refusal.to_string(), refusal.rounds());
+            let skipped = PyTuple::new(py, skipped)?;
+            let culprit = (refusal.worker, refusal.tensor, repeats, tuple, skipped, notes);
+            let culprit = Some(culprit.into_pyobject(py)?.unbind());
+            return Ok(Py::new(py, RawError { message, culprit, counted: None })?.into_any());
+        };
         let measures = measures.iter().map(|m| [m.error_energy, m.residual_energy, m.sum_energy]);
         let measures = Vec::from_iter(measures);
         let totals = std::array::from_fn(|i| measures.iter().map(|energies| energies[i]).sum());
@@ -383,10 +407,11 @@ impl Ring {
         let summary = summary.map(|s| {
             (s.error_energy, s.residual_energy, s.last_in, s.longest_wait_s - s.shortest_wait_s)
         });
-        Ok(RawStep {
+        let step = RawStep {
             number,
             members: tuple,
             skipped,
+            notes,
             flushed,
             attempts,
             measures,
@@ -394,7 +419,8 @@ impl Ring {
             summary,
             outlier,
             tensors,
-        })
+        };
+        Ok(Py::new(py, step)?.into_any())
     }
 }
 

@@ -43,9 +43,9 @@ pub use log::Log;
 pub use node::SetUpLog;
 pub use observer::Observer;
 pub use report::Report;
-pub use ring::{Caller, Description, NoState, Ring, SharedState, Sink, Step};
+pub use ring::{Caller, Cancelled, Description, NoState, Ring, SharedState, Sink, Step};
 pub use ringsum_protocol::collective::{Absence, Key, Place, Wait};
-pub use ringsum_protocol::{CallerError, Checkpoint, Error, Level, Refusal};
+pub use ringsum_protocol::{CallerError, Checkpoint, Error, Level, NOTES_BYTES, Refusal};
 pub use status::Status;
 pub use timeline::{Activity, Event, Timeline};
 

@@ -1,10 +1,12 @@
 //! Gradients as indivisible tokens, so that conservation is checked exactly and not within a bound.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::rc::Rc;
 
 use ringsum_protocol::{Attempt, Position, ResultDigest};
 
+use crate::rng::mix;
 use crate::toy::Toy;
 
 /// A worker's number, which outlives its processes and its hosts.
@@ -50,6 +52,12 @@ impl Gradient {
     pub fn tokens(self) -> [Token; 2] {
         [Token::Bulk(self.id), Token::Crumb(self.id)]
     }
+
+    /// What its caller says with it: mostly something of its own, but at times nothing, or no bytes.
+    pub fn note(self) -> Option<Vec<u8>> {
+        let repeats = (mix(self.id) % 6).checked_sub(1)?;
+        Some(self.id.to_le_bytes().repeat(repeats as usize))
+    }
 }
 
 /// What one worker puts into one attempt.
@@ -73,6 +81,7 @@ pub struct Outcome {
     pub attempt: Attempt,
     /// Those that the caller is told have abstained.
     pub skipped: Vec<Name>,
+    pub notes: BTreeMap<Name, Vec<u8>>,
     /// Sorted. `None` for a refusal.
     pub sum: Option<Rc<[Token]>>,
     pub result: ResultDigest,
@@ -81,11 +90,13 @@ pub struct Outcome {
 
 impl Outcome {
     pub fn of(
-        ringsum_protocol::Outcome { at, round, sums, .. }: &ringsum_protocol::Outcome<Toy>,
+        ringsum_protocol::Outcome { at, round, notes, sums, .. }: &ringsum_protocol::Outcome<Toy>,
     ) -> Self {
+        let notes = notes.by_name(round).into_iter();
         Self {
             attempt: Attempt { restarts: round.result.restarts, ..at.attempt(round.ring) },
             skipped: round.skipped.iter().map(|name| Name::parse(name)).collect(),
+            notes: notes.map(|(name, note)| (Name::parse(name), note.to_vec())).collect(),
             sum: sums.as_ref().map(|sums| sums.0.clone()),
             result: round.result,
             after: at.after(round.ring, round.result),

@@ -1,5 +1,7 @@
 """The errors that ringsum raises. None of them comes with a partial result."""
 
+from collections.abc import Mapping
+
 BROKEN = 70
 """The exit code of a worker whose restart would fail in the same way."""
 LOST = 75
@@ -14,6 +16,14 @@ class JoinError(Error):
     """This worker was refused, or the job did not form in time."""
 
 
+class RingDead(Error):
+    """This ring can never commit again. Unless the job has finished, start it from a checkpoint."""
+
+
+class Cancelled(Error):
+    """`Ring.cancel` ended this call. As after Ctrl-C, the same call may be made again."""
+
+
 class StepAborted(Error):
     """Nothing changed, and the call may be made again."""
 
@@ -21,13 +31,24 @@ class StepAborted(Error):
 class BadInput(StepAborted):
     """A worker handed in a gradient that cannot be summed. Every member raises the same."""
 
-    def __init__(self, message: str, worker: str, tensor: str, repeats: int = 1) -> None:
+    def __init__(
+        self,
+        message: str,
+        worker: str,
+        tensor: str,
+        repeats: int = 1,
+        members: tuple[str, ...] = (),
+        skipped: tuple[str, ...] = (),
+        notes: Mapping[str, bytes] | None = None,
+    ) -> None:
         super().__init__(message, worker, tensor, repeats)
         self.worker = worker
         """Its name, or "*" if finite gradients overflowed in their sum."""
         self.tensor = tensor
         self.repeats = repeats
         """Above 1 if `worker` has caused this many refusals in a row, and is evicted for it."""
+        self.members, self.skipped, self.notes = members, skipped, notes or {}
+        """Of the refused round, as in `Step`. A refusal commits its notes too."""
 
     def __str__(self) -> str:
         return str(self.args[0])

@@ -38,6 +38,7 @@ def join(
     bits: int | None = None,
     exact: Iterable[str] = (),
     state: SharedState | Sequence[NDArray[Any]] | None = None,
+    cancel: threading.Event | None = None,
     **options: "Unpack[Options]",
 ) -> Ring:
     """Joins a job, and returns when its first ring has formed, or has taken this worker in.
@@ -58,6 +59,7 @@ def join(
             caller's thread, inside `join`, `finish`, `allreduce` or `catch_up`, and in a restart's
             set-up also inside `load_state_dict` or a save. Without it, a worker that joins a
             running job simply starts at its current step.
+        cancel: If any thread sets it while this call waits, the call raises `Cancelled`.
         options: See `Compression`, `Network`, `Timeouts` and `Recovery` in `ringsum.core.options`.
 
     Raises:
@@ -93,7 +95,7 @@ def join(
     watched = access if divisor is None else None
     before = watched.digest() if watched and _half_written else None
     try:
-        core = _core.Ring(config, access)
+        core = _core.Ring(config, access, cancel)
     except BaseException:
         if watched and watched.is_half_written and (digest := watched.digest()) is not None:
             _half_written.add(digest)

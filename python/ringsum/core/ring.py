@@ -5,6 +5,7 @@ A signal handler may raise at the start of any function, and after any call. So 
 """
 
 import atexit
+import copy
 import logging
 import mmap
 import os
@@ -76,7 +77,12 @@ class Ring:
         """The last step that a call returned, or refusal that it raised."""
         self.joined_late = core.rounds_seen() > 0
         """The job was under way when this worker came, and has yet to count a gradient of it."""
+        self.is_founder = not core.has_copy()
+        """This worker began the run. If not, `join` gave it a copy of a running job's state."""
+        self.run_id = core.run()
+        """The same on every worker of this run, and unlike that of any other run of the job."""
         self._core = core
+        self._has_state = settings.shares_model
         self._step_timeout = settings.step_timeout
         wait = settings.straggler_wait
         self._patience = settings.step_timeout if wait is None else min(wait, settings.step_timeout)
@@ -133,12 +139,12 @@ class Ring:
         self._pid = os.getpid()
         _open_rings.add(self)
 
-    def allreduce(self, gradients: Mapping[str, Array]) -> Step:
+    def allreduce(self, gradients: Mapping[str, Array], *, note: bytes | None = None) -> Step:
         """Sums gradients over all members. Blocks, retries, and never alters its input.
 
         They may be float32, float16 or `ml_dtypes.bfloat16`, and the sums are float32.
         If this worker is late or `behind`, its gradient does not count, and it is given the next
-        step that it missed.
+        step that it missed. For `note`, see `Pending.note`.
 
         Raises:
             BadInput: Some member's gradient cannot be summed. All raise it, and nothing changed.
@@ -148,8 +154,10 @@ class Ring:
         try:
             began = time.perf_counter()
             keeper.note_step()
+            note = None if note is None else _as_bytes(note)
             if fault := self._first_fault(gradients):
                 pending = self.begin()
+                pending._note = note
                 pending.refuse(*fault)
                 return pending.finish()
             arrays = [self._readable(gradients[name]) for name in self._tensors]
@@ -161,7 +169,7 @@ class Ring:
                         self._sit_out()
                     else:
                         self._sums.begin()
-                        self._core.allreduce(arrays)
+                        self._core.allreduce(arrays, note)
                 if self._takes_a_copy():
                     self._sit_out()
                 self._note_stale()
@@ -192,6 +200,24 @@ class Ring:
         if step is not None and step < 0:
             raise ValueError(f"steps are numbered from 0, so there is no step {step} to flush")
         self._core.request_flush(step)
+
+    def cancel(self) -> None:
+        """Has the call under way, or else the next, raise `Cancelled`. Any thread may call this."""
+        self._core.cancel()
+
+    def take_copy(self) -> None:
+        """Replaces this worker's `state` with the other members', as of `next_step` or later.
+
+        Call it between steps, for a state that is known to be wrong, and then `catch_up`.
+        """
+        if not self._has_state:
+            raise Error(f"{self.name} cannot take a copy, since join() was given no state")
+        if self.members == (self.name,):
+            raise Error(f"{self.name} cannot take a copy, since it is its ring's only member")
+        with self._call():
+            self._core.unclaimed = None  # The copy has that step.
+            self._core.reload()
+        self._state = self._at_rest = None
 
     def _note_unwanted(self, step: int, is_again: bool) -> None:
         """The caller has thrown those sums away. A spike's residual is then written off."""
@@ -605,7 +631,7 @@ class Ring:
             return outcome
         last = self.last_outcome
         if isinstance(outcome, BadInput):
-            last = BadInput(*outcome.args)  # Its traceback would keep the caller's gradients alive.
+            last = copy.copy(outcome)  # Its traceback would keep the caller's gradients alive.
         self._core.unclaimed, self._pending, self.last_outcome = None, None, last
         try:
             raise outcome
@@ -636,7 +662,9 @@ class Ring:
         self._growth.note(report)
         self._outliers.note(raw.number, report)
         sums = self._sums.deliver()
-        return Step(raw.number, raw.members, sums, report, tuple(raw.skipped), raw.flushed)
+        return Step(
+            raw.number, raw.members, sums, report, tuple(raw.skipped), raw.flushed, raw.notes
+        )
 
     def _split(self, buffer: Array) -> dict[str, Array]:
         return {
@@ -680,6 +708,7 @@ class Pending:
         self._token = token
         self._added: dict[str, tuple[Array, float]] = {}
         self._refusal: tuple[str, str] | None = None
+        self._note: bytes | None = None
         self._abstains = False
         self._is_withdrawn = False
         """A `finish` that raises takes the tensors back, and the next hands them in again."""
@@ -715,6 +744,15 @@ class Pending:
             )
         self._abstains = True
 
+    def note(self, data: bytes) -> None:
+        """Tells every worker `data`, in the `notes` of this step or of its `BadInput`.
+
+        A later note replaces it. It is dropped if this worker is late, but not if it abstains. All
+        the notes of a step may have `NOTES_BYTES` together, and more make it a `BadInput`.
+        """
+        self._open()
+        self._note = _as_bytes(data)
+
     def refuse(self, tensor: str, reason: str) -> None:
         """Makes this step a `BadInput` on every member: "tensor T of worker W <reason>"."""
         ring = self._open()
@@ -737,7 +775,7 @@ class Pending:
                         self._hand_in_again(ring)
                     self._is_withdrawn = True
                     ring._tries += 1
-                    ring._core.finish()
+                    ring._core.finish(self._note)
                 if ring._takes_a_copy(has_abstained=not self._added):
                     self._added = {}
                     ring._sit_out()
@@ -762,6 +800,12 @@ class Pending:
         if self._ring._pending is not self._token:
             raise Error("this step is over; call ring.begin() for the next")
         return self._ring
+
+
+def _as_bytes(note: bytes) -> bytes:
+    if not isinstance(note, bytes | bytearray | memoryview):
+        raise TypeError(f"a note must be bytes, and this is a {type(note).__name__}")
+    return bytes(note)
 
 
 def _is_no_failure(error: BaseException | None) -> bool:

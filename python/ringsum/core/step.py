@@ -119,3 +119,5 @@ class Step:
     """The ring's other workers, which were late or abstained. They relayed, and added nothing."""
     flushed: bool = False
     """It was asked to be a flush, and left the residuals of `members` and `skipped` at zero."""
+    notes: Mapping[str, bytes] = field(default_factory=dict, repr=False)
+    """Each worker's note, in the ring's order. One that was late, or gave none, is left out."""

@@ -345,7 +345,7 @@ impl<S: Kept> CatchUp<S> {
         if self.could_fill_short_ring(worker) {
             return self.tracker.is_challenge_due(worker.timing().heartbeat_timeout, now);
         }
-        let may_fail = !self.was_ever_member && !self.needs_snapshot();
+        let may_fail = worker.rank().is_none() && (self.was_ever_member || !self.needs_snapshot());
         may_fail && self.tracker.is_challenge_due(REFUSED_FOR, now)
     }
 
@@ -385,7 +385,7 @@ impl<S: Kept> CatchUp<S> {
             (self.ring, self.is_alone) = (None, true);
             if self.could_fill_short_ring(worker) {
                 self.take_over(worker, local);
-            } else if !self.was_ever_member && self.tracker.is_refused_for(REFUSED_FOR) {
+            } else if worker.rank().is_none() && self.are_members_dead() {
                 return self.fail(Failure::MembersDead);
             }
         }
@@ -396,6 +396,12 @@ impl<S: Kept> CatchUp<S> {
         if worker.rank().is_none() && !worker.is_flushed() {
             self.ask_for_admission(worker, local);
         }
+    }
+
+    /// One that has been a member may hold a residual, and so also waits for its challenge to stand.
+    fn are_members_dead(&self) -> bool {
+        self.tracker.is_refused_for(REFUSED_FOR)
+            && (!self.was_ever_member || self.tracker.has_challenged())
     }
 
     /// Whether we are outside a ring that is too short to step, and lack nothing that it has.

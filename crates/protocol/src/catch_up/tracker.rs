@@ -61,6 +61,10 @@ impl Tracker {
         self.refused.as_ref().is_some_and(|refused| refused.end - refused.start >= time)
     }
 
+    pub fn has_challenged(&self) -> bool {
+        self.challenge.is_some()
+    }
+
     pub fn is_challenge_due(&self, every: Duration, now: Duration) -> bool {
         self.refused.is_some() && self.challenge.is_none_or(|(_, at)| now >= at + every)
     }

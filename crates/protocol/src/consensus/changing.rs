@@ -94,6 +94,17 @@ impl Consensus {
             || reports.suspects().len() + reports.dead().len() > 0
     }
 
+    /// Whether our ring is blocked, and each of its members is dead or has yet to catch up.
+    pub fn has_lost_its_last_round(&self) -> bool {
+        let Phase::Stopped(change) = &self.phase else { return false };
+        let (reports, start) = (&change.reports, self.view.start.round);
+        let caught_up = reports.reporters_where(|report| report.position.round >= start);
+        let (dead, reporters) = (reports.dead(), reports.reporters());
+        let lacks_it = |rank| reporters.contains(rank) && !caught_up.contains(rank);
+        matches!(change.blocked, Some(Blocked::NobodyCaughtUp | Blocked::TooFew { .. }))
+            && (0..self.view.members.len()).all(|rank| dead.contains(rank) || lacks_it(rank))
+    }
+
     /// A member can take a snapshot only from the start of its ring. If this ring has gone beyond
     /// that, or may yet without our caller, ends it and returns false.
     pub fn make_way_for_snapshot(&mut self, now: Duration) -> bool {

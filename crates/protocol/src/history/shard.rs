@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use ringsum_engine::Pass;
+use ringsum_engine::{HELD_CHUNK, Pass};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -26,6 +26,8 @@ pub struct Round {
     pub refusal: Option<Refusal>,
     /// Of the shared state that the result must be decoded with.
     pub state_digest: u64,
+    /// Of all chunks but the held one. A refusal keeps only that one, for its notes.
+    pub rest_digest: u64,
 }
 
 impl Round {
@@ -37,13 +39,18 @@ impl Round {
     }
 }
 
-/// The digest that members vote on, from the sum of the chunks' digests.
-pub fn result_digest(chunks_digest: u64, state_digest: u64) -> u64 {
-    digest(&(chunks_digest, state_digest))
+/// The digest that members vote on.
+pub fn result_digest(held_digest: u64, rest_digest: u64, state_digest: u64) -> u64 {
+    digest(&(held_digest, rest_digest, state_digest))
+}
+
+/// The digest of several chunks.
+pub fn sum_of(digests: impl Iterator<Item = u64>) -> u64 {
+    digests.fold(0, u64::wrapping_add)
 }
 
 /// A run of a round's chunks. They are the very frames that carried the result, so keeping them
-/// copies nothing. A refusal has none.
+/// copies nothing. A refusal has only the held chunk.
 #[derive(Clone, Debug)]
 pub struct Shard {
     pub round: Round,
@@ -57,8 +64,8 @@ pub struct Shard {
 pub struct WireShard {
     round: Round,
     first_chunk: usize,
-    /// Each with its [`Label::droppers`].
-    payloads: Vec<(u16, ByteBuf)>,
+    /// Each with its [`Label::refused`] and [`Label::droppers`].
+    payloads: Vec<(bool, u16, ByteBuf)>,
     checksum: u64,
 }
 
@@ -70,7 +77,7 @@ impl Shard {
         sharding: Sharding,
         number: usize,
     ) -> Self {
-        let count = if round.refusal.is_some() { 0 } else { results.len() };
+        let count = if round.refusal.is_some() { HELD_CHUNK + 1 } else { results.len() };
         let chunks = sharding.chunks(number, count);
         let checksum = checksum(round, digests[chunks.clone()].iter().copied());
         Self { round: round.clone(), frames: results[chunks].into(), checksum }
@@ -83,7 +90,7 @@ impl Shard {
             payloads: self
                 .frames
                 .iter()
-                .map(|it| (it.label.droppers, ByteBuf::from(it.payload())))
+                .map(|it| (it.label.refused, it.label.droppers, ByteBuf::from(it.payload())))
                 .collect(),
             checksum: self.checksum,
         }
@@ -92,14 +99,14 @@ impl Shard {
     /// `None` if it does not match its checksum.
     pub fn from_wire(wire: WireShard, pool: &Arc<Pool>) -> Option<Self> {
         let WireShard { round, first_chunk, payloads, checksum: claimed } = wire;
-        let frame = |(index, (droppers, payload)): (usize, (_, ByteBuf))| {
+        let frame = |(index, (refused, droppers, payload)): (usize, (_, _, ByteBuf))| {
             let (ring, chunk) = (round.ring, first_chunk.wrapping_add(index));
             let label = Label {
                 ring,
                 round: round.number,
                 chunk,
                 pass: Pass::Gather,
-                refused: false,
+                refused,
                 droppers,
                 restarts: round.result.restarts,
             };
@@ -114,7 +121,7 @@ impl Shard {
 }
 
 fn checksum(round: &Round, chunk_digests: impl Iterator<Item = u64>) -> u64 {
-    digest(&(round, chunk_digests.fold(0, u64::wrapping_add)))
+    digest(&(round, sum_of(chunk_digests)))
 }
 
 /// A round's whole result, unless it is not the one whose digest the ring committed.
@@ -122,9 +129,13 @@ pub fn verified_result(shards: &[Shard]) -> Option<Vec<Frame>> {
     let round = &shards.first()?.round;
     let frames = Vec::from_iter(shards.iter().flat_map(|shard| shard.frames.iter().cloned()));
     let is_in_order = frames.iter().enumerate().all(|(index, frame)| frame.label.chunk == index);
-    let chunks_digest = frames.iter().map(Frame::digest).fold(0, u64::wrapping_add);
-    let is_committed = result_digest(chunks_digest, round.state_digest) == round.result.digest;
-    (round.refusal.is_some() || (is_in_order && is_committed)).then_some(frames)
+    let (held, rest) = frames.split_first()?;
+    let rest_digest = match round.refusal {
+        Some(_) => round.rest_digest,
+        None => sum_of(rest.iter().map(Frame::digest)),
+    };
+    let digest = result_digest(held.digest(), rest_digest, round.state_digest);
+    (is_in_order && digest == round.result.digest).then_some(frames)
 }
 
 impl super::Kept for Shard {

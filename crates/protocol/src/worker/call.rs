@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
+use ringsum_engine::HELD_CHUNK;
 
 use super::{Level, Outcome, Worker};
 use crate::backend::Backend;
@@ -18,6 +19,7 @@ use crate::catch_up::Unreplayable;
 use crate::collective::{Answer, Contribution, Key};
 use crate::error::{CallerError, Error};
 use crate::history::shard::{Round, Shard, verified_result};
+use crate::notes::Notes;
 use crate::rendezvous::SILENT_FOR;
 use crate::skipping::Role;
 use crate::transfer;
@@ -89,7 +91,7 @@ pub enum Performed<B: Backend> {
         is_interrupt: bool,
     },
     Decoded,
-    Replayed(Result<(Position, Round, Option<B::Sums>), Unreplayable>),
+    Replayed(Result<Box<Outcome<B>>, Unreplayable>),
 }
 
 /// A round that was committed without us.
@@ -109,7 +111,9 @@ impl Replay {
             }
             let is_partial = !round.skipped.is_empty();
             let sums = round.refusal.is_none().then(|| backend.replay(at, &result, is_partial));
-            Ok((at, round, sums))
+            let notes = Notes(result[HELD_CHUNK].clone());
+            let (summary, attempts, took_part) = (None, 0, false);
+            Ok(Box::new(Outcome { at, round, notes, sums, summary, attempts, took_part }))
         }))
     }
 }
@@ -437,17 +441,16 @@ fn take_skipped<B: Backend>(worker: &mut Worker<B>, now: Duration) {
 
 fn take_replayed<B: Backend>(
     worker: &mut Worker<B>,
-    replayed: Result<(Position, Round, Option<B::Sums>), Unreplayable>,
+    replayed: Result<Box<Outcome<B>>, Unreplayable>,
 ) {
-    let (at, round, sums) = match replayed {
-        Ok(replayed) => replayed,
+    let outcome = match replayed {
+        Ok(outcome) => *outcome,
         Err(why) => return worker.catch_up.cannot_replay(&worker.consensus, why),
     };
-    if catch_up_to(worker, at.after(round.ring, round.result)) {
+    if catch_up_to(worker, outcome.at.after(outcome.round.ring, outcome.round.result)) {
         let had_gradient = worker.delivery.submission.as_ref().is_some_and(|it| it.has_gradient());
         worker.catch_up.replayed(&worker.consensus, had_gradient);
-        worker.delivery.next =
-            Some(Outcome { at, round, sums, summary: None, attempts: 0, took_part: false });
+        worker.delivery.next = Some(outcome);
     }
 }
 
@@ -657,7 +660,12 @@ impl WaitLimit {
         let Position { step, round, .. } = worker.delivery.seen;
         let version = consensus.view().find(&consensus.me().name).map(|(_, version)| version);
         let has_counted = version.and_then(|v| v.counted).is_some_and(|sum| sum.round >= round);
-        Some(if consensus.in_doubt() || has_counted {
+        Some(if consensus.has_lost_its_last_round() {
+            Error::RingDead(format!(
+                "every member that had step {step} has died, so this ring cannot go on; start the \
+                 job again from a checkpoint"
+            ))
+        } else if consensus.in_doubt() || has_counted {
             Error::OutcomeUnknown(format!(
                 "step {step} may or may not have committed with this worker's gradient: {why}. \
                  Call again with the same gradient to find out"

@@ -9,9 +9,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use crate::backend::{Backend, Sums};
 use crate::commit_tree::Summary;
 use crate::history::shard::Round;
+use crate::notes::Notes;
 use crate::refusal::Refusal;
 use crate::view::Position;
 
@@ -32,6 +35,7 @@ pub(super) struct Submission<B: Backend> {
     pub supplied: usize,
     pub has_grown: bool,
     pub refusal: Option<Refusal>,
+    pub note: Option<Bytes>,
     /// When the caller began to wait.
     pub finished: Option<Duration>,
     pub attempts: u32,
@@ -40,11 +44,11 @@ pub(super) struct Submission<B: Backend> {
 }
 
 /// Equal only for submissions that encode to the same messages.
-pub(super) type Identity = (u64, Option<Refusal>);
+pub(super) type Identity = (u64, Option<Refusal>, Option<Bytes>);
 
 impl<B: Backend> Submission<B> {
     pub fn identity(&self) -> Option<Identity> {
-        Some((self.digest?, self.refusal.clone()))
+        Some((self.digest?, self.refusal.clone(), self.note.clone()))
     }
 
     /// To hand in no tensor is to abstain, unless the job has none.
@@ -58,6 +62,7 @@ pub struct Outcome<B: Backend> {
     /// The position before it.
     pub at: Position,
     pub round: Round,
+    pub notes: Notes,
     /// `None` for a refusal.
     pub sums: Option<B::Sums>,
     /// Over all members, unless the round was replayed or committed through a view change.
@@ -109,6 +114,7 @@ impl<B: Backend> Delivery<B> {
             supplied: 0,
             has_grown: false,
             refusal,
+            note: None,
             finished: None,
             attempts: 0,
             digest: None,
@@ -140,6 +146,7 @@ impl<B: Backend> Delivery<B> {
     pub fn keep_skipped(&mut self, outcome: Outcome<B>, codec: Option<Vec<u8>>) {
         let bytes = size_of::<Skipped<B>>()
             + BYTES_PER_NAME * outcome.round.members.len()
+            + outcome.notes.footprint()
             + outcome.sums.as_ref().map_or(0, Sums::footprint)
             + codec.as_ref().map_or(0, Vec::len);
         self.backlog_bytes += bytes;

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use ringsum_engine::Routing;
 
 use super::courier::MessageId;
@@ -72,6 +73,10 @@ impl<B: Backend> Worker<B> {
     }
 
     pub fn looked_up(&mut self, stored: Option<&View>) {
+        let is_replaced = stored.is_some_and(|it| it.run != self.consensus.view().run);
+        if is_replaced && self.catch_up.is_alone() {
+            return self.fail(Error::replaced(&self.settings.job));
+        }
         self.catch_up.looked_up(&self.consensus, stored);
     }
 }
@@ -244,6 +249,13 @@ impl<B: Backend> Worker<B> {
                 tensor,
                 reason,
             });
+        }
+    }
+
+    /// What the caller tells the other members in this round. It must come before the `Finish`.
+    pub fn note(&mut self, note: Bytes) {
+        if let Some(submission) = &mut self.delivery.submission {
+            submission.note = Some(note);
         }
     }
 

@@ -15,7 +15,8 @@ use crate::commit_tree::Summary;
 use crate::consensus::Consensus;
 use crate::encoding::encode;
 use crate::frame::{Frame, Label};
-use crate::history::shard::{Round, result_digest};
+use crate::history::shard::{Round, result_digest, sum_of};
+use crate::notes::total_bytes;
 use crate::refusal::Refusal;
 use crate::roll::Roll;
 use crate::skipping::Role;
@@ -130,7 +131,7 @@ impl<B: Backend> Reduction<B> {
 
     fn retain_early(&mut self, keep: impl Fn(Label) -> bool) {
         self.early.retain(|(_, frame)| keep(frame.label));
-        self.early_bytes = self.early.iter().map(|(_, frame)| frame.footprint()).sum();
+        self.early_bytes = self.early.iter().map(|(_, frame)| early_bytes(frame)).sum();
     }
 
     pub fn end(&mut self) {
@@ -229,7 +230,7 @@ impl<B: Backend> Reduction<B> {
                 }
                 let fits = self.early_bytes < self.early_limit_bytes;
                 if fits {
-                    self.early_bytes += frame.footprint();
+                    self.early_bytes += early_bytes(&frame);
                     self.early.push((from, frame));
                 }
                 fits
@@ -283,11 +284,13 @@ impl<B: Backend> Reduction<B> {
                     encode(&roll)
                 });
                 let refusal = input.and_then(|input| input.refusal.clone());
-                Work::Encode { gradients, children, refusal, roll: roll.unwrap_or_default() }
+                let note = input.and_then(|input| input.note.clone());
+                Work::Encode { gradients, children, refusal, roll: roll.unwrap_or_default(), note }
             }
         };
-        let rank = self.membership.as_ref().expect("only a member runs").rank;
-        Some(ChunkJob { attempt: *attempt, routing, rank, chunk, work })
+        let membership = self.membership.as_ref().expect("only a member runs");
+        let (names, rank) = (membership.names.clone(), membership.rank);
+        Some(ChunkJob { attempt: *attempt, routing, names, rank, chunk, work })
     }
 
     /// Takes what a job made, unless its attempt has been given up. If that makes us ready, returns
@@ -335,8 +338,9 @@ impl<B: Backend> Reduction<B> {
         let (sums, summary) = backend.measure(at.step);
         let (state_digest, flushed, epoch) =
             (backend.state_digest(), backend.is_flush(at), backend.epoch());
+        let rest_digest = sum_of(digests[HELD_CHUNK + 1..].iter().copied());
         let result = ResultDigest {
-            digest: result_digest(digests.iter().copied().fold(0, u64::wrapping_add), state_digest),
+            digest: result_digest(digests[HELD_CHUNK], rest_digest, state_digest),
             refused: refusal.is_some(),
             mixed: roll.is_mixed(),
             asks_flush: roll.asks_flush,
@@ -346,18 +350,34 @@ impl<B: Backend> Reduction<B> {
             restarts: attempt.restarts,
         };
         let (number, ring, members) = (at.round, attempt.ring, membership.names.clone());
-        let mut round =
-            Round { number, ring, result, members, skipped: Vec::new(), refusal, state_digest };
+        let mut round = Round {
+            number,
+            ring,
+            result,
+            members,
+            skipped: Vec::new(),
+            refusal,
+            state_digest,
+            rest_digest,
+        };
         round.skip(&roll.abstained());
         self.ready = Some(Ready { at, membership, round, roll, results, digests, sums });
         Summary { non_finite: non_finite.into(), ..summary }
     }
 }
 
-/// `None` if the frame's roll or refusal is malformed.
+/// Notes have a bound of their own, and each child sends them once in an attempt.
+fn early_bytes(frame: &Frame) -> usize {
+    frame.footprint() - total_bytes(&frame.notes())
+}
+
+/// `None` if the frame's roll, notes or refusal are malformed.
 fn arrival(frame: &Frame, members: usize) -> Option<Arrival> {
     let Label { chunk, pass, refused, .. } = frame.label;
-    let (_, body) = frame.split().filter(|(roll, _)| roll.fits(members))?;
+    let (roll, notes, body) = frame.parts()?;
+    if !roll.fits(members) || notes.iter().any(|note| note.rank >= members) {
+        return None;
+    }
     let len = (!refused).then_some(body.len());
     (!refused || Refusal::in_frame(frame).is_some()).then_some(Arrival { chunk, pass, len })
 }

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use ringsum_engine::{Chunk, Few, Pass, Routing};
+use bytes::Bytes;
+use ringsum_engine::{Chunk, Few, HELD_CHUNK, Pass, Routing};
 
 use crate::backend::{Backend, BadValue};
 use crate::encoding::encode;
 use crate::frame::{Frame, Label, Pool};
+use crate::notes::{Note, make_fit};
 use crate::refusal::{Grounds, Refusal};
 use crate::view::Attempt;
 
@@ -15,6 +17,8 @@ use crate::view::Attempt;
 pub struct ChunkJob<B: Backend> {
     pub(super) attempt: Attempt,
     pub(super) routing: Arc<Routing>,
+    /// The members', by rank.
+    pub(super) names: Arc<Vec<String>>,
     /// Ours.
     pub(super) rank: usize,
     pub chunk: usize,
@@ -29,6 +33,8 @@ pub(super) enum Work<B: Backend> {
         refusal: Option<Refusal>,
         /// What goes before our message: in the seal, the roll so far.
         roll: Vec<u8>,
+        /// Our caller's, which goes after the roll.
+        note: Option<Bytes>,
     },
     Decode {
         result: Frame,
@@ -63,7 +69,7 @@ impl<B: Backend> ChunkJob<B> {
     /// The backend must have been locked before the worker was let go, so that no later attempt can
     /// slip in between. `me` is the worker's name.
     pub fn perform(self, backend: &B, pool: &Arc<Pool>, me: &str) -> Done {
-        let Self { attempt, routing, rank, chunk: index, work } = self;
+        let Self { attempt, routing, names, rank, chunk: index, work } = self;
         let chunk = &routing.chunks[index];
         let made = match work {
             Work::Decode { result, room } => {
@@ -72,7 +78,13 @@ impl<B: Backend> ChunkJob<B> {
                 }
                 Made::Sums { digest: result.digest(), refusal: Refusal::in_frame(&result) }
             }
-            Work::Encode { gradients, children, refusal, roll } => {
+            Work::Encode { gradients, children, mut refusal, mut roll, note } => {
+                if index == HELD_CHUNK {
+                    let mut notes = Vec::from_iter(children.iter().flat_map(Frame::notes));
+                    notes.extend(note.as_deref().map(|bytes| Note { rank, bytes }));
+                    refusal = refusal.into_iter().chain(make_fit(&mut notes, &names)).min();
+                    roll.extend(encode(&notes));
+                }
                 let new_frame = |refused, len| {
                     let label = label(attempt, index, chunk, refused);
                     let mut frame = pool.frame(label, roll.len() + len);

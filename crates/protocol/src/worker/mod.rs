@@ -36,7 +36,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use ringsum_engine::Shape;
+use ringsum_engine::{HELD_CHUNK, Shape};
 use ringsum_plan::Schedule;
 
 pub use self::call::{Call, Checkpoint, Goal, Performed, Replay, Task, Turn, WaitLimit};
@@ -66,6 +66,7 @@ use crate::error::Error;
 use crate::frame::Frame;
 use crate::history::History;
 use crate::history::shard::Shard;
+use crate::notes::Notes;
 use crate::refusal::Grounds;
 use crate::reports::Fault;
 use crate::skipping::Role;
@@ -341,12 +342,7 @@ impl<B: Backend> Worker<B> {
                     self.catch_up.missed_rollback(&self.consensus);
                 }
                 Asked::MissedCheckpoint => return Err(Error::missed_checkpoint()),
-                Asked::Replaced => {
-                    let job = &self.settings.job;
-                    return Err(Error::Failed(format!(
-                        "another run of job '{job}' has taken this one's place in the store"
-                    )));
-                }
+                Asked::Replaced => return Err(Error::replaced(&self.settings.job)),
             }
         }
         Ok(())
@@ -421,7 +417,7 @@ impl<B: Backend> Worker<B> {
         self.courier.stir().enter(view.clone());
         let was_listed = self.catch_up.enter_view(&self.consensus, &view);
         let me = self.consensus.me();
-        check_listing(me, &view, was_listed).map_err(Error::Failed)?;
+        check_listing(me, &view, was_listed)?;
 
         let Settings { schedule, shape, .. } = &self.settings;
         let rank = view.rank_of(me.incarnation);
@@ -527,8 +523,9 @@ impl<B: Backend> Worker<B> {
                 *named -= uncounted.partition_point(|rank| rank < named);
             }
         }
-        let sums = is_step.then_some(sums);
-        let outcome = Outcome { at, round, sums, summary, attempts: 0, took_part: !was_late };
+        let (sums, notes) = (is_step.then_some(sums), Notes(results[HELD_CHUNK].clone()));
+        let outcome =
+            Outcome { at, round, notes, sums, summary, attempts: 0, took_part: !was_late };
         if was_late {
             self.delivery.keep_skipped(outcome, codec);
             self.watch.warn_if_always_late(&self.consensus, &mut self.outbox, now);
@@ -570,18 +567,18 @@ impl<B: Backend> Worker<B> {
 }
 
 /// Says why this worker must end, if the view has replaced it, or holds that it is or may be faulty.
-fn check_listing(me: &Peer, view: &View, was_listed: bool) -> Result<(), String> {
+fn check_listing(me: &Peer, view: &View, was_listed: bool) -> Result<(), Error> {
     if let Some((other, _)) = view.find(&me.name).filter(|&(other, _)| was_listed && other != me) {
         let (name, address) = (&me.name, other.address);
-        return Err(format!(
+        return Err(Error::Failed(format!(
             "another worker named {name}, at {address}, has taken this one's place"
-        ));
+        )));
     }
     if view.split == Split::Deadlocked && view.find(&me.name).is_some_and(|(peer, _)| peer == me) {
-        return Err("the ring's members computed different bits, and no majority or retry \
+        let why = "the ring's members computed different bits, and no majority or retry \
             says which are right, so all end; suspect their memory or processors, or a \
-            load_state_dict that was not made alike on every member, and resume from a checkpoint"
-            .to_owned());
+            load_state_dict that was not made alike on every member, and resume from a checkpoint";
+        return Err(Error::RingDead(why.to_owned()));
     }
     let why = match view.absentee(&me.name).filter(|a| a.worker == *me).map(|a| a.reason) {
         // It is given no steps, and so cannot follow a `load_state_dict` of the others.
@@ -598,5 +595,5 @@ fn check_listing(me: &Peer, view: &View, was_listed: bool) -> Result<(), String>
         }
         _ => return Ok(()),
     };
-    Err(why.to_owned())
+    Err(Error::Failed(why.to_owned()))
 }

@@ -3,11 +3,11 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use ringsum_protocol::{Frame, LABEL_BYTES, Label, Message, Pool};
+use ringsum_protocol::{Frame, LABEL_BYTES, Label, Message, NOTES_BYTES, Pool};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-/// Far above the largest chunk or view.
-const PAYLOAD_LIMIT_BYTES: usize = 8 << 20;
+/// Far above the largest chunk or view, with the notes that a chunk may carry.
+const PAYLOAD_LIMIT_BYTES: usize = (8 << 20) + NOTES_BYTES;
 /// The most that one TLS record holds.
 pub const RECORD_BYTES: usize = 16 << 10;
 /// Every frame starts with its kind, and its payload's length.

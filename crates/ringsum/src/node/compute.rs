@@ -9,6 +9,7 @@ use parking_lot::MutexGuard;
 use ringsum_codec::Layout;
 
 use super::{Alarm, Node, State};
+use crate::Error;
 use crate::config::Config;
 use crate::timeline::Activity;
 
@@ -95,7 +96,7 @@ impl Node {
             };
             let started = std::thread::Builder::new().name("ringsum-compute".into()).spawn(work);
             if let Err(error) = started {
-                self.fail(format!("cannot start a thread: {error}"));
+                self.fail(Error::Failed(format!("cannot start a thread: {error}")));
             }
         }
     }

@@ -10,9 +10,9 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::{Alarm, Node, State};
-use crate::failpoint;
 use crate::net::{Link, Listen};
 use crate::timeline::Activity;
+use crate::{Error, failpoint};
 
 impl Node {
     pub(super) fn carry_out(&self, state: &mut State) {
@@ -76,11 +76,11 @@ impl Node {
                 if matches!(stored, Err(StoreError::Denied(_)))
                     && node.registry.is_requeued_under_another_secret(node.launch).await
                 {
-                    node.fail(format!(
+                    node.fail(Error::RingDead(format!(
                         "job '{}' has been requeued with another secret, and another run has \
                          taken this one's place",
                         node.config.job
-                    ));
+                    )));
                 }
                 let stored = stored.map_err(|error| error.to_string());
                 let view = stored.as_ref().ok().and_then(|stored| stored.view.clone());

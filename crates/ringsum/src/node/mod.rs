@@ -233,9 +233,9 @@ impl Node {
         self.hand_out_work(state);
     }
 
-    fn fail(&self, why: String) {
+    fn fail(&self, error: Error) {
         let state = &mut *self.state.lock();
-        state.worker.fail(Error::Failed(why));
+        state.worker.fail(error);
         self.carry_out(state);
     }
 
@@ -267,7 +267,7 @@ impl Drop for Alarm<'_> {
     fn drop(&mut self) {
         if std::thread::panicking() {
             let error = "a thread of ringsum panicked; this is a bug, so please report it";
-            self.0.fail(error.to_owned());
+            self.0.fail(Error::Failed(error.to_owned()));
         }
     }
 }

@@ -12,6 +12,7 @@ use ringsum_protocol::{Consensus, View};
 use tokio::time::{sleep, timeout};
 
 use super::Node;
+use crate::Error;
 use crate::config::Config;
 use crate::net::{DialError, Purpose};
 
@@ -223,10 +224,10 @@ impl Node {
             join_all(dials).await.iter().all(|dial| matches!(dial, Err(DialError::Gone)));
         if are_gone && !self.state.lock().worker.lacks_nothing_of(stored) {
             let (job, ended) = (&self.config.job, if has_closed { "finished" } else { "failed" });
-            self.fail(format!(
+            self.fail(Error::RingDead(format!(
                 "job '{job}' has {ended} without this worker, which was away or catching up; its \
                  model is not the job's last, so do not save it"
-            ));
+            )));
         }
     }
 }

@@ -25,6 +25,8 @@ use crate::rpc::RpcClient;
 const TWO_NETWORK_THREADS_ABOVE: usize = 1 << 28;
 const HALF_LOADED: &str = "the job ended while this worker was loading its model, and the new job \
     would start from that half-loaded model; restart this worker";
+const DEAD_COPY: &str = "the job ended just after this worker had loaded its model, and a new run \
+    must not start from a dead one's copy; restart this worker";
 
 impl Ring {
     /// Returns once the job's first ring has formed. If the job is already running, returns once
@@ -56,6 +58,9 @@ impl Ring {
             match ring.call(Goal::Join { waited: progressed.elapsed() }, caller) {
                 Err(Error::JobGone) => {
                     was_gone = true;
+                    if config.shares_model && ring.has_copy() {
+                        return Err(Error::Join(DEAD_COPY.to_owned()));
+                    }
                     is_half_loaded |= ring.node.state.lock().worker.transfer().is_half_loaded();
                 }
                 outcome => return outcome.map(|_| ring),
@@ -95,7 +100,8 @@ impl Ring {
                 }
             }
         }?;
-        Ok(Self { node, last_result: Mutex::new(None), runtime: Mutex::new(Some(runtime)) })
+        let (runtime, is_cancelled) = (Mutex::new(Some(runtime)), false.into());
+        Ok(Self { node, last_result: Mutex::new(None), runtime, is_cancelled })
     }
 
     /// Fetches the job's model once more, for a caller that has spoilt the copy that it was given.

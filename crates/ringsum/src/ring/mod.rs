@@ -8,7 +8,7 @@ mod snapshot;
 mod step;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -38,12 +38,18 @@ pub trait Caller {
     fn state(&mut self) -> &mut dyn SharedState;
 }
 
+/// The interrupt that [`Ring::cancel`] ends a call with.
+#[derive(Debug, thiserror::Error)]
+#[error("the call was cancelled")]
+pub struct Cancelled;
+
 /// One worker. Its blocking calls must be made one at a time.
 pub struct Ring {
     node: Arc<Node>,
     /// Of the step that the caller was last given, for [`Ring::decode_again`].
     last_result: Mutex<Option<Arc<StepResult>>>,
     runtime: Mutex<Option<Runtime>>,
+    is_cancelled: AtomicBool,
 }
 
 impl Ring {
@@ -132,6 +138,20 @@ impl Ring {
         }
     }
 
+    /// Interrupts the call under way, or else the next. Any thread may call this.
+    pub fn cancel(&self) {
+        self.is_cancelled.store(true, Relaxed);
+        self.node.state.lock().wakes += 1;
+        self.node.news.notify_all();
+    }
+
+    fn check_cancelled(&self) -> Result<(), Error> {
+        match self.is_cancelled.swap(false, Relaxed) {
+            true => Err(Error::Caller(Arc::new(Cancelled))),
+            false => Ok(()),
+        }
+    }
+
     /// Ends this worker, and gives up its residual. A worker that has failed keeps it for the next.
     pub fn close(&self) {
         self.close_as(true);
@@ -192,6 +212,9 @@ impl Ring {
         let mut call = Call::start(goal, &mut state.worker, node.now());
         node.follow_up(&mut state);
         let result = loop {
+            if let Err(cancelled) = self.check_cancelled() {
+                break Err(cancelled);
+            }
             let wakes = state.wakes;
             let mut turn = call.turn(&mut state.worker, node.now());
             while let Turn::Do(task) = turn {
@@ -261,6 +284,7 @@ impl Ring {
             {
                 return result.map_err(explain);
             }
+            self.check_cancelled()?;
             let wakes = state.wakes;
             self.pause(&mut state, wakes, &mut polled, caller)?;
         }

@@ -1,8 +1,7 @@
 //! One round, as the caller sees it: handing in tensors, and being given the next round's outcome.
 
-use std::sync::Arc;
-
-use ringsum_protocol::{Goal, Outcome};
+use bytes::Bytes;
+use ringsum_protocol::{Goal, Notes, Outcome, Round};
 
 use super::{Caller, Ring};
 use crate::Error;
@@ -10,14 +9,15 @@ use crate::backend::{Gradient, Sums, Workspace};
 use crate::report::Report;
 use crate::timeline::Activity;
 
-/// A committed step. Its sums are in [`Ring::sums`].
+/// A committed round. Unless that is a refusal, its sums are in [`Ring::sums`].
 pub struct Step {
     pub number: u64,
-    pub members: Arc<Vec<String>>,
-    pub skipped: Vec<String>,
+    pub round: Round,
+    pub notes: Notes,
     /// It left the residuals of its `members` and its `skipped` exactly zero.
     pub flushed: bool,
-    pub report: Report,
+    /// `None` for a refusal.
+    pub report: Option<Report>,
 }
 
 impl Ring {
@@ -49,10 +49,11 @@ impl Ring {
     pub fn allreduce(
         &self,
         gradients: Vec<(usize, Gradient)>,
+        note: Option<&[u8]>,
         caller: &mut dyn Caller,
     ) -> Result<Step, Error> {
         self.begin_with(gradients)?;
-        self.finish(caller)
+        self.finish(note, caller)
     }
 
     fn admit(&self, tensor: usize, gradient: &Gradient) {
@@ -77,29 +78,26 @@ impl Ring {
         self.node.state.lock().worker.refuse(tensor, reason);
     }
 
-    /// Waits for the next round's outcome.
-    pub fn finish(&self, caller: &mut dyn Caller) -> Result<Step, Error> {
+    /// Waits for the next round's outcome. All members are given the `note` with that round.
+    pub fn finish(&self, note: Option<&[u8]>, caller: &mut dyn Caller) -> Result<Step, Error> {
+        if let Some(note) = note.map(Bytes::copy_from_slice) {
+            self.node.state.lock().worker.note(note);
+        }
         self.node.timeline.mark(Activity::Finish);
-        self.step_of(self.call(Goal::Finish, caller)?.expect("it ends with a round or an error"))
+        let outcome = self.call(Goal::Finish, caller)?;
+        Ok(self.step_of(outcome.expect("it ends with a round or an error")))
     }
 
     /// See [`Goal::NextMissed`].
     pub fn next_missed(&self, caller: &mut dyn Caller) -> Result<Option<Step>, Error> {
-        self.call(Goal::NextMissed, caller)?.map(|outcome| self.step_of(outcome)).transpose()
+        Ok(self.call(Goal::NextMissed, caller)?.map(|outcome| self.step_of(outcome)))
     }
 
-    fn step_of(&self, outcome: Outcome<Workspace>) -> Result<Step, Error> {
-        let Outcome { at, round, sums, summary, attempts, .. } = outcome;
+    fn step_of(&self, outcome: Outcome<Workspace>) -> Step {
+        let Outcome { at, round, notes, sums, summary, attempts, .. } = outcome;
         *self.last_result.lock() = sums.as_ref().and_then(|sums| sums.result.clone());
-        let Some(Sums { measures, .. }) = sums else {
-            return Err(Error::BadInput(round.refusal.expect("only a refusal has no sums")));
-        };
-        Ok(Step {
-            number: at.step,
-            members: round.members,
-            skipped: round.skipped,
-            flushed: at.is_flush(),
-            report: Report::new(measures, summary, at.step, attempts),
-        })
+        let report =
+            sums.map(|Sums { measures, .. }| Report::new(measures, summary, at.step, attempts));
+        Step { number: at.step, round, notes, flushed: at.is_flush(), report }
     }
 }

@@ -206,7 +206,7 @@ impl Checker {
         promise!("abort", told.is_none(), "{told:?} was told that {attempt:?} did not count");
     }
 
-    fn check_contributions(&self, Outcome { attempt, skipped, sum, .. }: &Outcome) {
+    fn check_contributions(&self, Outcome { attempt, skipped, notes, sum, .. }: &Outcome) {
         let (view, given) = (&self.views[&attempt.ring], &self.contributions[attempt]);
         let members = BTreeSet::from_iter(view.members.iter().map(|s| Name::parse(&s.worker.name)));
         let enough = members.len() >= view.quorum.min_workers;
@@ -217,6 +217,8 @@ impl Checker {
         for (worker, Contribution { gradient, .. }) in given {
             let as_announced = gradient.is_none() == skipped.contains(worker);
             promise!("exactly once", as_announced, "{worker:?} gave {gradient:?} to {attempt:?}");
+            let (note, told) = (gradient.and_then(Gradient::note), notes.get(worker));
+            promise!("notes", note.as_ref() == told, "{worker:?} noted {note:?}, and not {told:?}");
             let Some(gradient) = gradient else { continue };
             let fresh = gradient.round == attempt.round;
             promise!("exactly once", fresh, "{worker:?}'s stale {gradient:?} is in {attempt:?}");

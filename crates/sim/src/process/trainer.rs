@@ -396,6 +396,7 @@ impl Process {
                     trainer.stale.push(trainer.computing_since..now);
                 }
                 self.worker.supply(0, gradient, now);
+                gradient.note().into_iter().for_each(|note| self.worker.note(note.into()));
                 env.stats.resumable_calls += u64::from(self.digest(gradient));
                 self.call(Goal::Finish, Purpose::Finish(gradient), env);
             }
@@ -415,8 +416,8 @@ impl Process {
                 env.stats.replays += 1;
                 self.trainer.flush_awaited_for = None;
                 let performed = replay.perform(&self.toy);
-                if let Performed::Replayed(Ok((_, round, _))) = &performed {
-                    let is_ours = round.result.epoch == self.toy.read().epoch();
+                if let Performed::Replayed(Ok(outcome)) = &performed {
+                    let is_ours = outcome.round.result.epoch == self.toy.read().epoch();
                     promise!("agreement", is_ours, "{:?} replays another model's round", self.name);
                 }
                 performed

@@ -12,7 +12,7 @@ from torch import Tensor
 
 from ringsum.core.outputs import Outputs
 from ringsum.torch.background import Courier
-from ringsum.torch.memory import allocate, as_array
+from ringsum.torch.memory import allocate, as_array, lend
 from ringsum.torch.private import user_counter
 
 Arrival = Callable[[Mapping[str, NDArray[Any]]], None]
@@ -112,7 +112,7 @@ class HostBridge(Bridge):
         self._outputs.write_to(name, as_array(average))
 
     def send(self, bucket: Mapping[str, Tensor], after: Sequence[Event], arrive: Arrival) -> None:
-        arrive({name: as_array(gradient.contiguous()) for name, gradient in bucket.items()})
+        arrive({name: self._as_array(name, each.contiguous()) for name, each in bucket.items()})
 
     def soon(self, work: Callable[[], None]) -> None:
         """The backward pass computes without the GIL."""
@@ -125,6 +125,10 @@ class HostBridge(Bridge):
     def own_users(self, gradient: Tensor) -> int:
         buffer = self._by_address.get(gradient.data_ptr())
         return buffer.own_users if buffer else 0
+
+    def _as_array(self, name: str, gradient: Tensor) -> NDArray[Any]:
+        """A caller that provides the memory for an average owns that of its gradient too."""
+        return lend(gradient) if name in self._buffers else as_array(gradient)
 
 
 class _Buffer:

@@ -3,7 +3,6 @@
 import base64
 import logging
 import os
-import weakref
 import zlib
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
@@ -18,7 +17,6 @@ from ringsum.core.ring import Ring
 from ringsum.torch import private
 from ringsum.torch.progress import Progress
 from ringsum.torch.support import Unsupported
-from ringsum.torch.uses import is_our_read
 from ringsum.torch.weak import WeakHook
 
 logger = logging.getLogger("ringsum")
@@ -42,31 +40,17 @@ class RingsumState:
         module: nn.Module,
         progress: Progress | None,
         is_mid_step: Callable[[], bool],
+        weights_digest: Callable[[], int],
     ) -> None:
-        self._ring, self._progress, self._is_mid_step = ring, progress, is_mid_step
-        # The ring calls a parameter "<index>:<name>".
-        names = [key.partition(":")[2] for key in ring.shapes if key[0].isdigit()]
-        self._parameters = [*map(module.get_parameter, names)]
+        self._ring, self._progress = ring, progress
+        self._is_mid_step, self._digest = is_mid_step, weights_digest
         self._owner: int | None = None
         """The digest of the weights that the residuals go with, if those may have been replaced."""
         self._awaits_weights = False
         """A state has been loaded, and so far not the weights that it was saved with."""
         self._awaits_state = bool(progress and progress.step)
         """The other way round."""
-        self._as_read: int | None = None
-        """This process's weights when the script first took them since the last update."""
-        self._lent: weakref.WeakValueDictionary[int, torch.Tensor] = weakref.WeakValueDictionary()
-        """The tensors of each `state_dict()` that the script still holds."""
-        self._as_updated: int | None = None
-        """If there were any at the last update, the weights as that left them."""
-        self._is_overwritten = False
-        """They were changed through that `state_dict()`, as `torch.distributed.checkpoint` does."""
-        self.hooks = [
-            private.before_loading(module, WeakHook(self._before_loading)),
-            module.register_state_dict_pre_hook(WeakHook(self._before_reading)),
-            module.register_state_dict_pre_hook(WeakHook(self._before_saving)),
-            private.after_reading(module, WeakHook(self._after_reading)),
-        ]
+        self.hook = private.before_loading(module, WeakHook(self._before_loading))
 
     def state_dict(self) -> dict[str, Any]:
         """Text and numbers. It raises between `backward()` and `optimizer.step()`."""
@@ -86,30 +70,18 @@ class RingsumState:
         }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
-        """Before or after the weights. A worker that has joined a running job ignores it."""
-        if self._progress and self._progress.is_overridden:
-            return
+        """Before or after the weights."""
         codec = base64.b64decode(state["codec"])
         try:
             self._ring.load_state_dict({**state, "codec": codec})
         except Error:
-            if (widened := self._widened(codec)) is None:
+            if (fitted := self._fitted(codec)) is None:
                 raise
-            self._ring.load_state_dict({**state, "codec": widened})
+            self._ring.load_state_dict({**state, "codec": fitted})
         self._owner, self._awaits_state = state["weights"], False
-        self._is_overwritten = False
-        self._awaits_weights = self._owner != self._digest()
+        self._awaits_weights = self._has_other_weights()
         if self._progress:
             self._progress.tell(state["step"], "ringsum_state")
-
-    def _widened(self, codec: bytes) -> bytes | None:
-        """An older release summed fewer tensors of its own. They come first, and are all exact."""
-        shapes, wanted = self._ring.shapes, len(self._ring.state_dict()["codec"])
-        lacking, rest = divmod(wanted - len(codec), _TENSOR_BYTES)
-        if rest or not 0 < lacking < sum(name.startswith("(") for name in shapes):
-            return None
-        first = len(codec) - _LAST_BYTES - (len(shapes) - lacking) * _TENSOR_BYTES
-        return codec[:first] + codec[first : first + _TENSOR_BYTES] * lacking + codec[first:]
 
     def save(self, folder: str | os.PathLike[str]) -> None:
         """Writes `state_dict()`, whole or not at all. Any worker may, and one is enough."""
@@ -132,8 +104,6 @@ class RingsumState:
 
         If the folder holds files of several saves, the weights pick the right one.
         """
-        if self._progress and self._progress.is_overridden:
-            return
         paths = sorted(Path(folder).glob(_FILES.format("*")), key=os.path.getmtime, reverse=True)
         if not paths:
             raise FileNotFoundError(f"{folder} holds nothing that ringsum_state.save() wrote")
@@ -143,74 +113,25 @@ class RingsumState:
         self.load_state_dict(fitting or torch.load(paths[0], weights_only=True))
         self.check_step()
 
-    def _before_loading(self, state: Mapping[str, Any], *_: object) -> None:
-        """The script is about to load weights. It may yet put these back, as after evaluating."""
-        if self._owner is None:
-            self._owner, self._awaits_state = self._digest(), True
-            self._is_overwritten = self._has_changed_since_read() and self._is_own(state)
-
-    def _is_own(self, state: Mapping[str, Any]) -> bool:
-        """Whether it holds the very weights. If not, what changed them was the script's update."""
-        ours = {*map(_memory, self._parameters)} - {None}
-        return any(_memory(value) in ours for value in state.values())
-
-    def _before_reading(self, *_: object) -> None:
-        if self._as_read is None and not private.is_running():
-            self._as_read = digest(map(private.local, self._parameters))
-
-    def _after_reading(self, _: nn.Module, state: Mapping[str, Any], *__: object) -> None:
-        lent = (each for each in state.values() if type(each) is not nn.Parameter)
-        self._lent.update((id(each), each) for each in lent if torch.is_tensor(each))
-
-    def _has_changed_since_read(self) -> bool:
-        was = self._as_updated if self._as_read is None else self._as_read
-        return was is not None and was != digest(map(private.local, self._parameters))
-
-    def note_update(self) -> None:
-        """A `state_dict()` that the script has kept may be written through after this."""
-        if not self._is_overwritten:
-            self._as_read = self._as_updated = None
-            if self._lent:
-                self._as_updated = digest(map(private.local, self._parameters))
-
-    def _before_saving(self, *_: object) -> None:
-        """Only where ringsum counts the steps could it tell that a later run has not resumed."""
-        if self._progress and self._progress.in_loop and not is_our_read():
-            self._ring._note_checkpoint()
-
-    def note_copy(self) -> None:
-        """The weights are now the job's."""
-        self._owner, self._awaits_weights, self._awaits_state = None, False, False
-        self._as_read, self._as_updated, self._is_overwritten = None, None, False
-
-    def has_other_weights(self) -> bool:
-        """Whether the script has loaded weights, and has neither put these back nor trained on."""
-        if self._is_overwritten:
-            return self._has_changed_since_read()
-        return self._owner is not None and self._owner != self._digest()
-
     def check_step(self) -> None:
         """A step that was saved with other weights would skip or repeat those in between."""
         progress = self._progress
         is_ours = progress and progress.source == "ringsum_state"
-        if progress and is_ours and self._awaits_weights and self.has_other_weights():
+        if progress and is_ours and self._awaits_weights and self._has_other_weights():
             what = f"the ringsum_state of step {progress.step} was saved with other weights"
-            if progress.saved_step in (None, progress.step):
+            if progress.saved_step is None or progress.saved_step == progress.step:
                 raise Unsupported(
                     f"{what} than these. Save both in one file, or load the weights first. If "
                     "they were changed on purpose, set model.step"
                 )
-            step = progress.saved_step or 0
+            step = progress.saved_step
             logger.warning("%s: %s, so the optimizer's step %d holds", self._ring.name, what, step)
             progress.tell(step)
 
     def check_weights(self) -> None:
         """Before a step: writes the residuals off if they belong to other weights."""
         self.check_step()
-        # A restart has its step from a copy of the model, which is on no disk.
-        if self._ring.last_outcome is None and self._has_resumed() and not self._ring.joined_late:
-            self._ring._note_checkpoint(is_loaded=True)
-        is_replaced = self.has_other_weights()
+        is_replaced = self._has_other_weights()
         if is_replaced and self._ring.last_outcome is not None:
             self._ring.load_state_dict({**self._ring.state_dict(), "exact": True})
         if self._awaits_state and (is_replaced or self._owner is None):
@@ -220,22 +141,30 @@ class RingsumState:
                 self._ring.name,
                 f". Training goes on at step {self._progress.step}" if self._progress else "",
             )
-        self.note_copy()
+        self._owner, self._awaits_weights, self._awaits_state = None, False, False
 
-    def _has_resumed(self) -> bool:
-        """A loop of the script's own may count its steps itself, so there any load will do."""
-        if (progress := self._progress) and (progress.step or progress.in_loop):
-            return progress.step > 0
-        return self._owner is not None
+    def _before_loading(self, *_: object) -> None:
+        """The script is about to load weights. It may yet put these back, as after evaluating."""
+        if self._owner is None:
+            self._owner, self._awaits_state = self._digest(), True
 
-    def _digest(self) -> int:
-        return digest(self._parameters)
+    def _has_other_weights(self) -> bool:
+        return self._owner is not None and self._owner != self._digest()
 
+    def _fitted(self, codec: bytes) -> bytes | None:
+        """For a state of the hook, the wrapper or an older release, in any of the others.
 
-def _memory(value: object) -> int | None:
-    if isinstance(value, torch.Tensor) and private.is_plain(local := private.local(value)):
-        return private.identity(local.untyped_storage())
-    return None
+        They differ in how many small tensors ride in a step. Those come first and are exact, so
+        the codec keeps the same bytes for each.
+        """
+        shapes, ours = self._ring.shapes, self._ring.state_dict()["codec"]
+        riding = sum(name.startswith("(") for name in shapes)
+        more, rest = divmod(len(codec) - len(ours), _TENSOR_BYTES)
+        first = len(ours) - _LAST_BYTES - len(shapes) * _TENSOR_BYTES
+        one, end = codec[first:][:_TENSOR_BYTES], first + (riding + more) * _TENSOR_BYTES
+        if rest or not more or end <= first or codec[first:end] != one * (riding + more):
+            return None
+        return codec[:first] + one * riding + codec[end:]
 
 
 def digest(weights: Iterable[torch.Tensor]) -> int:

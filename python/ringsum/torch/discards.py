@@ -1,4 +1,4 @@
-"""Keeps a gradient that the script has thrown away from coming back in a later step.
+"""Keeps a step that no optimizer has applied from coming back in later ones.
 
 Compression puts a part of each step off. So a spike that the script skips would be applied all the
 same, and so would what a GAN's generator leaves in the critic's `.grad`.
@@ -6,15 +6,18 @@ same, and so would what a GAN's generator leaves in the critic's `.grad`.
 
 import logging
 import math
-import weakref
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable
 
 import torch
 from torch import Tensor
 from torch.optim import Optimizer
+from torch.utils.hooks import RemovableHandle
 
 from ringsum.core.ring import Ring
+from ringsum.core.step import Step
 from ringsum.torch import private
+from ringsum.torch.optimizers import has_gradient, parameters_of
+from ringsum.torch.weak import WeakHook
 
 logger = logging.getLogger("ringsum")
 
@@ -22,49 +25,72 @@ _RECENT_STEPS = 32
 
 
 class Discards:
-    def __init__(self) -> None:
+    """An optimizer has thrown a step away if its gradients are cleared before it has used them."""
+
+    def __init__(self, ring: Ring) -> None:
+        self.optimizers: list[Optimizer] = []
+        self._ring, self._is_compressed = ring, min(ring.tensor_bits.values()) < 32
+        self._hooks: list[RemovableHandle] = []
+        self._step: Step | None = None
         self._filled: list[Tensor] = []
-        """The parameters that the last step gave a gradient, until the next pass has begun."""
-        self._optimizers: weakref.WeakKeyDictionary[Optimizer, int] = weakref.WeakKeyDictionary()
-        """The last step that each has applied."""
-        self._step = -1
-        self._is_unapplied = False
-        """That step had some gradient other than zero, and no update has had any."""
+        """The parameters that it gave a gradient, until the next backward pass."""
+        self._called: set[Optimizer] = set()
+        self._applied: set[Optimizer] = set()
+        self._active: set[Optimizer] = set()
+        """Those that have applied some step. Until then, backward passes may be dry runs."""
         self._earlier = self._latest = -math.inf
         """The last two steps that were thrown away."""
         self._has_warned = False
 
-    def note_step(self, number: int, gradients: Mapping[Tensor, Tensor]) -> None:
-        self._step, self._filled = number, [*gradients]
-        self._is_unapplied = _holds_any(gradients.values())
+    def watch(self, optimizer: Optimizer) -> None:
+        """Also after its update, since its closure may have made the step."""
+        self.optimizers.append(optimizer)
+        self._hooks.append(optimizer.register_step_pre_hook(WeakHook(self._note_update)))
+        self._hooks.append(optimizer.register_step_post_hook(WeakHook(self._note_update)))
+
+    def remove(self) -> None:
+        while self._hooks:
+            self._hooks.pop().remove()
+
+    def note_step(self, step: Step | None, averages: dict[Tensor, Tensor]) -> None:
+        self._step, self._filled, self._called, self._applied = step, [*averages], set(), set()
+        if self._is_compressed and not _holds_any(averages.values()):
+            self._filled = []
+
+    def is_update_due(self) -> bool:
+        """Whether `.grad` holds a step that the weights do not have yet."""
+        return bool(self.optimizers) and not self._called and has_gradient(self._filled)
+
+    def discard(self) -> None:
+        """Throws the whole of the last step away."""
+        step, self._step, self._filled = self._step, None, []
+        if step is not None:
+            self._ring.discard(step)
 
     @torch.compiler.disable
-    def note_update(self, optimizer: Optimizer, *_: object) -> None:
-        """Before and after it. A framework calls it even if a hook has cleared the gradients."""
-        if any(p.grad is not None for p in _parameters(optimizer)):
-            self._optimizers[optimizer] = self._step
-        if self._is_unapplied and _holds_any(p.grad for p in _parameters(optimizer)):
-            self._is_unapplied = False
-
-    def note_gradient(self, leaf: Tensor, ring: Ring) -> None:
-        """At a pass's first, any other `.grad` that is left is still the last step's."""
-        filled, self._filled = self._filled, []
-        called = self._optimizers.items() if filled else ()
-        idle = [each for each, step in called if step != self._step or self._is_unapplied]
-        if not idle:
+    def note_gradient(self, parameter: Tensor) -> None:
+        """At a backward pass's first, any other `.grad` that is left is still the last step's."""
+        if not self._filled:
             return
-        applied = {p for each in self._optimizers if each not in idle for p in _parameters(each)}
-        unapplied = {*filled} - applied - {leaf}
-        parts = ([p for p in _parameters(each) if p in unapplied] for each in idle)
-        if any(are_gone := [not _holds_any(p.grad for p in part) for part in parts if part]):
-            self._earlier, self._latest = self._latest, self._step
+        filled, self._filled = self._filled, []
+        # One that was called on zeros has had its part of the step, if another has had more.
+        done = self._called if self._applied else self._applied
+        idle = self._active - done
+        if not (idle and self._step and self._is_compressed):
+            return
+        applied = {*parameters_of(*done)}
+        unapplied = {*filled} - applied - {parameter}
+        parts = (unapplied.intersection(parameters_of(each)) for each in idle)
+        if any(are_gone := [not has_gradient(part) for part in parts if part]):
+            self._earlier, self._latest = self._latest, self._step.number
             # A chunk's residual is dropped whole, so none of it may be wanted.
             if applied.isdisjoint(filled) and all(are_gone):
-                ring._note_unwanted(self._step, self._step <= self._earlier + _RECENT_STEPS)
+                self.discard()
 
-    def request_flush(self, ring: Ring) -> None:
+    def request_flush(self) -> None:
         """While it keeps happening, nothing may be put off at all."""
-        if ring.next_step > self._earlier + _RECENT_STEPS or min(ring.tensor_bits.values()) == 32:
+        ring = self._ring
+        if ring.next_step > self._earlier + _RECENT_STEPS:
             return
         ring.request_flush(ring.next_step + 1)
         if not self._has_warned:
@@ -77,12 +103,17 @@ class Discards:
                 ring.name,
             )
 
+    @torch.compiler.disable
+    def _note_update(self, optimizer: Optimizer, *_: object) -> None:
+        """A framework calls the optimizer even if a hook has cleared its gradients."""
+        if any(parameter.grad is not None for parameter in parameters_of(optimizer)):
+            self._called.add(optimizer)
+        is_in_doubt = self._is_compressed and optimizer not in self._applied
+        if is_in_doubt and has_gradient(parameters_of(optimizer)):
+            self._applied.add(optimizer)
+            self._active.add(optimizer)
 
-def _parameters(optimizer: Optimizer) -> Iterator[Tensor]:
-    return (parameter for group in optimizer.param_groups for parameter in group["params"])
 
-
-def _holds_any(gradients: Iterable[Tensor | None]) -> bool:
-    """The smallest come first, since one is usually enough."""
-    present = sorted((private.local(x) for x in gradients if x is not None), key=Tensor.numel)
-    return any(each.is_sparse or bool(each.any()) for each in present)
+def _holds_any(gradients: Iterable[Tensor]) -> bool:
+    shards = sorted(map(private.local, gradients), key=Tensor.numel)
+    return any(each.is_sparse or bool(each.any()) for each in shards)

@@ -97,8 +97,6 @@ class Exchange:
         self._written_off = -1
         self._weight: float | None = None
         """None while this worker abstains."""
-        self.part = 0.0
-        """This worker's, of the least that the next step must have. See `is_void`."""
         self._factor = 0.0
         self._slots = {id(p): _Slot(p, name, p.numel()) for p, name in self._names.items()}
         """By `id`, since hashing a tensor is a call into Python."""
@@ -112,7 +110,7 @@ class Exchange:
         self._loss_scale: float | None = None
         """By which the averages are being multiplied. None while the bridge is closed."""
 
-        sizes = {"(weight)": 2, "(used)": len(parameters) + len(self._padding), **metadata_sizes}
+        sizes = {"(weight)": 1, "(used)": len(parameters) + len(self._padding), **metadata_sizes}
         # A count for each row, and a last one for the workers whose gradient was dense after all.
         sizes |= {name: len(table) + 1 for table, name in self._row_counts.items()}
         self._shapes = {name: tuple(parameter.shape) for parameter, name in self._names.items()}
@@ -293,10 +291,10 @@ class Exchange:
 
     def averages(self, step: Step, loss_scale: float = 1.0) -> dict[Tensor, Tensor]:
         """The average gradient of each parameter that some member used in the latest step."""
-        counts = [] if is_void(step) else step.sums["(used)"].tolist()
+        counts = step.sums["(used)"].tolist()
         used = {name: p for p, name, _ in compress(self._slots.values(), counts)}
         self._write_off(step, [name for name in self._shapes if name not in used])
-        if is_void(step) or not step.sums["(weight)"][0]:
+        if not step.sums["(weight)"][0]:
             # Nobody who counted had any data. A GradScaler fails on a step with no gradient at all.
             self.abandon()
             return {p: self._filled(p, 0.0) for p in self._names if p.requires_grad}
@@ -333,9 +331,6 @@ class Exchange:
     def overflowed(self, parameter: Tensor) -> Tensor:
         """A gradient that makes a GradScaler skip its step."""
         return self._filled(parameter, torch.inf)
-
-    def zeros(self, parameter: Tensor) -> Tensor:
-        return self._filled(parameter, 0.0)
 
     def culprit(self, refusal: BadInput) -> Tensor | None:
         return next((p for p, name in self._names.items() if name == refusal.tensor), None)
@@ -409,7 +404,7 @@ class Exchange:
     def _begin_attempt(self) -> Pending:
         pending = self.ring.begin()
         if self._weight is not None:
-            pending.add("(weight)", np.array([self._weight, self.part], np.float32))
+            pending.add("(weight)", np.array([self._weight], np.float32))
         return pending
 
     def _hand_in(self, factor: float, arrays: Mapping[str, Array]) -> None:
@@ -435,11 +430,6 @@ class Exchange:
                 if time.monotonic() > deadline and quiet > self._quorum_timeout:
                     raise
                 logger.warning("%s: still trying: %s", self.ring.name, error)
-
-
-def is_void(step: Step) -> bool:
-    """Its members had too few samples. They saw so in its first chunk, and sent no gradient."""
-    return bool(0 < step.sums["(weight)"][1] < 1)
 
 
 def _padding_rows(module: nn.Module) -> dict[Tensor, slice]:

@@ -19,7 +19,7 @@ FLOAT_COUNT = PARTS * BITS
 
 _TENSORS_SAMPLED = 8
 """One is too few: it may get no gradient, as a bias before a normalization gets none."""
-_VALUES_SAMPLED = 1024
+_VALUES_SAMPLED, _ARRAY_VALUES_SAMPLED = 1024, 64
 
 T = TypeVar("T")
 
@@ -32,6 +32,10 @@ def some(items: Sequence[T], step: int) -> Sequence[T]:
 
 def take(parts: Sequence[object], step: int) -> Array:
     """Each part is like a `state_dict`. Of its tensors a sample counts, and all else in full."""
+    return bits(_hashes(parts, step))
+
+
+def _hashes(parts: Sequence[object], step: int) -> list[int]:
     hashes, owners, samples = np.zeros(PARTS, np.int64), [], []
     for index, part in enumerate(parts):
         tensors: list[Tensor] = []
@@ -44,20 +48,26 @@ def take(parts: Sequence[object], step: int) -> Array:
             samples.append(bytes_of(values[step % stride :: stride]))
     for index, sample in zip(owners, _download(samples), strict=True):
         hashes[index] = zlib.crc32(sample, hashes[index])
-    return bits(hashes.tolist())
+    return [*map(int, hashes)]
 
 
 def bits(hashes: Sequence[int]) -> Array:
     return (np.array(hashes, np.int64)[:, None] >> np.arange(BITS) & 1).astype(np.float32).ravel()
 
 
-def differing(ours: Array, sums: Array, members: int, ring: int) -> list[int]:
-    """Given the sum of the members' fingerprints, the parts in which no majority can be with us.
+def differing(sums: Array, voters: int) -> list[int]:
+    """Given the sum of the workers' `bits`, the hashes that are not the same on all."""
+    is_split = (sums != 0) & (sums != voters)
+    return [*map(int, np.flatnonzero(is_split.reshape(-1, BITS).any(axis=1)))]
 
-    Only members vote. Unless they are most of the `ring`, they decide nothing.
-    """
-    disagreeing = np.where(ours, members - sums, sums).reshape(-1, BITS).max(axis=1)
-    return np.flatnonzero(2 * disagreeing >= ring).tolist() if 2 * members > ring else []
+
+def is_outvoted(ours: Array, sums: Array, voters: int) -> bool:
+    return bool((2 * np.where(ours, voters - sums, sums) >= voters).any())
+
+
+def digest(value: object) -> int:
+    """Of a batch, or the like: a sample of each tensor, and all else in full."""
+    return _hashes([[value]], 0)[0]
 
 
 def _describe(value: object, tensors: list[Tensor]) -> str:
@@ -66,6 +76,8 @@ def _describe(value: object, tensors: list[Tensor]) -> str:
         if value.layout == torch.strided:
             tensors.append(private.local(value))
         return "tensor"
+    if isinstance(value, np.ndarray):
+        return repr(value.flat[:: 1 + value.size // _ARRAY_VALUES_SAMPLED].tolist())
     if isinstance(value, np.generic):
         value = value.item()
     if value is None or isinstance(value, int | float | str | bytes):

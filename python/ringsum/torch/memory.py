@@ -2,11 +2,9 @@
 
 import math
 import mmap
-import os
-import threading
 import weakref
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -45,58 +43,37 @@ def allocate(shape: Sequence[int], dtype: torch.dtype, *, inherited: bool = True
 
 
 def as_array(tensor: Tensor) -> NDArray[Any]:
-    """The same memory. If the tensor is moved to shared memory, the array keeps the old."""
+    """The same memory. If `allocate` made it, the array keeps it even if the tensor moves out."""
     if tensor.requires_grad:
         tensor = tensor.detach()
     is_bfloat16 = tensor.dtype == torch.bfloat16
-    with _moving:
-        array = (tensor.view(torch.int16) if is_bfloat16 else tensor).numpy()
-        vars(array.base)["ringsum_loan"] = _Loan.of(tensor)
+    array = (tensor.view(torch.int16) if is_bfloat16 else tensor).numpy()
+    vars(array.base)["ringsum_pages"] = _pages.get(tensor.untyped_storage().data_ptr())
     return array.view(BFLOAT16) if is_bfloat16 else array
+
+
+def lend(gradient: Tensor) -> NDArray[Any]:
+    """`as_array`, for a tensor that the script can reach while the ring reads it.
+
+    `share_memory()` and a queue's `put()` free a tensor's memory, whoever holds the tensor. So the
+    array also holds a copy-on-write clone, which costs nothing unless the script writes meanwhile.
+    """
+    if gradient.untyped_storage().nbytes() != gradient.nbytes:
+        # Autograd has yet to write to the rest of that memory, and would copy all of it.
+        return as_array(gradient.detach().clone())
+    array = as_array(gradient)
+    if gradient.untyped_storage().data_ptr() not in _pages:
+        if (owner := private.co_owner(gradient)) is None:
+            return as_array(gradient.detach().clone())
+        weakref.finalize(array, lambda _: None, owner).atexit = False
+    return array
 
 
 def as_resizable_array(tensor: Tensor) -> NDArray[Any]:
     """As `as_array`. After that one a tensor can never be resized, as a quantizer's are."""
-    with _moving:
-        if not (array := np.from_dlpack(tensor)).flags.writeable:  # Old NumPy.
-            return as_array(tensor)
-        weakref.finalize(array, lambda _: None, _Loan.of(tensor))
-    return array
-
-
-class _Loan:
-    """Lives for as long as any array that was made of one storage."""
-
-    def __init__(self) -> None:
-        self.memories: list[object] = []
-        """These own what the storage has moved out of."""
-
-    @classmethod
-    def of(cls, tensor: Tensor) -> "_Loan":
-        return _loans.setdefault(private.identity(tensor.untyped_storage()), cls())
-
-
-@contextmanager
-def _keeping_lent_memory(storage: torch.UntypedStorage, by_descriptor: bool) -> Iterator[None]:
-    """`share_memory()` and a queue's `put()` free a storage's memory, whoever holds its tensors."""
-    with _moving:
-        if loan := _loans.get(private.identity(storage)):
-            if not storage.is_shared():
-                loan.memories.append(_pages.get(storage.data_ptr()) or private.co_owner(storage))
-            elif private.is_shared_by_descriptor(storage) != by_descriptor:
-                loan.memories.append(private.move_out(storage))
-        yield
-
-
-def _unlock() -> None:
-    global _moving
-    _moving = threading.RLock()
+    array = np.from_dlpack(tensor)
+    return array if array.flags.writeable else as_array(tensor)  # Old NumPy.
 
 
 _pages: WeakValueDictionary[int, mmap.mmap] = WeakValueDictionary()
 """What `allocate` has made, by address."""
-_loans: WeakValueDictionary[int, _Loan] = WeakValueDictionary()
-_moving = threading.RLock()
-"""A queue moves tensors on a thread of its own."""
-os.register_at_fork(after_in_child=_unlock)
-private.around_sharing(_keeping_lent_memory)

@@ -36,7 +36,7 @@ Path = tuple[Any, ...]
 
 def bytes_of(tensor: Tensor) -> Tensor:
     """In C order, on the tensor's own device."""
-    dense = tensor.detach().contiguous()
+    dense = tensor.detach().resolve_conj().resolve_neg().contiguous()
     # A contiguous tensor of one value may still have any stride, which `view` refuses.
     return dense.as_strided((dense.numel(),), (1,)).view(torch.uint8)
 
@@ -196,6 +196,7 @@ def _fits(tensor: Any, kind: torch.dtype, shape: list[int], order: list[int]) ->
         isinstance(tensor, Tensor)
         and (tensor.layout, tensor.dtype, list(tensor.shape)) == (torch.strided, kind, shape)
         and tensor.permute(order).is_contiguous()
+        and not (tensor.is_conj() or tensor.is_neg())
     )
 
 

@@ -1,13 +1,17 @@
-"""Loads one worker's batches ahead of time, and never those of a step that it has missed."""
+"""Loads the batches of a worker's turns ahead of time, with the script's DataLoader settings."""
 
 import copy
-from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
+from itertools import chain, islice, tee
 from typing import Any
 
 from torch.utils import data
 
-_KEPT_SETTINGS = (
+from ringsum.torch.own_batches import is_stream
+from ringsum.torch.support import Unsupported
+from ringsum.torch.turns import Turn
+
+_SETTINGS = (
     "num_workers",
     "collate_fn",
     "pin_memory",
@@ -18,99 +22,88 @@ _KEPT_SETTINGS = (
     "prefetch_factor",
     "persistent_workers",
 )
+"""Those that say how batches are loaded, and not which."""
 
 
 class Prefetcher:
-    """Batches are numbered through a run of steps, `accumulation` to each."""
+    """Gives `accumulation` batches for each turn. If it has too few, repeats come first."""
 
-    def __init__(self, loader: "data.DataLoader[Any]", accumulation: int) -> None:
-        self._accumulation = accumulation
-        self._feed = Feed()
-        settings = loading_settings(loader)
-        self._loader = data.DataLoader(loader.dataset, batch_sampler=self._feed, **settings)
-        self._lead = 0
-        """How many batches a job may use while this worker's next request is being loaded."""
-        if loader.num_workers:
-            self._lead = loader.num_workers * ((loader.prefetch_factor or 2) + 1) + 2 * accumulation
-        self._spare: list[Any] = []
-        self._asked: deque[int] = deque()
-        self._next, self._last_taken, self._was_slow = 0, -1, False
-        self.plan(lambda _: [], 0)
+    def __init__(self, loader: Any, accumulation: int) -> None:
+        self._source, self._count, self._feed = loader, accumulation, _Feed()
+        self._loader: data.DataLoader[Any] | None = None
+        if not is_stream(loader):
+            if type(loader).__iter__ is not data.DataLoader.__iter__:
+                raise Unsupported(
+                    f"ringsum loads the batches itself, so {type(loader).__name__}.__iter__ would "
+                    "never run. Give a plain DataLoader, and do that work in its collate_fn or in "
+                    "transform="
+                )
+            feed: dict[str, Any] = {"batch_sampler": self._feed}
+            if loader.batch_sampler is None:
+                feed = {"sampler": self._feed, "batch_size": None}
+            settings = {key: getattr(loader, key) for key in _SETTINGS}
+            self._loader = data.DataLoader(loader.dataset, **feed, **settings)
+        self.close()
 
-    def plan(self, batches: Callable[[int], list[list[int]]], steps: int) -> None:
-        """`batches` gives the samples of a step's batches, or none at all."""
-        self._batches, self._steps = batches, steps
-        self._loaded: Iterator[Any] | None = None
+    @property
+    def is_open(self) -> bool:
+        return self._turns is not None
 
-    def follow(self, loader: "data.DataLoader[Any]") -> bool:
-        """Whether its settings had changed. If so, batches must be planned again."""
-        if has_changed := follow_settings(self._loader, loader):
-            self._spare = []
-        return has_changed
+    def open(self, turns: Iterator[Turn]) -> None:
+        self.close()
+        self._turns: Iterator[Turn] | None = turns
+        self._load_from(0)
 
-    def take(self, step: int, index: int, is_behind: Callable[[], bool]) -> list[Any]:
-        """That batch, or nothing if it was left out or `is_behind` says that it is too late."""
-        number = step * self._accumulation + index
-        if self._loaded is None or number <= self._last_taken:
-            self._start(number)
-        loaded, self._loaded = self._loaded, None  # After an exception, it starts again.
-        assert loaded is not None
-        # Where loading sets the pace, a loader that is late stays late unless it leaves some out.
-        self._next = max(self._next, number + self._lead * self._was_slow)
-        self._was_slow, taken = False, []
-        while (self._asked[0] if self._asked else self._next) <= number and not self._was_slow:
-            batch = next(loaded)
-            self._was_slow = is_behind()
-            if self._asked.popleft() == number:
-                taken, self._last_taken = [batch], number
-        self._loaded = loaded
-        self._spare = self._spare or copy.deepcopy(taken)
-        return taken
+    def close(self) -> None:
+        """Ends the loader's processes, unless they are persistent."""
+        self._turns = None
+        self._turn: Turn | None = None
+        self._loaded: Iterator[Any] = iter(())
+        self._next: int | None = None
+        """The index in the turn of the batch that `_loaded` gives next."""
 
-    def spare(self, samples: Callable[[], list[int]]) -> Any:
-        """A copy of the first batch that was loaded. Only if there is none are `samples` read."""
-        if not self._spare:
-            self._loaded, self._feed.batches = None, iter([samples()])
-            self._spare = [*self._loader]
-        return copy.deepcopy(self._spare[0])
+    def turn(self) -> Turn:
+        assert self._turns is not None
+        self._turn = self._turn or next(self._turns)
+        return self._turn
 
-    def _start(self, number: int) -> None:
-        self._loaded = None  # Ends the loader's processes before it starts new ones.
-        self._next, self._last_taken, self._was_slow = number, -1, False
-        self._asked.clear()
-        self._feed.batches = self._requests()
-        self._loaded = iter(self._loader)
+    def end_turn(self) -> None:
+        self._turn, self._next = None, 0 if self._next == self._count else None
 
-    def _requests(self) -> Iterator[list[int]]:
-        planned, batches = -1, []
-        while self._next < self._steps * self._accumulation:
-            number, self._next = self._next, self._next + 1
-            step, index = divmod(number, self._accumulation)
-            if step != planned:
-                planned, batches = step, self._batches(step)
-            if index < len(batches):
-                self._asked.append(number)
-                yield batches[index]
+    def batch(self, index: int) -> Any:
+        turn = self.turn()
+        if self._loader is None:
+            batch = self._filled(turn)[index]
+            return copy.deepcopy(batch) if index < self._count - len(turn.own) else batch
+        if index != self._next:
+            self._load_from(index)
+        self._next = None  # After an exception, it starts again.
+        batch = next(self._loaded)
+        self._next = index + 1
+        return batch
+
+    def _filled(self, turn: Turn) -> list[Any]:
+        own = turn.own or [turn.spare]
+        return [own[at % len(own)] for at in range(len(own) - self._count, len(own))]
+
+    def _load_from(self, index: int) -> None:
+        assert self._turns is not None
+        if self._loader is None:
+            return
+        for key in _SETTINGS:
+            if (now := getattr(self._source, key)) is not getattr(self._loader, key):
+                setattr(self._loader, key, now)
+        self._turns, ahead = tee(self._turns)
+        turns = chain([self._turn] if self._turn else [], ahead)
+        self._feed.batches = islice(chain.from_iterable(map(self._filled, turns)), index, None)
+        self._loaded = iter(())  # Ends the loader's processes before it starts new ones.
+        self._loaded, self._next = iter(self._loader), index
 
 
-class Feed:
-    """The inner DataLoader's batch sampler."""
+class _Feed:
+    """The inner DataLoader's sampler."""
 
-    batches: Iterator[list[int]]
+    batches: Iterator[Any]
 
-    def __iter__(self) -> Iterator[list[int]]:
+    def __iter__(self) -> Iterator[Any]:
         return self.batches
-
-
-def follow_settings(inner: "data.DataLoader[Any]", loader: "data.DataLoader[Any]") -> bool:
-    """In place, so that persistent workers keep the old ones, as the script's own would."""
-    ours = loading_settings(inner)
-    changed = {key: now for key, now in loading_settings(loader).items() if now is not ours[key]}
-    for key, now in changed.items():
-        setattr(inner, key, now)
-    return bool(changed)
-
-
-def loading_settings(loader: "data.DataLoader[Any]") -> dict[str, Any]:
-    """Those that say how batches are loaded, and not which."""
-    return {key: getattr(loader, key) for key in _KEPT_SETTINGS}

@@ -15,7 +15,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
-from functools import cache, partial
+from functools import partial
 from types import FrameType
 from typing import Any, TypeGuard, cast
 from urllib.parse import parse_qsl, urlparse
@@ -27,8 +27,7 @@ from torch._C._distributed_c10d import PrefixStore, Store, _create_work_from_fut
 from torch.distributed import distributed_c10d
 from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
-from torch.utils._python_dispatch import _disable_current_modes
-from torch.utils._pytree import keystr, tree_flatten_with_path, tree_leaves, tree_map, tree_map_only
+from torch.utils._pytree import keystr, tree_flatten_with_path, tree_leaves, tree_map
 
 from ringsum.core.settings import SettingError, launcher_rank
 from ringsum.torch.support import Unsupported
@@ -42,11 +41,6 @@ _LEAST_PART_BYTES, _MOST_PART_BYTES = 1 << 20, 25 << 20
 
 def is_running() -> bool:
     return torch._C._current_graph_task_id() != -1
-
-
-def current_pass() -> int | None:
-    """A number that no other backward pass of this process has."""
-    return torch._C._current_graph_task_id() if is_running() else None
 
 
 class Pass:
@@ -83,145 +77,6 @@ def unnoticed(tensors: Iterable[torch.Tensor]) -> Iterator[None]:
         for tensor in tensors:
             stack.enter_context(torch.autograd.grad_mode._unsafe_preserve_version_counter(tensor))
         yield
-
-
-_LINEAR = {
-    f"{name}Backward0"
-    for name in ("Add", "Sub", "Neg", "Sum", "Mean", "ToCopy", "Clone", "View", "Squeeze", "Stack")
-}
-
-
-def is_divided_by(loss: Tensor, count: float, *, or_a_multiple: bool = False) -> bool:
-    """Whether its graph shows that each of its terms is. It changes nothing, and runs no hook."""
-    nodes: list[Any] = [loss.grad_fn]
-    seen = set(nodes)
-    while nodes:
-        if (node := nodes.pop()) is None:
-            return False
-        name, inputs = node.name(), [each for each, _ in node.next_functions]
-        if name in ("MulBackward0", "DivBackward0") and (None in inputs):
-            side = "self" if inputs[0] is None else "other"
-            is_hooked = getattr(getattr(node, f"_raw_saved_{side}"), "unpack_hook", None)
-            if is_hooked or (name, side) == ("DivBackward0", "self"):
-                return False
-            constant = torch.as_tensor(getattr(node, f"_saved_{side}"))
-            times = constant.item() / count if count and constant.numel() == 1 else 0.0
-            if name == "MulBackward0" and times == 1:
-                return False
-            if (
-                name == "DivBackward0"
-                and times
-                and (times % 1 == 0 if or_a_multiple else times == 1)
-            ):
-                continue
-        elif name not in _LINEAR:
-            return False
-        nodes += {*inputs} - seen - {None}
-        seen.update(inputs)
-    return True
-
-
-class GraphCutter:
-    """Saves a worker that is behind its backward pass, unless the script has other uses for it."""
-
-    def __init__(self) -> None:
-        self.is_graph_needed = False
-        self._leaves: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
-        """Until a backward pass, each holds the output that it stands for, as `uncut`."""
-
-    def watch(self, outputs: Any) -> Any:
-        """Notes whether `torch.autograd.grad` goes through them, as for an adaptive loss weight."""
-        for output in () if self.is_graph_needed else tree_leaves(outputs):
-            if isinstance(output, Tensor) and output.grad_fn is not None:
-                output.register_hook(self._note)
-        return outputs
-
-    def cut(self, outputs: Any, inputs: Any, reached: Callable[[Tensor], None]) -> Any:
-        """The same outputs, but a backward pass ends at them and calls `reached`."""
-        # The script may ask for the gradients of such inputs.
-        leaves = tree_leaves(inputs)
-        if self.is_graph_needed or any(isinstance(x, Tensor) and x.requires_grad for x in leaves):
-            return outputs
-
-        def cut(output: Tensor) -> Tensor:
-            if not output.requires_grad:
-                return output
-            leaf = output.detach().requires_grad_()
-            vars(leaf)["uncut"], self._leaves[id(leaf)] = output, leaf
-            leaf.register_post_accumulate_grad_hook(self._let_go)
-            leaf.register_post_accumulate_grad_hook(reached)
-            return leaf.clone()  # A leaf may not be changed in place, and an output may.
-
-        _cutters[id(self)] = self
-        _mend_cuts()
-        return tree_map_only(Tensor, cut, outputs)
-
-    def cuts(self) -> list[tuple[Any, Any]]:
-        leaves = (each() for each in self._leaves.valuerefs())
-        return [(x, uncut) for x in leaves if (uncut := getattr(x, "uncut", None)) is not None]
-
-    def _let_go(self, _: Tensor) -> None:
-        """Or the script's loss would keep the graph alive through the next forward pass."""
-        for leaf, _uncut in self.cuts():
-            del leaf.uncut
-        self._leaves.clear()
-
-    def _note(self, _: Tensor) -> None:
-        self.is_graph_needed |= not torch.autograd._is_checkpoint_valid()
-
-
-_cutters: "weakref.WeakValueDictionary[int, GraphCutter]" = weakref.WeakValueDictionary()
-
-
-@cache
-def _mend_cuts() -> None:
-    """From now on, a `torch.autograd.grad` that misses an input goes on beyond the cuts."""
-    usual = vars(torch.autograd)["_engine_run_backward"]
-
-    def run(*args: Any, **options: Any) -> Any:
-        cutters = (cutter for each in _cutters.valuerefs() if (cutter := each()))
-        cuts = [(cutter, *cut) for cutter in cutters for cut in cutter.cuts()]
-        if not cuts or options.get("accumulate_grad", True):
-            return usual(*args, **options)
-        outputs, given, keeps, creates, inputs, allows_unused = args
-        missing = {*map(_node_of, inputs)} - _nodes_behind(outputs)
-        cuts = [each for each in cuts if missing and missing & _nodes_behind([each[2]])]
-        if not cuts:
-            return usual(*args, **options)
-
-        def gradients(outputs: Any, given: Any, inputs: Any) -> list[Any]:
-            return [*usual((*outputs,), (*given,), keeps, creates, (*inputs,), True, **options)]
-
-        # Each side is passed once, so no graph is kept that the script has not asked for.
-        found = gradients(outputs, given, [*inputs, *(leaf for _, leaf, _ in cuts)])
-        found, at_cuts = found[: len(inputs)], found[len(inputs) :]
-        if met := [(*cut, x) for cut, x in zip(cuts, at_cuts, strict=True) if x is not None]:
-            owners, _, uncut, onward = zip(*met, strict=True)
-            for at, more in enumerate(gradients(uncut, onward, inputs)):
-                if more is not None:
-                    found[at] = more if found[at] is None else found[at] + more
-                    owners[0].is_graph_needed = True
-        if not allows_unused and any(each is None for each in found):
-            raise RuntimeError(
-                "One of the differentiated Tensors appears to not have been used in the graph. "
-                "Set allow_unused=True if this is the desired behavior."
-            )
-        return (*found,)
-
-    vars(torch.autograd)["_engine_run_backward"] = run
-
-
-def _node_of(end: Any) -> Any:
-    """In autograd's graph, of a tensor or a `GradientEdge`. A leaf's id stands for its node."""
-    return (end.grad_fn or id(end)) if isinstance(end, Tensor) else end.node
-
-
-def _nodes_behind(ends: Iterable[Any]) -> set[Any]:
-    seen, nodes = set[Any](), {*map(_node_of, ends)}
-    while nodes := nodes - seen - {None}:
-        seen |= nodes | {id(node.variable) for node in nodes if hasattr(node, "variable")}
-        nodes = {each for node in nodes for each, _ in getattr(node, "next_functions", ())}
-    return seen
 
 
 def set_gradients(
@@ -307,63 +162,22 @@ def user_counter(tensor: Tensor) -> Callable[[], int]:
     return lambda _=storage: count(address) - 1  # type: ignore[misc]
 
 
-def identity(storage: torch.UntypedStorage) -> int:
-    """It stays the same when the storage moves to other memory."""
-    return int(storage._cdata)
-
-
-def forbid_reading(tensor: Tensor, why: str | None) -> None:
-    """Whatever reads its memory raises, until it is given None. Older releases cannot do that."""
-    with torch._C.DisableTorchFunctionSubclass():
-        storage = tensor.untyped_storage()._cdata
-    if allow := getattr(torch._C, "_clear_storage_data_ptr_access_error_msg", None):
-        forbid = vars(torch._C)["_set_storage_data_ptr_access_error_msg"]
-        allow(storage) if why is None else forbid(storage, why)
-
-
-def co_owner(storage: torch.UntypedStorage) -> Tensor:
-    """Keeps the storage's present memory alive, even if the storage moves out of it."""
+def co_owner(tensor: Tensor) -> Tensor | None:
+    """Keeps the tensor's present memory alive, even if it moves out. None if nothing can."""
     try:
-        return torch._lazy_clone(torch.empty(0, dtype=torch.uint8, device="cpu").set_(storage))
-    except RuntimeError as error:
-        raise Unsupported(
-            "this tensor cannot be moved to shared memory while ringsum reads it; share "
-            "its .clone()"
-        ) from error
-
-
-def move_out(storage: torch.UntypedStorage) -> torch.UntypedStorage:
-    """Moves the storage to a copy of its memory. Returns the owner of the old."""
-    if not hasattr(storage, "_swap_data_ptr_"):
-        raise Unsupported(
-            "this tensor cannot be shared in another way while ringsum reads it; call "
-            "set_sharing_strategy() before any is shared"
-        )
-    storage._swap_data_ptr_(other := storage.clone())
-    return other  # type: ignore[no-any-return]
-
-
-def is_shared_by_descriptor(storage: torch.UntypedStorage) -> bool:
-    try:
-        storage._get_shared_fd()  # type: ignore[attr-defined]
+        return torch._lazy_clone(tensor.detach())
     except RuntimeError:
-        return False
-    return True
+        return None
 
 
-def around_sharing(block: Callable[[torch.UntypedStorage, bool], Any]) -> None:
-    """From now on, a storage is shared inside `with block(it, by_descriptor)`."""
+def compiles_autograd() -> bool:
+    compiled = torch._dynamo.compiled_autograd
+    return bool(compiled.compiled_autograd_enabled or compiled.in_compiled_autograd_region)
 
-    def wrap(usual: Callable[..., Any], by_descriptor: bool) -> Callable[..., Any]:
-        def share(storage: torch.UntypedStorage, *args: Any, **kwargs: Any) -> Any:
-            with block(storage, by_descriptor):
-                return usual(storage, *args, **kwargs)
 
-        return share
-
-    for name, by_descriptor in {"_share_fd_cpu_": True, "_share_filename_cpu_": False}.items():
-        usual = getattr(torch.UntypedStorage, name)
-        setattr(torch.UntypedStorage, name, wrap(usual, by_descriptor))
+def has_python_reducer(model: DistributedDataParallel) -> bool:
+    """As for compiled autograd. It gives a communication hook no buckets."""
+    return getattr(model, "_use_python_reducer", False)
 
 
 def persistent_buffers(layer: torch.nn.Module) -> dict[str, Tensor]:
@@ -458,36 +272,6 @@ def version(tensor: Tensor) -> int:
     return 0 if tensor.is_inference() else tensor._version
 
 
-def is_traced() -> bool:
-    """Whether a compiler or `torch.func` is making the call, with tensors of its own."""
-    if torch.compiler.is_compiling() or torch._C._is_tracing():
-        return True
-    return torch._C._are_functorch_transforms_active()
-
-
-@contextmanager
-def unobserved() -> Iterator[None]:
-    """Selective checkpointing refuses an operation that only one of its two passes makes."""
-    with _disable_current_modes():
-        yield
-
-
-def set_call_hooks(layer: torch.nn.Module, hooks: Sequence[Callable[..., None]] | None) -> None:
-    """One before its call and one after, even if it raises.
-
-    A handle would give them a new key each time, and a compiler would begin again for each key.
-    """
-    tables: list[Any] = [layer._forward_pre_hooks, layer._forward_hooks]
-    tables.append(layer._forward_hooks_always_called)
-    for at, table in enumerate(tables):
-        if hooks is None:
-            table.pop(-1, None)
-        else:
-            table[-1] = (*hooks, True)[at]
-    if hooks is not None:
-        tables[0].move_to_end(-1, last=False)  # Another may write to a buffer, as a norm's does.
-
-
 def rows_of(sparse: Tensor) -> Tensor:
     """Without coalescing it, so some may repeat."""
     return sparse._indices()[0]
@@ -508,16 +292,6 @@ def leaves_by_name(state: Any) -> list[Any]:
     except ValueError:  # A library has registered a container whose parts have no names.
         return tree_leaves(state)
     return [leaf for _, leaf in sorted(named, key=lambda each: keystr(each[0]))]
-
-
-def parts_of(scheduler: object) -> Sequence[object]:
-    """The schedulers inside a SequentialLR or a ChainedScheduler."""
-    return getattr(scheduler, "_schedulers", ())
-
-
-def after_reading(module: torch.nn.Module, hook: Callable[..., None]) -> Any:
-    """The public form of this needs PyTorch 2.5."""
-    return module._register_state_dict_hook(hook)
 
 
 def before_loading(module: torch.nn.Module, hook: Callable[..., None]) -> Any:
@@ -719,16 +493,6 @@ def around_torch_save(open_archive: Callable[[Any, Any], Any]) -> None:
     """It is given what usually opens the archive, and the path or buffer."""
     usual = torch.serialization._open_zipfile_writer
     torch.serialization._open_zipfile_writer = partial(open_archive, usual)
-
-
-def around_torchs_pickling(around: Callable[[Callable[[Any], None], Any], None]) -> None:
-    """It is given a function that fills an archive by a pickle module, and the caller's module."""
-    usual: Any = torch.serialization._save
-
-    def save(obj: Any, zip_file: Any, pickle_module: Any, *args: Any, **kwargs: Any) -> None:
-        around(lambda module: usual(obj, zip_file, module, *args, **kwargs), pickle_module)
-
-    torch.serialization._save = save
 
 
 def file_being_saved() -> str | None:

@@ -1,16 +1,19 @@
 """What cannot be trained correctly, and so is refused."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping
 
 import torch
 from torch import nn
 from torch.nn.parallel import DistributedDataParallel
-from torch.optim import LBFGS, Optimizer
+from torch.optim import Optimizer
 
-from ringsum.core import ending
 from ringsum.core.errors import Error
 
 _DTYPES = (torch.float32, torch.bfloat16, torch.float16)
+NO_COMPILED_AUTOGRAD = (
+    "ringsum cannot sum under compiled autograd. Leave torch._dynamo.config.compiled_autograd off "
+    "and optimize_ddp at its default; torch.compile(model) works"
+)
 
 
 class Unsupported(Error):
@@ -45,43 +48,25 @@ def check_parameters(parameters: Mapping[str, nn.Parameter]) -> torch.device:
     return device
 
 
-def check_only_model() -> None:
-    if ending.has_a_worker():
-        raise Unsupported(
-            "this process has wrapped another model already, and a restart would join the two at "
-            "different steps; put them in one nn.ModuleDict, or close() the first"
-        )
-
-
 def check_layers(module: nn.Module) -> None:
     if getattr(module, "_ddp_params_and_buffers_to_ignore", None):
         raise Unsupported(
-            "all of a model is the same on every worker, since a restarted one copies another's; "
-            "to keep parts of it local, use ringsum.torch.ddp_hook"
+            "DataParallel keeps all of a model the same on every worker; to keep parts of it "
+            "local, use ringsum.torch.ddp_hook"
         )
-    for name, layer in module.named_modules():
+    for layer in module.modules():
         if isinstance(layer, DistributedDataParallel | nn.DataParallel):
             raise Unsupported(
                 f"the model is already in a {type(layer).__name__}; wrap the bare model, or use "
                 "ringsum.torch.ddp_hook"
             )
-        if isinstance(layer, nn.SyncBatchNorm):
+
+
+def check_optimizer(optimizer: Optimizer, summed: Container[torch.Tensor]) -> None:
+    for group in optimizer.param_groups:
+        if strays := [p for p in group["params"] if p.requires_grad and p not in summed]:
             raise Unsupported(
-                f"layer {name} is a SyncBatchNorm, which needs a process group that outlives no "
-                "failure; use BatchNorm, or ringsum.torch.ddp_hook"
+                f"the optimizer holds a parameter of shape {tuple(strays[0].shape)} whose "
+                "gradient is not summed, since it was frozen or outside the model when that "
+                "was wrapped; wrap first, and freeze afterwards"
             )
-
-
-def check_optimizers(optimizers: Sequence[Optimizer], summed: set[nn.Parameter]) -> None:
-    for optimizer in optimizers:
-        if isinstance(optimizer, LBFGS):
-            raise Unsupported("LBFGS steers by each worker's own loss, so replicas would diverge")
-        if hasattr(optimizer, "consolidate_state_dict"):
-            raise Unsupported("a sharded optimizer needs every rank alive; use a plain one")
-        for group in optimizer.param_groups:
-            if strays := [p for p in group["params"] if p.requires_grad and p not in summed]:
-                raise Unsupported(
-                    f"the optimizer holds a parameter of shape {tuple(strays[0].shape)} whose "
-                    "gradient is not summed, since it was frozen or outside the model when that "
-                    "was wrapped; wrap first, and freeze afterwards"
-                )

@@ -8,11 +8,9 @@ from typing import Any
 
 from torch import Tensor
 from torch.optim import Optimizer
-from torch.utils.hooks import RemovableHandle
 
 from ringsum.core.settings import resolve_width
 from ringsum.core.widths import LION_TUNING, MUON_BITS, RELATIVE_STEP_BITS, is_compression_off
-from ringsum.torch.updates import before_any_update
 
 logger = logging.getLogger("ringsum")
 
@@ -64,7 +62,7 @@ def choose_bits(
         given = bits = max(needs)[0]
     widths = widths_of(parameters, settings, bits)
     for optimizer in optimizers:
-        _warn_of_harm(optimizer, widths)
+        warn_of_harm(optimizer, widths)
     return given
 
 
@@ -97,21 +95,7 @@ def widths_of(
     return {parameter: own.get(name, bits) for name, parameter in parameters.items()}
 
 
-def watch_optimizers(widths: Mapping[Tensor, int]) -> RemovableHandle:
-    """For a ring that was not told its optimizers: judges each when it first updates `widths`."""
-    seen: set[type] = set()
-
-    def before_step(optimizer: Optimizer) -> None:
-        if type(optimizer) in seen:
-            return
-        if any(p in widths for group in optimizer.param_groups for p in group["params"]):
-            seen.add(type(optimizer))
-            _warn_of_harm(optimizer, widths)
-
-    return before_any_update.add(before_step)
-
-
-def _warn_of_harm(optimizer: Optimizer, widths: Mapping[Tensor, int]) -> None:
+def warn_of_harm(optimizer: Optimizer, widths: Mapping[Tensor, int]) -> None:
     title = type(optimizer).__name__
     is_unchecked = _kind(optimizer) in (_Kind.LIKE_MUON, _Kind.UNCHECKED)
     least = min((widths.get(matrix, 32) for matrix in _matrices(optimizer)), default=32)

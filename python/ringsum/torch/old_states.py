@@ -1,0 +1,121 @@
+"""Reads the state of a `Loader` from before lockstep, in which absent workers may owe batches."""
+
+import logging
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+
+from ringsum.torch import cutting
+from ringsum.torch.cutting import Deal, Indices, Lengths
+from ringsum.torch.dealing import Dealer, deal_anew
+from ringsum.torch.support import Unsupported
+
+logger = logging.getLogger("ringsum")
+
+
+def upgraded(state: Mapping[str, Any], dealer: Dealer | None) -> dict[str, Any]:
+    """Such a state is in the next epoch as soon as one has had its last step."""
+    is_between = not state["position"] and state["epoch"] > 0
+    if is_between and state.keys().isdisjoint(("is_ending", "ended_order")):
+        raise Unsupported(
+            f"an older ringsum saved this loader's state at the end of epoch {state['epoch'] - 1}, "
+            "and did not record whether the lines after the loop over batches had run. If it was "
+            "saved inside that loop, load `{'is_ending': True} | state`, and otherwise the same "
+            "with False"
+        )
+    is_ending = is_between and state.get("is_ending", False)
+    if dealer is None:
+        source, order = _own_batches(state, is_ending), state.get("ending_order")
+    else:
+        source, order = _dealt(state, is_ending, dealer), state["epoch"] - 1 + state["shift"]
+    ended = None if is_ending else state.get("ended_order")
+    return {"source": source, "steps": state["steps"], "order": order, "ended_order": ended}
+
+
+def _dealt(state: Mapping[str, Any], is_ending: bool, dealer: Dealer) -> dict[str, Any]:
+    rules, old, position = state["rules"], state["deal"], state["position"]
+    if rules["sharding"]:
+        raise ValueError("the state is that of a framework's loader; call resume_at() instead")
+    kept = "samples", "batch_size", "accumulation", "drop_last", "lengths", "shuffle", "seed"
+    deal = Deal(
+        **{key: rules[key] for key in kept},
+        **{key: old[key] for key in ("number", "left", "extra")},
+        workers=len(old["workers"]),
+        epoch=state["epoch"] - is_ending,
+        shift=state["shift"],
+    )
+    dealer.check(deal)
+    if dropped := [sample for sample, tries in state["tries"] if tries >= 4]:
+        logger.warning(
+            "the checkpoint had dropped samples %s as unreadable. They come again from the next "
+            "epoch on, so mend them, or have the dataset give others in their place",
+            dropped,
+        )
+    if is_ending:
+        owed = [np.array(old["extra"], np.int64)]
+    elif state["lost"] or old["dropped"] or old["suspects"] or old["founders"] > deal.workers:
+        lengths = None if deal.lengths is None else dealer.lengths
+        owed = [part[~np.isin(part, dropped)] for part in _owed(deal, state, lengths)]
+    else:
+        return {"deal": vars(deal), "position": position}
+    return {"deal": vars(deal_anew(deal, owed)), "position": 0}
+
+
+def _owed(deal: Deal, state: Mapping[str, Any], lengths: Lengths | None) -> list[Indices]:
+    """The steps that had yet to come, and the shares of earlier ones that had not counted."""
+    old, order = state["deal"], cutting.order_of(deal)
+    order = order[~np.isin(order, old["dropped"])]
+    if old["suspects"]:
+        is_suspect = np.isin(order, old["suspects"])
+        suspects, counts = np.unique(order[is_suspect], return_counts=True)
+        order = np.concatenate([old["suspects"], order[~is_suspect], suspects.repeat(counts - 1)])
+    steps = cutting.into_steps(deal, order, lengths, old["founders"])
+    is_whole = cutting.keeps_batches_whole(deal, sum(map(len, steps)))
+
+    def share(at: int, place: int) -> Indices:
+        step, suspects = steps[at], len(old["suspects"]) * (at == 0)
+        on_trial = old["on_trial"] * bool(suspects)
+        if lengths is not None:
+            return cutting.balance(step, lengths, deal.workers)[place]
+        if is_whole and not on_trial:
+            full = len(step) // deal.share
+            end = full * deal.share
+            return step[place:end:full] if place < full else step[end:]
+        on_trial = on_trial if old["may_be_alone"] else min(on_trial, len(step) // 2)
+        apart = max(min(suspects, len(step) // (2 * deal.accumulation)), on_trial)
+        return step[place :: min(deal.workers, max(apart, -(-len(step) // deal.share)))]
+
+    lost = [share(at, place) for at, places in state["lost"] for place in places]
+    return [*steps[state["position"] :], *lost]
+
+
+def _own_batches(state: Mapping[str, Any], is_ending: bool) -> dict[str, Any]:
+    """It goes on from the first batch that had not counted."""
+    layout, done = state["layout"], 0
+    ranks, is_whole = layout["ranks"], layout["kind"] == "whole"
+    if state["position"]:
+        nexts = [
+            number if is_whole else number * len(ranks) + ranks.get(lane, 0)
+            for _, lane, number, *_ in state["plan"]
+        ]
+        done = min(nexts)
+        if max(nexts) - done >= len(ranks):
+            logger.warning(
+                "some workers lagged when the checkpoint was saved. All go on from where the last "
+                "of them was, so up to %d batches come again",
+                max(nexts) - done,
+            )
+    return {
+        "is_whole": is_whole,
+        "workers": len(ranks),
+        "batch_size": layout["batch_size"],
+        "epoch": state["epoch"] - is_ending,
+        "done": done,
+        "is_over": is_ending,
+        "first_busy": 0 if is_whole else done % len(ranks),
+        "order": state["order"],
+        "counted_to": None,
+        "marks": [],
+        "lost": state["_lost"],
+    }

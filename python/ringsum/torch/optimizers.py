@@ -1,0 +1,55 @@
+"""What ringsum asks of a script's optimizers."""
+
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import cache
+from typing import Any
+
+from torch import Tensor
+from torch.optim import Optimizer
+from torch.optim.optimizer import register_optimizer_step_pre_hook
+
+from ringsum.torch import private
+
+_listeners: list["weakref.WeakMethod[Callable[[Optimizer], None]]"] = []
+
+
+def as_list(optimizer: Optimizer | Sequence[Optimizer]) -> list[Optimizer]:
+    return [*map(_unwrap, optimizer if isinstance(optimizer, Sequence) else [optimizer])]
+
+
+def parameters_of(*optimizers: Optimizer) -> Iterator[Tensor]:
+    return (p for each in optimizers for group in each.param_groups for p in group["params"])
+
+
+def has_gradient(parameters: Iterable[Tensor]) -> bool:
+    """Whether some `.grad` is not zero. The smallest come first, since one is usually enough."""
+    present = (private.local(p.grad) for p in parameters if p.grad is not None)
+    return any(bool(each.to_dense().any()) for each in sorted(present, key=Tensor.numel))
+
+
+def before_any_update(method: Callable[[Optimizer], None]) -> None:
+    """For a hook that was given no optimizer. It lasts for as long as the method's object."""
+    _listeners[:] = [*(each for each in _listeners if each()), weakref.WeakMethod(method)]
+    _listen()
+
+
+@cache
+def _listen() -> None:
+    """The hook stays, since PyTorch raises if a collection removes one during an update."""
+
+    def tell(optimizer: Optimizer, *_: object) -> None:
+        for listener in [*_listeners]:
+            if method := listener():
+                method(optimizer)
+
+    register_optimizer_step_pre_hook(tell)
+
+
+def _unwrap(optimizer: Any) -> Any:
+    """The optimizer inside wrappers such as Accelerate's and Lightning's, which does the work."""
+    for attribute in ("optimizer", "_optimizer"):
+        inner = getattr(optimizer, "__dict__", {}).get(attribute)
+        if isinstance(inner, Optimizer):
+            return _unwrap(inner)
+    return optimizer

@@ -1,0 +1,258 @@
+"""Follows a sampler or stream of the script's own, whose batches ringsum does not choose.
+
+The place in an epoch is a count of batches, as if they were handed round by rank. Nobody need know
+how many a worker has: it reads one ahead, and says in its note when it has come to the end.
+"""
+
+import copy
+import logging
+import zlib
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import chain, islice
+from typing import Any
+
+import torch
+from torch.utils import data
+
+from ringsum.core.collectives import Collectives
+from ringsum.torch import fingerprint
+from ringsum.torch.support import Unsupported
+from ringsum.torch.turns import Turn
+
+logger = logging.getLogger("ringsum")
+
+_HAS_MORE, _IS_REORDERED = 1, 2
+"""A note's first byte. The rest is a checksum of the last batch that its worker has had."""
+
+
+class OwnBatches:
+    """A `Source`. If `is_whole`, every worker lists the same batches, and keeps its rank's."""
+
+    def __init__(
+        self, collectives: Collectives, loader: Any, accumulation: int, is_whole: bool
+    ) -> None:
+        self._loader, self._accumulation, self._is_whole = loader, accumulation, is_whole
+        self._rank, self._workers = collectives.rank, collectives.size
+        self.sampler: Any = None
+        """What lists the batches. A stream has none."""
+        if not is_stream(loader):
+            self.sampler = loader.sampler if loader.batch_sampler is None else loader.batch_sampler
+        elif is_whole:
+            raise Unsupported(
+                "every worker would have to read all of a stream that is_whole. Split it by rank, "
+                "as under DDP, and give is_whole=False"
+            )
+        self.seeded = seeded_part(loader)
+        ours = [accumulation, is_whole, _length(loader), _batch_size(loader)]
+        *settings, lengths, sizes = zip(*collectives.gather_objects(ours).values(), strict=True)
+        if any(len(set(each)) > 1 for each in settings):
+            raise Unsupported("the workers' loaders differ in accumulation or is_whole")
+        self._total: int | None = None
+        """All workers' batches in an epoch, if each had as many as the one with most."""
+        if None not in lengths:
+            self._total = max(lengths) * (1 if is_whole else self._workers)
+        if self._total == 0:
+            raise ValueError("the loader has too few batches for a step")
+        self._batch_size: int = max(sizes)
+        self._stride = accumulation * self._workers
+        self.steps_per_epoch = self._total and -(-self._total // self._stride)
+        self.epoch = self.lost = 0
+        self._start(0)
+        self._counted_to: int | None = None
+        """The epoch of a sampler that counts its own passes, after the last one."""
+
+    @property
+    def is_at_top(self) -> bool:
+        return not (self._done or self.is_over)
+
+    @property
+    def steps_left(self) -> int | None:
+        return self._total and -(-(self._total - self._done) // self._stride)
+
+    @property
+    def fraction(self) -> float:
+        if self._total is None:
+            raise Unsupported("progress needs a sampler or stream with a len(); use model.step")
+        return 1.0 if self.is_over else min(1.0, self._done / self._total)
+
+    def turns(self) -> Iterator[Turn]:
+        if self.is_at_top or self._order is None:
+            self._order = order_of(self.seeded)
+        elif order_of(self.seeded) != self._order:
+            set_order(self.seeded, self._order)
+        if self._is_whole:
+            return self._listed_turns(
+                self._done, self._stride, slice(self._rank, None, self._workers)
+            )
+        start = -((self._rank - self._done) // self._workers)
+        if self.sampler is None:
+            return self._streamed_turns(start)
+        return self._listed_turns(start, self._accumulation, slice(None))
+
+    def advance(self, notes: Sequence[bytes]) -> None:
+        if self._is_whole and len({note[1:] for note in notes}) > 1:
+            raise Unsupported(
+                "the workers' samplers give other batches, so most would never be read. If each "
+                "gives its own rank's, as under DDP, give is_whole=False. Otherwise seed them alike"
+            )
+        going = [rank for rank, note in enumerate(notes) if note[0] & _HAS_MORE]
+        self.position, self._done = self.position + 1, self._done + self._stride
+        self.is_over, self.first_busy = not going, min(going, default=0)
+        self.lost += self._accumulation * sum(bool(note[0] & _IS_REORDERED) for note in notes)
+        self._marks = [note[1:].hex() for note in notes]
+
+    def next_epoch(self) -> None:
+        self._counted_to = self._own_count()
+        self.epoch += 1
+        self._start(0)
+
+    def skip(self, steps: int) -> None:
+        if steps and self.sampler is not None and self.steps_per_epoch is None:
+            raise Unsupported(
+                f"the sampler has no len(), so where step {steps} falls is unknown. Load the "
+                "loader's state_dict(), or call resume_at(0) to begin the data afresh"
+            )
+        self.epoch, position = divmod(steps, self.steps_per_epoch or steps + 1)
+        self._start(position * self._stride)
+
+    def place(self) -> object:
+        return self.epoch, self._done
+
+    def state_dict(self) -> dict[str, Any]:
+        return {
+            "is_whole": self._is_whole,
+            "workers": self._workers,
+            "batch_size": self._batch_size,
+            "epoch": self.epoch,
+            "done": self._done,
+            "is_over": self.is_over,
+            "first_busy": self.first_busy,
+            "order": self._order,
+            "counted_to": self._own_count(),
+            "marks": [*self._marks],
+            "lost": self.lost,
+        }
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        done, theirs, ours = state["done"], state["batch_size"], self._batch_size
+        is_resized = bool(theirs and ours and theirs != ours)
+        is_alike = (state["workers"], state["is_whole"]) == (self._workers, self._is_whole)
+        self._start(done * theirs // ours if is_resized else done)
+        self.epoch, self.lost, self._order = state["epoch"], state["lost"], state["order"]
+        self.is_over = state["is_over"]
+        if not is_resized and (is_alike or (state["is_whole"] and self._is_whole)):
+            self._marks, self.first_busy = [*state["marks"]], state["first_busy"]
+        elif done:
+            self._marks = ["other batches"] * self._workers
+            self.is_over |= self._total is not None and self._done >= self._total
+        self._counted_to = state["counted_to"]
+        if self._counted_to is not None:
+            set_order(self.seeded, self._counted_to)
+
+    def _start(self, done: int) -> None:
+        self._done, self.position, self.is_over = done, -(-done // self._stride), False
+        self.first_busy = 0
+        """The first rank that has a batch for the next step."""
+        self._order: int | None = None
+        """What the sampler's `set_epoch` was given for this epoch."""
+        self._marks: list[str] = []
+
+    def _own_count(self) -> int | None:
+        if self.is_at_top:
+            return self._counted_to
+        return None if (now := order_of(self.seeded)) == self._order else now
+
+    def _listed_turns(self, start: int, count: int, ours: slice) -> Iterator[Turn]:
+        for batches, first, note in self._rounds(iter(self.sampler), start, count):
+            yield Turn(batches[ours], [*map(_samples_in, batches[ours])], first, note=note)
+
+    def _streamed_turns(self, start: int) -> Iterator[Turn]:
+        passed, stream = start, getattr(self._loader, "dataset", self._loader)
+        if start and getattr(stream, "may_begin_again", False):
+            set_order(self.seeded, zlib.crc32(repr(self.place()).encode()) >> 1)
+            passed, self._marks = 0, ["another seed"] * self._workers
+        batches: Iterator[Any] = iter(self._loader)
+        if passed != start and self._total:
+            batches = islice(batches, max(1, self._total // self._workers - start))
+        if not getattr(self._loader, "num_workers", 0):
+            batches = map(copy.deepcopy, batches)  # It may refill one tensor, and we read ahead.
+        for own, first, note in self._rounds(batches, passed, self._accumulation):
+            yield Turn(own, [[start + at] for at in range(len(own))], first, note=note)
+            start += self._accumulation
+
+    def _rounds(
+        self, batches: Iterator[Any], start: int, count: int
+    ) -> Iterator[tuple[list[Any], Any, bytes]]:
+        """For ever: the next `count` batches or fewer, the very first one, and a note."""
+        if not (ahead := [*islice(batches, 1)]):
+            raise Unsupported(f"rank {self._rank} has no batch in epoch {self.epoch}")
+        first = copy.deepcopy(ahead[0])
+        batches, last = chain(ahead, batches), []
+        for batch in islice(batches, start):
+            last = [batch]
+        mark = self._mark(last[0]) if last else b""
+        saved = self._marks[0 if self._is_whole else self._rank] if self._marks else mark.hex()
+        if is_reordered := saved != mark.hex():
+            logger.warning(
+                "rank %d resumes epoch %d with other batches than it had, so it may repeat some "
+                "samples and miss others. loader.lost counts the rest of that epoch",
+                *(self._rank, self.epoch),
+            )
+        ahead = [*islice(batches, 1)]
+        while True:
+            ahead += islice(batches, count)
+            taken, ahead = ahead[:count], ahead[count:]
+            mark = self._mark(taken[-1]) if taken else mark
+            flags = _HAS_MORE * bool(ahead) + _IS_REORDERED * (is_reordered and bool(taken))
+            yield taken, first, bytes([flags]) + mark
+
+    def _mark(self, batch: Any) -> bytes:
+        if self.sampler is not None:
+            batch = [getattr(sample, "id", sample) for sample in _samples_in(batch)]
+        return fingerprint.digest(batch).to_bytes(4, "little")
+
+
+def is_stream(loader: Any) -> bool:
+    is_loader = isinstance(loader, data.DataLoader)
+    return not is_loader or isinstance(loader.dataset, data.IterableDataset)
+
+
+def seeded_part(loader: Any) -> Any:
+    """The sampler or stream whose `set_epoch` the script may call, or None."""
+    batches = getattr(loader, "batch_sampler", None)
+    parts = [batches, getattr(batches, "sampler", None), getattr(loader, "sampler", None)]
+    parts += [getattr(loader, "dataset", None), loader] if is_stream(loader) else []
+    return next((x for x in parts if hasattr(x, "set_epoch") or order_of(x) is not None), None)
+
+
+def order_of(seeded: Any) -> int | None:
+    """What its `set_epoch` was last given, if it shows that."""
+    values = (getattr(seeded, name, None) for name in ("epoch", "_epoch"))
+    return next((value for value in values if isinstance(value, int)), None)
+
+
+def set_order(seeded: Any, order: int) -> None:
+    if hasattr(seeded, "set_epoch"):
+        seeded.set_epoch(order)
+    elif hasattr(seeded, "epoch"):
+        seeded.epoch = order
+
+
+def _samples_in(batch: Any) -> list[Any]:
+    if torch.is_tensor(batch):
+        batch = batch.tolist()
+    return [*batch] if isinstance(batch, Iterable) and not isinstance(batch, str) else [batch]
+
+
+def _length(loader: Any) -> int | None:
+    try:
+        return len(loader)
+    except (TypeError, NotImplementedError):
+        return None
+
+
+def _batch_size(loader: Any) -> int:
+    """In samples, or for lhotse in seconds. Only its ratio to a checkpoint's is used."""
+    parts = loader, getattr(loader, "batch_sampler", None), getattr(loader, "sampler", None)
+    sizes = (getattr(x, name, None) for name in ("batch_size", "max_duration") for x in parts)
+    return next((int(x) for x in sizes if isinstance(x, int | float) and 1 <= x < 1e9), 0)

@@ -1,0 +1,89 @@
+"""Loss scaling: the GradScaler that ringsum is told of, and the steps that overflow.
+
+Residuals are kept unscaled, so that they outlive a change of scale. A scaler that ringsum was not
+told of would spoil them in silence, so it is stopped when it first comes to an optimizer.
+"""
+
+import enum
+from collections.abc import Iterable
+from typing import NoReturn
+
+from torch import Tensor
+from torch.amp.grad_scaler import GradScaler
+from torch.optim import Optimizer
+from torch.utils.hooks import RemovableHandle
+
+from ringsum.torch.support import Unsupported
+
+_ASKED_BY_SCALERS = "_step_supports_amp_scaling"
+"""`GradScaler.step` asks an optimizer for this attribute before anything else."""
+
+
+class Untold(enum.Enum):
+    """The default of `scaler=`. None says that there is no scaler."""
+
+    UNTOLD = enum.auto()
+
+
+class Scaling:
+    def __init__(self, scaler: GradScaler | Untold | None, advice: str) -> None:
+        self._told, self._refusal = scaler, _Refusal(advice)
+        self._guarded: dict[Optimizer, object] = {}
+
+    @property
+    def scaler(self) -> GradScaler | None:
+        """None unless it is enabled."""
+        told = self._told
+        return None if told is None or isinstance(told, Untold) or not told.is_enabled() else told
+
+    @property
+    def is_untold(self) -> bool:
+        return isinstance(self._told, Untold)
+
+    def loss_scale(self) -> float:
+        return 1.0 if (scaler := self.scaler) is None else scaler.get_scale()
+
+    def tell(self, scaler: GradScaler | None) -> None:
+        self._told = scaler
+        self.remove()
+
+    def guard(self, optimizer: Optimizer) -> None:
+        """Until `tell`, a GradScaler that steps this optimizer raises."""
+        if self.is_untold and optimizer not in self._guarded:
+            self._guarded[optimizer] = getattr(optimizer, _ASKED_BY_SCALERS, False)
+            setattr(optimizer, _ASKED_BY_SCALERS, self._refusal)
+
+    def remove(self) -> None:
+        while self._guarded:
+            optimizer, answer = self._guarded.popitem()
+            setattr(optimizer, _ASKED_BY_SCALERS, answer)
+
+
+class _Refusal:
+    def __init__(self, advice: str) -> None:
+        self._advice = advice
+
+    def __bool__(self) -> NoReturn:
+        raise Unsupported(f"ringsum must be told of the script's GradScaler: {self._advice}")
+
+
+class Bystanders:
+    """Parameters that are given an infinite gradient only so that their optimizer skips a step.
+
+    If optimizers take turns, the script may never clear those. So they last until the next pass.
+    The one that did overflow keeps its own, as under DDP.
+    """
+
+    def __init__(self) -> None:
+        self._hooks: dict[Tensor, RemovableHandle] = {}
+
+    def watch(self, parameters: Iterable[Tensor]) -> None:
+        self._hooks = {parameter: parameter.register_hook(self.clear) for parameter in parameters}
+
+    def clear(self, *_: object) -> None:
+        """Before autograd adds to any of them."""
+        while self._hooks:
+            parameter, hook = self._hooks.popitem()
+            hook.remove()
+            if parameter.grad is not None and not parameter.grad.to_dense().isfinite().all():
+                parameter.grad = None

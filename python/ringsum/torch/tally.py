@@ -1,0 +1,128 @@
+"""Matches the batches that a `Loader` has given with the steps that the script makes of them."""
+
+import logging
+from collections.abc import Sequence
+from typing import Any
+
+import torch
+from torch import Tensor
+from torch.utils.hooks import RemovableHandle
+
+from ringsum.core.step import Step
+from ringsum.torch.follower import Follower
+from ringsum.torch.own_batches import OwnBatches
+from ringsum.torch.parallel import DataParallel
+from ringsum.torch.prefetch import Prefetcher
+from ringsum.torch.support import Unsupported
+from ringsum.torch.turns import Source, Turn
+
+logger = logging.getLogger("ringsum")
+
+
+class Tally(Follower):
+    def __init__(
+        self, model: DataParallel, source: Source, prefetcher: Prefetcher, accumulation: int
+    ) -> None:
+        self.steps = 0
+        """Since training began."""
+        self.counted: list[Any] = []
+        self.refusal: str | None = None
+        """Why the script must make no step now."""
+        self._model, self._source, self._prefetcher = model, source, prefetcher
+        self._count, self._names = accumulation, model.collectives.members
+        self.has_begun = self._has_strayed = self._has_warned = False
+        self._has_a_pass_each = False
+        """The script made a backward pass for each batch of the last step."""
+        self._hooks: list[RemovableHandle] = []
+        self.forget_turn()
+
+    @property
+    def buffer_sender(self) -> int:
+        return self._source.first_busy if isinstance(self._source, OwnBatches) else 0
+
+    def forget_turn(self) -> None:
+        self._turn: Turn | None = None
+        self._given = self._passes = self._repeats = self._muted = 0
+        while self._hooks:
+            self._hooks.pop().remove()
+
+    def give(self, turn: Turn, index: int) -> Sequence[Any]:
+        """Notes that the script has a batch, and returns its samples. A repeat has none."""
+        if self._has_strayed:
+            raise self.out_of_step("made a step on none")
+        if turn is not self._turn:
+            self.forget_turn()
+            self._turn, self._repeats = turn, -len(turn.own) % self._count
+            filled = (p for p in self._model.parameters() if p.requires_grad)
+            self._hooks = [p.register_hook(self._mute) for p in filled] if self._repeats else []
+        self._given = max(self._given, index + 1)
+        index -= self._count - len(turn.own)
+        return turn.samples[index] if index >= 0 else []
+
+    def after_accumulating(self) -> None:
+        self._passes += 1
+
+    def before_step(self) -> float:
+        if self.refusal is not None:
+            raise Unsupported(self.refusal)
+        if (turn := self._turn) is None:
+            return 1.0
+        if self._given < self._count:
+            raise self.out_of_step(f"made a step after {self._given}")
+        if self._muted >= self._repeats:
+            return turn.fullness if turn.own else 0.0
+        if self._count % len(turn.own) and not self._has_warned:
+            self._has_warned = True
+            logger.warning(
+                "an epoch's last step is short of batches, and the script makes no backward pass "
+                "for each, so some weigh more than others. Have an epoch fill whole steps"
+            )
+        return turn.fullness * len(turn.own) / self._count
+
+    def place(self) -> object:
+        return self._turn and self._source.place()
+
+    def note(self) -> bytes:
+        return self._turn.note if self._turn else b""
+
+    def after_step(self, step: Step | None) -> None:
+        """Steps before the first batch, such as a warm-up's, are none of the loader's."""
+        if (turn := self._turn) is None:
+            self._has_strayed, self.counted = self.has_begun, []
+            return
+        self._source.advance(self._notes(turn, step))
+        self._prefetcher.end_turn()
+        samples = [sample for batch in turn.samples for sample in batch] if step else []
+        # Only a dealt share can be filled with copies of its own samples.
+        self.counted = samples if turn.note else [*dict.fromkeys(samples)]
+        self.steps, self.has_begun = self.steps + 1, True
+        self._has_a_pass_each = self._passes + 1 == self._count
+        self._model.progress.in_loop = True
+        self.forget_turn()
+
+    def out_of_step(self, what: str) -> Unsupported:
+        return Unsupported(
+            f"the script {what} of this loader's batches, and accumulation is {self._count}. Give "
+            "accumulation= the number of batches in a step, take them from one iterator, sum their "
+            "losses in one backward pass or inside no_sync(), and evaluate with another DataLoader"
+        )
+
+    def _notes(self, turn: Turn, step: Step | None) -> list[bytes]:
+        """By rank. A step that was refused has carried none."""
+        collectives = self._model.collectives
+        if not turn.note:
+            return []
+        if step is None:
+            return [*map(bytes.fromhex, collectives.gather_objects(turn.note.hex()).values())]
+        return [step.notes[name] for name in self._names]
+
+    def _mute(self, gradient: Tensor) -> Tensor | None:
+        """Leaves only the real batches' gradients, so that the step is the short one of DDP.
+
+        A script that takes its batches ahead has been given real ones before its first pass.
+        """
+        is_early = self._has_a_pass_each and self._passes < self._repeats
+        if self._given <= self._repeats or is_early:
+            self._muted = self._passes + 1
+            return torch.zeros_like(gradient)
+        return None

@@ -1,0 +1,140 @@
+"""`Batches`: a dataset that is read by index."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import ArrayLike
+from torch.utils.data import IterableDataset, Subset, TensorDataset, default_collate
+
+from ringsum.job.data import Computed, Data, Source, digest_of, spread
+from ringsum.job.errors import JobError, exiting_if_broken, whole
+from ringsum.job.seeds import Permutation
+from ringsum.torch import private
+
+Order = Callable[[int, int], Iterable[Any]]
+
+
+class Batches(Data):
+    """A map-style dataset, in batches.
+
+    Args:
+        size: How many items a batch has; an epoch's last may have fewer. Or a function of
+            `(seed, epoch)` that lists the batches, each as its indices. That must give the same on
+            every worker, and may use the global generators, which are seeded for it.
+        collate: Makes a batch of a list of items.
+        shuffle: With a number for `size`. By default training shuffles, and evaluation does not.
+        num_workers: How many loader processes read ahead. With 0 the worker itself reads.
+    """
+
+    is_indexed = True
+
+    @exiting_if_broken()
+    def __init__(
+        self,
+        dataset: Any,
+        size: int | Order,
+        collate: Callable[[list[Any]], Any] = default_collate,
+        *,
+        shuffle: bool | None = None,
+        num_workers: int = 0,
+    ) -> None:
+        is_sized = isinstance(dataset, Sized)
+        has_items = hasattr(dataset, "__getitem__") and not isinstance(dataset, IterableDataset)
+        if not has_items or not (is_sized or callable(size)):
+            raise JobError(
+                f"Batches needs dataset[index] and len(dataset), which a {type(dataset).__name__} "
+                "lacks. Give it the dataset itself, or use Stream(shards, read)"
+            )
+        if callable(size) and shuffle is not None:
+            raise JobError("a function that lists the batches also orders them; drop shuffle=")
+        self._dataset, self._collate, self._shuffle = dataset, collate, shuffle
+        self._size = size if callable(size) else whole("the size of a batch", size)
+        self.num_workers = whole("num_workers", num_workers, 0)
+        facts = {"items": len(dataset) if is_sized else None, "values": digest_of(_glance(dataset))}
+        self.sources = [Source(self._list, self._read, facts)]
+
+    @classmethod
+    @exiting_if_broken()
+    def by_duration(
+        cls,
+        dataset: Any,
+        durations: ArrayLike,
+        max_duration: float,
+        collate: Callable[[list[Any]], Any] = default_collate,
+        *,
+        buckets: int = 30,
+        num_workers: int = 0,
+    ) -> "Batches":
+        """Shuffled batches of items of like duration, each within `max_duration` when padded."""
+        seconds = np.asarray(durations)
+        if seconds.shape != (len(dataset),) or not len(seconds):
+            raise JobError(f"give one duration for each of the dataset's {len(dataset)} items")
+        if not 0 < seconds.min() <= seconds.max() <= max_duration:
+            raise JobError(
+                f"durations run from {seconds.min()} to {seconds.max()}, and must be above 0 and "
+                f"within max_duration={max_duration}. Filter the dataset, or raise that"
+            )
+        order = _Buckets(seconds, max_duration, min(whole("buckets", buckets), 255))
+        return cls(dataset, order, collate, num_workers=num_workers)
+
+    def _list(self, seed: int, epoch: int, is_training: bool) -> Iterable[Any]:
+        if callable(size := self._size):
+            return size(seed, epoch)
+        items = range(len(self._dataset))
+        count = -(-len(items) // size)
+        if not (is_training if self._shuffle is None else self._shuffle):
+            return Computed(count, lambda at: list(items[at * size : (at + 1) * size]))
+        order = Permutation(len(items), seed, epoch)
+        return Computed(count, lambda at: order.between(at * size, (at + 1) * size).tolist())
+
+    def _read(self, indices: Any) -> Iterator[Any]:
+        indices = indices.tolist() if hasattr(indices, "tolist") else list(indices)
+        if read_many := getattr(self._dataset, "__getitems__", None):
+            yield self._collate(read_many(indices))
+        else:
+            yield self._collate([self._dataset[index] for index in indices])
+
+
+class _Buckets:
+    """Sorts the items into buckets of equal width, once. An epoch then takes no time to list."""
+
+    def __init__(self, seconds: Any, most: float, buckets: int) -> None:
+        width = (seconds.max() - seconds.min()) / buckets or 1.0
+        bucket = np.minimum(((seconds - seconds.min()) / width).astype(np.uint8), buckets - 1)
+        groups = np.split(np.argsort(bucket, kind="stable"), np.cumsum(np.bincount(bucket)))
+        self._items = [group for group in groups if len(group)]
+        self._sizes = [int(most // seconds[group].max()) for group in self._items]
+        counts = [-(-len(g) // size) for g, size in zip(self._items, self._sizes, strict=True)]
+        self._starts = np.cumsum([0, *counts])
+
+    def __call__(self, seed: int, epoch: int) -> Sequence[list[int]]:
+        count = int(self._starts[-1])
+        order = Permutation(count, seed, epoch)
+        within = [Permutation(len(group), seed, epoch, at) for at, group in enumerate(self._items)]
+
+        def batch(place: int) -> Any:
+            number = order.at(place)
+            bucket = int(np.searchsorted(self._starts, number, side="right")) - 1
+            size = self._sizes[bucket]
+            start = int(number - self._starts[bucket]) * size
+            return self._items[bucket][within[bucket].between(start, start + size)].tolist()
+
+        return Computed(count, batch)
+
+
+def _glance(dataset: Any) -> object:
+    """A few values of a dataset that is only a container. Any other's may be augmented."""
+    if type(dataset) is Subset:
+        return [spread(dataset.indices, 16), _glance(dataset.dataset)]
+    if type(dataset) not in (TensorDataset, torch.Tensor, np.ndarray, list, tuple, range):
+        return None
+    return [_roughly(leaf) for leaf in private.leaves(spread(dataset, 8))]
+
+
+def _roughly(value: Any) -> object:
+    """Two machines may compute a value's last bits differently."""
+    if isinstance(value, torch.Tensor | np.ndarray):
+        return [_roughly(each) for each in value.reshape(-1)[:4].tolist()]
+    return f"{value:.1e}" if isinstance(value, float) else value

@@ -1,0 +1,152 @@
+"""What `Batches` and `Stream` have in common: sources, which list units, which yield batches."""
+
+import json
+import os
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from xxhash import xxh3_64_hexdigest
+
+from ringsum.job.errors import JobError, blaming
+from ringsum.job.seeds import seed_everything
+
+_ALONE = {"RANK": "0", "WORLD_SIZE": "1"}
+_UNITS_COMPARED = 256
+
+
+class BatchId(NamedTuple):
+    """Names a batch, whichever worker reads it."""
+
+    epoch: int
+    unit: int
+    """The place of a batch or a shard in its epoch. In a mix: place * sources + source."""
+    position: int
+    """The place of the batch in its shard. It is 0 for `Batches`."""
+
+
+@dataclass(frozen=True)
+class Source:
+    units: Callable[[int, int, bool], Iterable[Any]]
+    """From the seed, the epoch, and whether it is for training."""
+    read: Callable[[Any], Iterable[Any]]
+    facts: dict[str, Any]
+    """For the data's fingerprint."""
+    weight: float = 1.0
+    is_endless: bool = False
+
+
+class Data:
+    sources: list[Source]
+    num_workers: int
+    is_indexed: bool
+    """Every unit is one batch, and so can be read in any order."""
+
+
+class Computed(Sequence[Any]):
+    """A list whose items are computed when they are asked for."""
+
+    def __init__(self, length: int, item: Callable[[int], Any]) -> None:
+        self._places, self._item = range(length), item
+
+    def __len__(self) -> int:
+        return len(self._places)
+
+    def __getitem__(self, place: Any) -> Any:
+        return self._item(self._places[place])
+
+
+class Catalogue:
+    """The units of some data, for one job and one use. It lists each epoch once."""
+
+    def __init__(self, data: Data, seed: int, name: str, *, is_training: bool) -> None:
+        if not isinstance(data, Data):
+            raise JobError(
+                f"the data of {name} is a {type(data).__name__}. Give Batches(dataset, size) or "
+                "Stream(shards, read), so that any worker can read any batch"
+            )
+        self.data, self.seed, self.name = data, seed, name
+        self._is_training = is_training
+        self._listed: dict[tuple[int, int], Any] = {}
+        self._digests: dict[tuple[int, int], str] = {}
+
+    def count(self, source: int, epoch: int) -> int:
+        return len(self._units(source, epoch))
+
+    def unit(self, batch: BatchId) -> Any:
+        """The batch's indices, or its shard."""
+        place, source = divmod(batch.unit, len(self.data.sources))
+        return self._units(source, batch.epoch)[place]
+
+    def describe(self, batch: BatchId) -> str:
+        if self.data.is_indexed:
+            return f"the batch of {self.name} with the items {[*map(_item, self.unit(batch))]}"
+        return f"batch {batch.position} of the shard {str(self.unit(batch)):.300} of {self.name}"
+
+    def digest(self, source: int, epoch: int) -> str:
+        """Of an epoch's length, and of units from all over it."""
+        if (source, epoch) not in self._digests:
+            units = self._units(source, epoch)
+            some = spread(units, 2 if isinstance(units, Computed) else _UNITS_COMPARED)
+            self._digests[source, epoch] = digest_of([len(units), some])
+        return self._digests[source, epoch]
+
+    def fingerprint(self) -> dict[str, Any]:
+        each = [
+            {**source.facts, "order": self.digest(index, 0), "weight": source.weight}
+            for index, source in enumerate(self.data.sources)
+        ]
+        return each[0] if len(each) == 1 else {str(at): facts for at, facts in enumerate(each)}
+
+    def forget(self, source: int, before_epoch: int) -> None:
+        for key in [key for key in self._listed if key[0] == source and key[1] < before_epoch]:
+            del self._listed[key]
+            self._digests.pop(key, None)
+
+    def _units(self, source: int, epoch: int) -> Any:
+        if (source, epoch) not in self._listed:
+            seed_everything(self.seed, self.name, epoch)
+            with alone(), blaming(f"the function that lists the data of {self.name}"):
+                units = self.data.sources[source].units(self.seed, epoch, self._is_training)
+                listed = units if isinstance(units, Sequence | np.ndarray) else list(units)
+            if not len(listed):
+                raise JobError(f"epoch {epoch} of {self.name} is empty. Is the data's path right?")
+            self._listed[source, epoch] = listed
+        return self._listed[source, epoch]
+
+
+@contextmanager
+def alone() -> Iterator[None]:
+    """The job deals the data out. lhotse and WebDataset would split it again, by these variables."""
+    before = {key: os.environ[key] for key in _ALONE if key in os.environ}
+    os.environ.update({key: _ALONE[key] for key in before})
+    try:
+        yield
+    finally:
+        os.environ.update(before)
+
+
+def spread(items: Any, most: int) -> list[Any]:
+    """Up to that many items, from the first to the last."""
+    places = np.linspace(0, len(items) - 1, min(most, len(items)))
+    return [items[int(place)] for place in places]
+
+
+def digest_of(value: object) -> str:
+    """An object that is no plain value counts by its type, since its `repr` may hold an address."""
+
+    def plain(each: object) -> object:
+        if isinstance(each, np.ndarray | np.generic | torch.Tensor):
+            return each.tolist()
+        if isinstance(each, range):
+            return list(each)
+        return os.fspath(each) if isinstance(each, os.PathLike) else type(each).__name__
+
+    return xxh3_64_hexdigest(json.dumps(value, default=plain, skipkeys=True).encode())
+
+
+def _item(index: Any) -> Any:
+    return index.item() if isinstance(index, np.generic | torch.Tensor) else index

@@ -1,0 +1,106 @@
+"""The settings with which a script makes its optimizers and schedulers.
+
+A checkpoint holds those too, and so would silently undo a change to the script. The folder therefore
+refuses such a change, and once it has been accepted, this puts the new values in.
+"""
+
+from collections.abc import Mapping
+from copy import deepcopy
+from typing import Any
+
+import numpy as np
+from torch import Tensor
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from ringsum.job.data import digest_of
+from ringsum.job.errors import JobError
+from ringsum.job.modes import Modes
+
+_DERIVED = {"params", "param_names", "initial_lr", "base_lrs", "_last_lr"}
+
+
+class Hyperparameters:
+    def __init__(self, objects: Mapping[str, Any], modes: Modes) -> None:
+        kinds = Optimizer, LRScheduler
+        self._objects = {name: each for name, each in objects.items() if isinstance(each, kinds)}
+        self._modes = modes
+        self._first = {name: _settings(each) for name, each in self._objects.items()}
+        self._first_modes = modes.state_dict()
+        self._saved = {"first": self._first, "modes": self._first_modes}
+        """Those of the launch that wrote the state."""
+
+    def state_dict(self) -> dict[str, Any]:
+        return self._saved
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        self._saved = state
+
+    def identity(self) -> dict[str, Any]:
+        frozen = digest_of(self._first_modes["model.requires_grad"].hex())
+        training = digest_of(self._first_modes["model.training"].hex())
+        return {**_chosen(self._first), "model": {"requires_grad": frozen, "training": training}}
+
+    def put_in_changes(self) -> None:
+        """After a resume."""
+        for name, each in self._objects.items():
+            old, new = self._saved["first"].get(name), self._first[name]
+            if old is None or old == new:
+                continue
+            if isinstance(each, LRScheduler):
+                each.load_state_dict(_merged(old, new, each.state_dict()))
+                continue
+            for index, group in enumerate(each.param_groups):
+                rate = _rescaled(float(group.get("lr") or 0), old[index], new[index])
+                changed = _merged(old[index], new[index], group)
+                group.update({key: value for key, value in changed.items() if key != "lr"})
+                if isinstance(group.get("lr"), Tensor):
+                    group["lr"].fill_(rate)
+                elif group.get("lr") is not None:
+                    group["lr"] = rate
+        modes = _merged(self._saved["modes"], self._first_modes, self._modes.state_dict())
+        self._modes.load_state_dict(modes)
+        self._saved = {"first": self._first, "modes": self._first_modes}
+
+
+def _settings(each: Optimizer | LRScheduler) -> Any:
+    def plain(value: Any) -> Any:
+        if isinstance(value, Tensor | np.ndarray):
+            return value.tolist()
+        if type(value) is dict:
+            return {key: plain(item) for key, item in value.items() if key != "params"}
+        return type(value)(map(plain, value)) if type(value) in (list, tuple) else deepcopy(value)
+
+    if isinstance(each, Optimizer):
+        return plain(dict(enumerate(each.param_groups)))
+    return plain(each.state_dict())
+
+
+def _chosen(value: Any) -> Any:
+    """Without what follows from the rest, so that one change has one name."""
+    if isinstance(value, dict):
+        kept = {str(key): _chosen(each) for key, each in value.items() if key not in _DERIVED}
+        return kept | ({"lr": value["initial_lr"]} if "initial_lr" in value else {})
+    return list(map(_chosen, value)) if isinstance(value, list | tuple) else value
+
+
+def _merged(old: Any, new: Any, current: Any) -> Any:
+    """`current`, with the new value wherever the script's has changed."""
+    if old == new:
+        return current
+    if type(old) is type(new) is type(current) is dict:
+        changed = (key for key in new if key not in old or old[key] != new[key])
+        return current | {k: _merged(old.get(k), new[k], current.get(k)) for k in changed}
+    if type(old) is type(new) is type(current) is list and len(old) == len(new) == len(current):
+        return list(map(_merged, old, new, current))
+    return deepcopy(new)
+
+
+def _rescaled(rate: float, old: dict[str, Any], new: dict[str, Any]) -> float:
+    """A schedule keeps its place, so a rate that had fallen to half is half of the new one."""
+    before, after = (group.get("initial_lr", group.get("lr")) for group in (old, new))
+    if before == after:
+        return rate
+    if before is None or after is None:
+        raise JobError("an optimizer cannot resume with lr=None in place of a number, or the reverse")
+    return float(after * (rate / before) if before else after)

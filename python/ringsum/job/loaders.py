@@ -1,0 +1,207 @@
+"""Reads batches, in this process or ahead of time in others, and keeps them until they count.
+
+A batch is kept pickled. Work may change it in place and then be repeated, so each use gets its own.
+"""
+
+import io
+import multiprocessing
+import os
+import pickle
+import signal
+import threading
+import time
+import traceback
+from collections.abc import Iterator, Sequence, Set
+from concurrent.futures import Future, ThreadPoolExecutor
+from itertools import count, repeat
+from multiprocessing.connection import Connection
+from typing import Any, NamedTuple
+
+import torch
+
+from ringsum.job.data import BatchId, Catalogue, alone
+from ringsum.job.seeds import seed_everything
+from ringsum.torch.packing import bytes_of
+
+_Unit = tuple[int, int]
+_END = object()
+
+
+class Unreadable(Exception):
+    """Its message is the traceback, which may be another process's."""
+
+
+class Read(NamedTuple):
+    pickled: bytes | None
+    """None if the shard has no such batch."""
+    is_last: bool = True
+    error: str | None = None
+
+    def batch(self) -> Any:
+        assert self.pickled is not None
+        return pickle.loads(self.pickled)
+
+
+class Loaders:
+    def __init__(self, catalogue: Catalogue) -> None:
+        self._catalogue = catalogue
+        self._reader = _Reader(catalogue)
+        self._processes = [_Process(self._reader) for _ in range(catalogue.data.num_workers)]
+        self._process_of: dict[_Unit, _Process] = {}
+        self._reads: dict[BatchId, Future[Read]] = {}
+        self._held: Set[_Unit] = frozenset()
+
+    def hold(self, fronts: Sequence[BatchId], coming: Sequence[BatchId]) -> None:
+        """Forgets all but the units of `fronts`, from those batches on, and reads ahead."""
+        starts = {front[:2]: front.position for front in fronts}
+        self._held = frozenset(starts)
+        self._process_of = {k: v for k, v in self._process_of.items() if k in starts}
+        for batch in list(self._reads):
+            if batch[:2] not in starts or batch.position < starts[batch[:2]]:
+                self._reads.pop(batch).cancel()
+        for batch in coming if self._processes else ():
+            self._ask(batch)
+
+    def get(self, batch: BatchId) -> Read:
+        read = self._ask(batch).result()
+        if read.error is None and (read.pickled is not None or not batch.position):
+            return read
+        for other in [each for each in self._reads if each[:2] == batch[:2] and each >= batch]:
+            self._reads.pop(other).cancel()  # So that another try reads it again.
+        raise Unreadable(read.error or "the shard is shorter than when it was last read")
+
+    def close(self) -> None:
+        for process in self._processes:
+            process.close()
+
+    def _ask(self, batch: BatchId) -> "Future[Read]":
+        if batch not in self._reads:
+            request = batch, self._catalogue.unit(batch), self._held
+            if self._processes:
+                future = self._process_for(batch[:2]).submit(request)
+            else:
+                future = Future()
+                future.set_result(self._reader.read(*request))
+            self._reads[batch] = future
+        return self._reads[batch]
+
+    def _process_for(self, unit: _Unit) -> "_Process":
+        if unit not in self._process_of:
+            busy = list(self._process_of.values())
+            self._process_of[unit] = idlest = min(self._processes, key=busy.count)
+            self._processes.sort(key=lambda process: process is idlest)
+        return self._process_of[unit]
+
+
+class _Reader:
+    """Gives any batch of any unit. It keeps shards open, so that the next batch is cheap."""
+
+    def __init__(self, catalogue: Catalogue) -> None:
+        self._sources, self._key = catalogue.data.sources, (catalogue.seed, catalogue.name)
+        self._open: dict[_Unit, tuple[int, Iterator[Read]]] = {}
+
+    def read(self, batch: BatchId, unit: Any, held: Set[_Unit]) -> Read:
+        self._open = {key: each for key, each in self._open.items() if key in held}
+        position, reads = self._open.get(batch[:2], (None, None))
+        if reads is None or position != batch.position:
+            reads = self._reads_from(batch, unit)
+        self._open[batch[:2]] = batch.position + 1, reads
+        with alone():
+            return next(reads)
+
+    def _reads_from(self, first: BatchId, unit: Any) -> Iterator[Read]:
+        """Stays one batch ahead, to know the last. It then repeats how the unit ended."""
+        pickled, error = None, None
+        try:
+            for position in count():
+                seed_everything(*self._key, first.epoch, first.unit, position, "read")
+                if not position:
+                    batches = iter(self._sources[first.unit % len(self._sources)].read(unit))
+                if (batch := next(batches, _END)) is _END:
+                    break
+                if position >= first.position:
+                    before, pickled = pickled, _pickled(batch)
+                    if before is not None:
+                        yield Read(before, is_last=False)
+        except Exception:
+            error = traceback.format_exc()
+        if pickled is not None:
+            yield Read(pickled, is_last=error is None)
+        yield from repeat(Read(None, error=error))
+
+
+class _Process:
+    """A forked reader, and the thread that waits for it. One that dies is replaced."""
+
+    def __init__(self, reader: _Reader) -> None:
+        self._reader = reader
+        self._thread = ThreadPoolExecutor(1, "ringsum-loader")
+        self._start()
+
+    def submit(self, request: object) -> "Future[Read]":
+        if self._pipe.closed or not self._child.is_alive():
+            self._child.kill()
+            self._start()
+        return self._thread.submit(self._exchange, self._pipe, request)
+
+    def close(self) -> None:
+        self._thread.shutdown(wait=False, cancel_futures=True)
+        self._child.kill()
+        self._child.join(1.0)
+
+    def _start(self) -> None:
+        context = multiprocessing.get_context("fork")
+        self._pipe, theirs = context.Pipe()
+        # It is no daemon, since `read` may start a DataLoader's processes.
+        self._child = context.Process(target=_serve, args=(self._reader, theirs, os.getpid()))
+        self._child.start()
+        theirs.close()
+
+    @staticmethod
+    def _exchange(pipe: Connection, request: object) -> Read:
+        try:
+            pipe.send_bytes(_pickled(request))
+            is_last, error = pipe.recv()
+            return Read(pipe.recv_bytes() or None, is_last, error)
+        except (EOFError, OSError):
+            pipe.close()
+            return Read(None, error="the loader process died, as by a crash or for lack of memory")
+        except Exception:
+            return Read(None, error=traceback.format_exc())
+
+
+def _serve(reader: _Reader, pipe: Connection, parent: int) -> None:
+    def end_with_parent() -> None:
+        while os.getppid() == parent:
+            time.sleep(0.2)
+        os._exit(0)
+
+    # A signal to the whole job reaches us too, and the worker needs batches until it has paused.
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    torch.set_num_threads(1)
+    threading.Thread(target=end_with_parent, daemon=True).start()
+    while True:
+        read = reader.read(*pickle.loads(pipe.recv_bytes()))
+        pipe.send(read[1:])
+        pipe.send_bytes(read.pickled or b"")
+
+
+class _Pickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        """PyTorch would write all the memory of which a tensor is a view, such as a dataset's."""
+        is_plain = type(value) is torch.Tensor and value.layout == torch.strided
+        if not is_plain or value.is_nested or value.is_quantized or value.requires_grad:
+            return NotImplemented
+        return _tensor, (bytes_of(value).cpu().numpy(), value.dtype, value.shape, value.device)
+
+
+def _tensor(raw: Any, dtype: torch.dtype, shape: torch.Size, device: torch.device) -> torch.Tensor:
+    tensor = torch.empty(shape, dtype=dtype, device=device)
+    bytes_of(tensor).copy_(torch.from_numpy(raw))
+    return tensor
+
+
+def _pickled(value: object) -> bytes:
+    _Pickler(file := io.BytesIO(), protocol=5).dump(value)
+    return file.getvalue()

@@ -1,0 +1,144 @@
+"""The job's log, which no death interrupts.
+
+Every worker makes the same records, and keeps them until a round says that they have been written.
+One worker, the *scribe*, writes them, on a thread, so that a slow disk delays no step. When it is
+lost another goes on from there. A record may thus be written twice, and none is left out.
+"""
+
+import logging
+import threading
+import time
+from collections import deque
+from collections.abc import Sequence
+from copy import deepcopy
+from queue import SimpleQueue
+from typing import Any
+
+import torch
+
+from ringsum.core.step import Report
+from ringsum.job.notes import Flag, Note, Notes
+from ringsum.job.recipe import Course
+from ringsum.job.sinks import Record, Sink
+
+logger = logging.getLogger("ringsum")
+
+_MOST_KEPT = 20_000
+_SECONDS_TO_WRITE = 10.0
+_SECONDS_OF_REST = 30.0
+
+
+class Log:
+    def __init__(self, course: Course, sinks: Sequence[Sink]) -> None:
+        self._course, self._sinks = course, sinks
+        self._kept: deque[tuple[int, Record]] = deque(maxlen=_MOST_KEPT)
+        """Each record, and the number of rounds that had been applied once it was made."""
+        self._whole_from = self._confirmed = self._queued = 0
+        self._writer: _Writer | None = None
+        self._rests_until = 0.0
+        self._stepped_at = time.monotonic()
+
+    def add(self, /, **values: Any) -> None:
+        record = {"step": self._course.step} | {k: _kept(v) for k, v in values.items()}
+        self._kept.append((self._course.round + 1, record))
+
+    def add_step(self, values: Record, figures: Record, report: Report) -> None:
+        before, self._stepped_at = self._stepped_at, time.monotonic()
+        figures |= {"step_seconds": self._stepped_at - before, "wait_seconds": report.seconds}
+        figures |= {"error": report.error, "residual": report.residual}
+        self.add(step=self._course.step + 1, **values, ringsum=figures)
+
+    def note_gap(self) -> None:
+        """A copy has taken this worker past rounds whose records it never made."""
+        self._whole_from = self._course.round
+
+    def report(self, note: Note) -> None:
+        if self._writer and self._writer.is_stuck:
+            self._rests_until = time.monotonic() + _SECONDS_OF_REST
+            self._resign()
+        if self._writer:
+            note.logged = self._writer.written
+        if time.monotonic() < self._rests_until or self._confirmed < self._whole_from:
+            note.flags |= Flag.CANNOT_LOG
+
+    def follow(self, worker: str, notes: Notes) -> None:
+        """At the end of a round."""
+        course, self._confirmed = self._course, max(self._confirmed, notes.logged)
+        while self._kept and self._kept[0][0] <= self._confirmed:
+            self._kept.popleft()
+        unfit = set(notes.having(Flag.CANNOT_LOG))
+        fit = [name for name in notes.names if name not in unfit] or notes.names
+        if fit and course.scribe not in fit:
+            course.scribe = min(fit)
+        if course.scribe != worker:
+            self._resign()
+        elif time.monotonic() >= self._rests_until:
+            self._write(course.round)
+
+    def close(self) -> None:
+        if writer := self._writer:
+            self._write(self._course.round + 1)  # An error may have cut the round short.
+            self._resign()
+            writer.join(_SECONDS_TO_WRITE)
+
+    def _write(self, up_to: int) -> None:
+        self._writer = self._writer or _Writer(self._sinks)
+        self._writer.put(up_to, [record for at, record in self._kept if at > self._queued])
+        self._queued = up_to
+
+    def _resign(self) -> None:
+        if self._writer:
+            self._writer.put(0, None)
+        self._writer, self._queued = None, 0
+
+
+class _Writer(threading.Thread):
+    """One term of a worker as the scribe."""
+
+    def __init__(self, sinks: Sequence[Sink]) -> None:
+        super().__init__(name="ringsum-log", daemon=True)
+        self._sinks = sinks
+        self._queue: SimpleQueue[tuple[int, list[Record] | None]] = SimpleQueue()
+        self._busy_since: float | None = None
+        self.written = 0
+        self.start()
+
+    @property
+    def is_stuck(self) -> bool:
+        busy = time.monotonic() - (self._busy_since or time.monotonic())
+        return busy > _SECONDS_TO_WRITE or not self.is_alive()
+
+    def put(self, up_to: int, records: list[Record] | None) -> None:
+        self._queue.put((up_to, records))
+
+    def run(self) -> None:
+        try:
+            while (item := self._queue.get())[1] is not None:
+                for record in item[1]:
+                    self._busy_since = time.monotonic()
+                    self._emit(record)
+                self.written, self._busy_since = item[0], None
+            for sink in self._sinks:
+                sink.close()
+        except OSError as error:
+            logger.warning("this worker cannot write the log, so another will: %s", error)
+
+    def _emit(self, record: Record) -> None:
+        if "warning" in record:
+            logger.warning("step %d: %s", record["step"], record["warning"])
+        for sink in self._sinks:
+            try:
+                sink.write(dict(record))
+            except OSError:
+                raise
+            except Exception:  # Another worker would fare no better.
+                logger.exception("log= has raised on the record %.300r, and the job goes on", record)
+
+
+def _kept(value: Any) -> Any:
+    """A record is written later, by when the script may have changed what it gave."""
+    if isinstance(value, torch.Tensor):
+        return value.item() if value.numel() == 1 else value.detach().to("cpu", copy=True)
+    if isinstance(value, dict):
+        return {key: _kept(each) for key, each in value.items()}
+    return list(map(_kept, value)) if isinstance(value, list) else deepcopy(value)

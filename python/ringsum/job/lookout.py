@@ -1,0 +1,68 @@
+"""Ends the wait of a worker whose ring will not answer: the job is over, or it was told to go."""
+
+import logging
+import threading
+import time
+from collections.abc import Callable
+
+from ringsum.checkpoints import Checkpoint, Checkpoints
+from ringsum.job.recipe import Recipe
+from ringsum.job.requests import Requests
+
+logger = logging.getLogger("ringsum")
+
+FINAL, PAUSED = "final", "paused"
+
+_SECONDS_OF_QUIET = 2.0
+_SECONDS_FOR_THE_FOLDER = 10.0
+_SECONDS_AFTER_A_SIGNAL = 60.0
+
+
+class Lookout:
+    """Only the folder can tell a worker that was away that its job has ended meanwhile."""
+
+    def __init__(self, checkpoints: Checkpoints, recipe: Recipe, requests: Requests) -> None:
+        self._checkpoints, self._recipe, self._requests = checkpoints, recipe, requests
+        self._final: Checkpoint | None = None
+        self._heard_at = time.monotonic()
+        self._is_closed = threading.Event()
+        self.gives_up = threading.Event()
+        self.cancel: Callable[[], None] = lambda: None
+        """Ends the ring's call that is under way."""
+
+    def final(self) -> Checkpoint | None:
+        """The job's last checkpoint, if it has ended. A sick mount is not waited for."""
+        if not self._final:
+            (look := threading.Thread(target=self._look, daemon=True)).start()
+            look.join(_SECONDS_FOR_THE_FOLDER)
+        return self._final
+
+    def note_round(self) -> None:
+        self._heard_at = time.monotonic()
+
+    def __enter__(self) -> None:
+        threading.Thread(target=self._watch, name="ringsum-lookout", daemon=True).start()
+
+    def __exit__(self, *_: object) -> None:
+        self._is_closed.set()
+
+    def _watch(self) -> None:
+        quiet = 0.0
+        # Looks grow rarer, since a thousand workers may be waiting for one slow step.
+        while not self._is_closed.wait(min(max(_SECONDS_OF_QUIET, quiet / 2), 15.0)):
+            quiet = time.monotonic() - self._heard_at
+            is_told_to_go = min(quiet, self._requests.seconds_since_signal) > _SECONDS_AFTER_A_SIGNAL
+            if is_told_to_go or (quiet > _SECONDS_OF_QUIET and self.final()):
+                self.gives_up.set()
+                self.cancel()
+
+    def _look(self) -> None:
+        try:
+            newest = self._checkpoints.peek()
+        except Exception as error:  # The run's opening will name whatever is wrong with the folder.
+            logger.debug("cannot read the checkpoints' folder: %r", error)
+            return
+        if newest and FINAL in newest.tags:
+            info = newest.info
+            if self._recipe.is_done(newest.step, info["epoch"], info["stopped_under"]):
+                self._final = newest

@@ -1,0 +1,156 @@
+"""The replicated state machine: what a worker does for a round, and what a committed round does."""
+
+import logging
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from ringsum.checkpoints import Start
+from ringsum.core.ring import Ring
+from ringsum.core.step import Array
+from ringsum.job.buffers import Buffers
+from ringsum.job.checks import Checks
+from ringsum.job.errors import JobError
+from ringsum.job.failures import Failures
+from ringsum.job.hyperparameters import Hyperparameters
+from ringsum.job.loaders import Loaders
+from ringsum.job.log import Log
+from ringsum.job.modes import Modes
+from ringsum.job.notes import Flag, Note, Notes
+from ringsum.job.recipe import Course, Recipe
+from ringsum.job.sinks import ProgressBar, Sink
+from ringsum.job.state import State
+from ringsum.job.tasks import Tasks
+from ringsum.job.training import Training
+from ringsum.torch.exchange import Exchange, Outcome
+
+logger = logging.getLogger("ringsum")
+
+
+class Machine:
+    def __init__(self, recipe: Recipe, sinks: Sequence[Sink], *, shows_progress: bool) -> None:
+        self.recipe = recipe
+        self.course = course = Course(loss_scale=recipe.loss_scale or 1.0)
+        bars = [ProgressBar(recipe.steps, self._share_done)] if shows_progress else []
+        self.log = Log(course, [*sinks, *bars])
+        modes = Modes(recipe.modules)
+        self._buffers, self._failures = Buffers(recipe.modules), Failures(recipe.max_dropped)
+        self.training = Training(recipe, course, self._buffers, self._failures, self.log)
+        self.ledger = self.training.ledger
+        self.tasks = Tasks(recipe, course, modes, self._buffers, self._failures, self.log)
+        self.checks = Checks(recipe.objects, modes)
+        self._hyperparameters = Hyperparameters(recipe.objects, modes)
+        self._codec: dict[str, Any] = {}
+        """The ring's own state, as of the last save."""
+        own = {
+            "course": course,
+            "ledger": self.ledger,
+            "modes": modes,
+            "sums": self.training.sums,
+            "failures": self._failures,
+            "evaluation": self.tasks,
+            "hyperparameters": self._hyperparameters,
+            "codec": self._codec,
+        }
+        self.state = State(recipe.objects | {f"({name})": each for name, each in own.items()})
+        self._checked: set[int | str] = set()
+        """The turns and evaluations whose work has been checked against all weights."""
+        self._optimized = self._count_optimized()
+        summed = set(recipe.parameters.values())
+        named = recipe.objects["model"].named_parameters()
+        self._not_summed = {name: each for name, each in named if each not in summed}
+
+    @property
+    def is_done(self) -> bool:
+        course = self.course
+        is_at_end = self.recipe.is_done(course.step, self.ledger.epoch, course.stopped_under)
+        return is_at_end and not course.turn and not course.agenda
+
+    def identity(self) -> dict[str, Any]:
+        """What a launch must share with the checkpoint that it resumes from."""
+        return {
+            "data": self.recipe.catalogue.fingerprint(),
+            "hyperparameters": self._hyperparameters.identity(),
+            "seed": self.recipe.seed,
+            "state": dict.fromkeys(self.recipe.objects, "declared"),
+        }
+
+    def work(
+        self, exchange: Exchange, loaders: Mapping[str, Loaders], note: Note, *, is_held: bool
+    ) -> dict[str, Array]:
+        """Begins a round, and fills in its note. Returns the exact tensors to hand in."""
+        course, exact = self.course, {}
+        kind = course.agenda[0] if course.agenda else course.turn
+        note.digests = self.checks.before_work(
+            course.round,
+            [repr(course).encode(), *self.ledger.marks()],
+            self._buffers.begin(),
+            is_thorough=not is_held and kind not in self._checked,
+        )
+        self.log.report(note)
+        if is_held:
+            exchange.begin(None)
+            return {}
+        if course.agenda:
+            self.tasks.work(exchange.ring.name, self.ledger, loaders, note)
+            exchange.begin(None)
+        else:
+            exact = self.training.work(exchange, loaders[self.recipe.catalogue.name], note)
+        if changed := self.checks.changed_by_work():
+            note.details["changed"] = changed
+        elif note.flags & Flag.PLAYED or "scores" in note.details:
+            self._checked.add(kind)
+        return exact
+
+    def apply(self, exchange: Exchange, outcome: Outcome, notes: Notes) -> None:
+        """A round that was not held."""
+        course, ledger = self.course, self.ledger
+        if course.agenda:
+            self.tasks.collect(notes)
+        else:
+            step, epoch = course.step, ledger.epoch
+            self.training.apply(exchange, outcome, notes)
+            self.tasks.schedule(step, epoch, ledger.epoch)
+            if ledger.epoch > epoch:
+                self._failures.forget(self.recipe.catalogue.name, ledger.epoch)
+        self.tasks.run_those_ready()
+        self._check_parameters()
+        if self.is_done:
+            self._failures.check_end(has_good_ones=course.step > 0)
+
+    def start(self, start: Start, ring: Ring) -> None:
+        """The state has been loaded from a checkpoint, if there was one."""
+        if not start.checkpoint:
+            return
+        course, changed = self.course, {name.partition(".")[0] for name in start.changed}
+        ring.load_state_dict(self._codec)
+        self._hyperparameters.put_in_changes()
+        if has_new_data := bool(changed & {"data", "seed"}):
+            self._failures.forget(self.recipe.catalogue.name, 1 << 62)
+        self.ledger.resume(has_new_data=has_new_data)
+        self.ledger.to_skip += start.skip_batches
+        self.tasks.resume()
+        course.pause_at = None
+        if not self.recipe.loss_scale or (course.loss_scale == 1 and not course.scaled_at):
+            course.loss_scale = self.recipe.loss_scale or 1.0
+        self.log.add(resumed=start.checkpoint.name)
+        self.tasks.run_those_ready()
+
+    def before_save(self, ring: Ring) -> dict[str, Any]:
+        """Returns what the folder's log is to say of the checkpoint."""
+        self._codec.update(ring.state_dict())
+        return {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}
+
+    def _share_done(self) -> float | None:
+        return self.ledger.epochs_dealt / self.recipe.epochs if self.recipe.epochs else None
+
+    def _count_optimized(self) -> list[int]:
+        return [len(g["params"]) for each in self.recipe.optimizers for g in each.param_groups]
+
+    def _check_parameters(self) -> None:
+        thawed = next((name for name, each in self._not_summed.items() if each.requires_grad), None)
+        if thawed or self._count_optimized() != self._optimized:
+            what = f"{thawed} was unfrozen" if thawed else "an optimizer's groups have changed"
+            raise JobError(
+                f"{what}, and a restarted worker's optimizer would not have that. Give the "
+                "optimizer every parameter when you make it, and freeze those that are to wait"
+            )

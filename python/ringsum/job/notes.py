@@ -1,0 +1,103 @@
+"""What a worker tells the others in a round.
+
+    1 byte    flags
+    8         four digests of its state
+    4         the round up to which it has written the log
+    0 or more for a stream, a bit for each micro-batch: it was the last of its shard
+    rarely    4 bytes of length, and JSON: a failure, or scores
+    the rest  the checkpoints' own note
+"""
+
+import enum
+import json
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from itertools import compress
+from typing import Any
+
+import numpy as np
+
+from ringsum.job.ledger import Flags
+
+
+class Flag(enum.IntFlag):
+    PLAYED = 1
+    """Its draws count, if the round does."""
+    SAVE = 2
+    PAUSE = 4
+    STOP = 8
+    SIGNALLED = 16
+    CANNOT_LOG = 32
+    HAS_DETAILS = 64
+    LEAVING = 128
+    """It was signalled a while ago, and goes unless the whole job pauses."""
+
+
+@dataclass
+class Note:
+    flags: int = 0
+    digests: tuple[int, ...] = (0, 0, 0, 0)
+    logged: int = 0
+    ended: Flags | None = None
+    details: dict[str, Any] = field(default_factory=dict)
+
+
+class Format:
+    def __init__(self, bits: int) -> None:
+        self._bits = bits
+        fields = [("flags", "u1"), ("digests", "<u2", (4,)), ("logged", "<u4")]
+        self.head = np.dtype([*fields, ("ended", "u1", (-(-bits // 8),))])
+
+    def write(self, note: Note, of_checkpoints: bytes) -> bytes:
+        head, details = np.zeros((), self.head), b""
+        head["flags"] = note.flags | (Flag.HAS_DETAILS if note.details else 0)
+        head["digests"], head["logged"] = note.digests, note.logged
+        if note.ended is not None:
+            head["ended"] = np.packbits(note.ended[: self._bits])
+        if note.details:
+            text = json.dumps(note.details, separators=(",", ":")).encode()
+            details = len(text).to_bytes(4, "little") + text
+        return head.tobytes() + details + of_checkpoints
+
+
+class Notes:
+    """All the notes of a round, by column."""
+
+    def __init__(self, form: Format, notes: Mapping[str, bytes]) -> None:
+        size = form.head.itemsize
+        self.names = list(notes)
+        self._heads = np.frombuffer(b"".join([note[:size] for note in notes.values()]), form.head)
+        self.of_checkpoints = {name: note[size:] for name, note in notes.items()}
+        self._details: dict[str, dict[str, Any]] = {}
+        for name in self.having(Flag.HAS_DETAILS):
+            rest = self.of_checkpoints[name]
+            end = 4 + int.from_bytes(rest[:4], "little")
+            self._details[name], self.of_checkpoints[name] = json.loads(rest[4:end]), rest[end:]
+
+    @property
+    def digests(self) -> Any:
+        return np.ascontiguousarray(self._heads["digests"])
+
+    @property
+    def logged(self) -> int:
+        return int(self._heads["logged"].max(initial=0))
+
+    def having(self, flag: Flag) -> list[str]:
+        has = self._has(flag)
+        return list(compress(self.names, has.tolist())) if has.any() else []
+
+    def ended(self) -> Flags:
+        """A row for each worker that has played."""
+        return np.unpackbits(self._heads["ended"][self._has(Flag.PLAYED)], axis=1).view(bool)
+
+    def details(self, key: str) -> dict[str, Any]:
+        return {name: each[key] for name, each in self._details.items() if key in each}
+
+    def ignore(self, workers: Iterable[str]) -> None:
+        if ignored := set(workers):
+            is_kept = [name not in ignored for name in self.names]
+            self.names, self._heads = list(compress(self.names, is_kept)), self._heads[is_kept]
+            self._details = {k: v for k, v in self._details.items() if k not in ignored}
+
+    def _has(self, flag: Flag) -> Flags:
+        return np.asarray(self._heads["flags"] & int(flag) != 0)

@@ -1,0 +1,105 @@
+"""All that a script has told its job, and how far the job has come."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+from torch import nn
+from torch.optim import Optimizer
+
+from ringsum.job.data import Catalogue
+
+
+@dataclass(frozen=True)
+class Turn:
+    """One loss and its update. A step is one turn, or for a GAN two on the same batches."""
+
+    loss: Callable[[Any], Any]
+    update: Callable[[], object]
+    parameters: list[nn.Parameter]
+    others: list[nn.Parameter]
+    """Those of other turns, which get no gradient in this one."""
+
+
+@dataclass(frozen=True)
+class Task:
+    """Something to do between steps. An evaluation has a `score` and its data."""
+
+    steps: int | None
+    epochs: int | None
+    then: Callable[..., object] | None
+    score: Callable[[Any], Any] | None = None
+    catalogue: Catalogue | None = None
+
+
+@dataclass(frozen=True)
+class Recipe:
+    objects: dict[str, Any]
+    """The model, the optimizers and `state=`, by name."""
+    optimizers: list[Optimizer]
+    parameters: dict[str, nn.Parameter]
+    """Those whose gradients are summed."""
+    turns: list[Turn]
+    tasks: dict[str, Task]
+    catalogue: Catalogue
+    seed: int
+    steps: int | None
+    epochs: int | None
+    micro_batches: int
+    save_every: int | None
+    loss_scale: float | None
+    max_dropped: int
+    max_added: int
+
+    @property
+    def modules(self) -> dict[str, nn.Module]:
+        return {name: each for name, each in self.objects.items() if isinstance(each, nn.Module)}
+
+    @property
+    def terms(self) -> dict[str, Any]:
+        """What a later launch may change, but all the workers of one run must share."""
+        names = "steps", "epochs", "micro_batches", "save_every", "loss_scale", "max_dropped"
+        data = self.catalogue.data
+        return {name: getattr(self, name) for name in names} | {
+            "tasks": [[name, task.steps, task.epochs] for name, task in self.tasks.items()],
+            "num_workers": None if data.is_indexed else data.num_workers,
+        }
+
+    def is_done(self, step: int, epoch: int, stopped_under: list[int | None] | None) -> bool:
+        """A job that has stopped early goes on only if it is given another end."""
+        return (
+            stopped_under == [self.steps, self.epochs]
+            or (self.steps is not None and step >= self.steps)
+            or (self.epochs is not None and epoch >= self.epochs)
+        )
+
+
+@dataclass
+class Course:
+    """Where the job stands. It is part of the state."""
+
+    round: int = 0
+    step: int = 0
+    turn: int = 0
+    has_updated: bool = False
+    """In an earlier turn of this step."""
+    loss_scale: float = 1.0
+    scaled_at: int = 0
+    refusals: int = 0
+    """Since the last round without trouble. While there are any, each gradient is examined."""
+    agenda: list[str] = field(default_factory=list)
+    """The tasks that are due before the next step."""
+    stopped_under: list[int | None] | None = None
+    """After `job.stop()`, the `steps` and `epochs` that it cut short."""
+    saves_asked: int = 0
+    """By the script. A worker that asks alone is thus seen to differ."""
+    pause_at: int | None = None
+    """The last round of training before a pause."""
+    scribe: str | None = None
+    """The worker that writes the log."""
+
+    def state_dict(self) -> dict[str, Any]:
+        return vars(self)
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)

@@ -1,0 +1,60 @@
+"""What one worker asks of the whole job, at any time: a save, a pause or a stop, and SIGTERM."""
+
+import signal
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from ringsum.job.errors import JobError
+from ringsum.job.notes import Flag
+
+_FLAGS = {"save": Flag.SAVE, "pause": Flag.PAUSE, "stop": Flag.STOP}
+_SECONDS_FOR_A_SIGNAL_TO_SPREAD = 3.0
+
+
+class Requests:
+    def __init__(self) -> None:
+        self._asked: list[Flag] = []
+        """It only grows, so a signal's handler or another thread needs no lock."""
+        self._sent = self._heard = 0
+        self._signalled_at: float | None = None
+
+    def ask(self, what: str) -> None:
+        if what not in _FLAGS:
+            raise JobError(f'job.request() takes "save", "pause" or "stop", and not {what!r}')
+        self._asked.append(_FLAGS[what])
+
+    @property
+    def seconds_since_signal(self) -> float:
+        return 0.0 if self._signalled_at is None else time.monotonic() - self._signalled_at
+
+    def flags(self) -> int:
+        """For the next note. A request is repeated until a round has acted on it."""
+        self._sent = len(self._asked)
+        flags = sum(set(self._asked[self._heard : self._sent]))
+        if self._signalled_at is not None:
+            flags |= Flag.SIGNALLED
+        if self.seconds_since_signal > _SECONDS_FOR_A_SIGNAL_TO_SPREAD:
+            flags |= Flag.LEAVING
+        return flags
+
+    def note_heard(self) -> None:
+        self._heard = self._sent
+
+    @contextmanager
+    def hearing_sigterm(self) -> Iterator[None]:
+        """A script that has a handler of its own keeps it, and may call `job.request` there."""
+        is_main = threading.current_thread() is threading.main_thread()
+        if not is_main or signal.getsignal(signal.SIGTERM) is not signal.SIG_DFL:
+            yield
+            return
+        signal.signal(signal.SIGTERM, self._on_signal)
+        try:
+            yield
+        finally:
+            if self._signalled_at is None:  # Else a second signal would cut the exit short.
+                signal.signal(signal.SIGTERM, signal.SIG_DFL)
+
+    def _on_signal(self, *_: object) -> None:
+        self._signalled_at = self._signalled_at or time.monotonic()

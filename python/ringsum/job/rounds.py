@@ -1,0 +1,230 @@
+"""A worker's life in its job: it joins, takes part in rounds, and ends with the last checkpoint."""
+
+import json
+import logging
+import signal
+import time
+from collections.abc import Mapping, Sequence
+from contextlib import ExitStack, closing
+from typing import Any
+
+from ringsum.checkpoints import Checkpoints, News
+from ringsum.core.errors import LOST, Cancelled, Error
+from ringsum.core.launchers import report_finished
+from ringsum.core.state import Buffer
+from ringsum.core.step import Step
+from ringsum.job.errors import JobError, Paused
+from ringsum.job.loaders import Loaders
+from ringsum.job.lookout import FINAL, PAUSED, Lookout
+from ringsum.job.machine import Machine
+from ringsum.job.notes import Flag, Format, Note, Notes
+from ringsum.job.requests import Requests
+from ringsum.job.tasks import is_due
+from ringsum.torch.exchange import Exchange, Outcome
+
+logger = logging.getLogger("ringsum")
+
+_MOST_COPIES = 2
+"""That a worker takes because its state was wrong. The next time it leaves."""
+_SECONDS_IDLE = 0.005
+_SECONDS_TO_LEAVE = 15.0
+_SIGNALLED = 128 + signal.SIGTERM
+
+
+class Rounds:
+    def __init__(self, machine: Machine, checkpoints: Checkpoints, requests: Requests) -> None:
+        self._machine, self._checkpoints, self._requests = machine, checkpoints, requests
+        self._recipe = recipe = machine.recipe
+        self._course = machine.course
+        self._format = Format(0 if recipe.catalogue.data.is_indexed else recipe.micro_batches)
+        self._lookout = Lookout(checkpoints, recipe, requests)
+        self._loaders: dict[str, Loaders] = {}
+        self._exchange: Exchange | None = None
+        self._note = b""
+        """For the round under way."""
+        self._copies = 0
+        self._ending: str | None = None
+        self._ends_for_all = False
+        self.is_applying = False
+
+    def run(self, quorum_timeout: float, options: Mapping[str, Any]) -> None:
+        """Returns with the job's last checkpoint confirmed, and its state in the script's objects."""
+        if not (final := self._lookout.final()):
+            try:
+                self._take_part(quorum_timeout, options)
+            except Error as error:
+                if isinstance(error, JobError):
+                    raise
+                if not (final := self._lookout.final()):
+                    if isinstance(error, Cancelled):
+                        raise _paused("its ring does not answer, so it goes", _SIGNALLED) from None
+                    raise
+        if self._ending == PAUSED:
+            raise _paused(f"the job has saved step {self._course.step}, and paused", LOST)
+        if final:
+            folder = self._checkpoints.folder
+            logger.warning("the job in %s has ended already, at step %d", folder.location, final.step)
+            folder.load(final, self._machine.state)
+        report_finished()
+
+    def _take_part(self, quorum_timeout: float, options: Mapping[str, Any]) -> None:
+        recipe, sizes = self._recipe, self._machine.training.sizes
+        with ExitStack() as stack:
+            # Loaders are forked first, while this process has none of the ring's threads.
+            for each in (recipe.catalogue, *(task.catalogue for task in recipe.tasks.values())):
+                if each:
+                    self._loaders[each.name] = stack.enter_context(closing(Loaders(each)))
+            stack.enter_context(self._lookout)
+            stack.callback(self._machine.log.close)
+            own = {"state": self, "same_start": True, "cancel": self._lookout.gives_up}
+            self._exchange = exchange = Exchange(
+                recipe.objects["model"], recipe.parameters, sizes, quorum_timeout, {**options, **own}
+            )
+            stack.enter_context(exchange.ring)
+            stack.callback(lambda: self._checkpoints.close(is_over=self._ends_for_all))
+            stack.enter_context(self._requests.hearing_sigterm())
+            self._lookout.cancel = exchange.ring.cancel
+            self._checkpoints.open(exchange.ring)
+            while not self._ending:
+                self._apply(exchange, exchange.next_missed() or self._work(exchange))
+                self._lookout.note_round()
+
+    @property
+    def _is_held(self) -> bool:
+        """The next round carries notes only."""
+        return self._checkpoints.holds_training or self._machine.is_done
+
+    def _work(self, exchange: Exchange) -> Outcome:
+        note, exact = Note(), {}
+        if self._checkpoints.is_ready:
+            exact = self._machine.work(exchange, self._loaders, note, is_held=self._is_held)
+            if not (exact or note.details or self._is_held):
+                time.sleep(_SECONDS_IDLE)  # Or rounds would spin while all the work is a late one's.
+        else:
+            exchange.begin(None)
+        note.flags |= self._requests.flags()
+        if note.flags & Flag.SIGNALLED and "failed" in note.details:
+            del note.details["failed"]  # The signal may have killed a process that was reading.
+        self._note = self._format.write(note, self._checkpoints.note())
+        return exchange.finish(lambda: exact, lambda: self._note)
+
+    # ---- Apply: the same on every worker, whether it took part in the round or replays it
+
+    def _apply(self, exchange: Exchange, outcome: Outcome) -> None:
+        machine, course, ring = self._machine, self._course, exchange.ring
+        notes, crew = Notes(self._format, outcome.notes), (*outcome.members, *outcome.skipped)
+        is_held = self._is_held
+        news = self._checkpoints.apply(notes.of_checkpoints, crew)
+        if not self._checkpoints.is_ready:
+            if ring.name in notes.having(Flag.LEAVING):
+                raise _paused("the job had yet to start, so there is nothing to save", _SIGNALLED)
+            return
+
+        self._ends_for_all = True  # If this raises, it does on every worker.
+        wrong = machine.checks.dissenters(notes, len(crew), course.step)
+        self._ends_for_all = False
+        is_spoilt = wrong is None or bool(wrong or news.differing)
+        wrong = dict.fromkeys(news.differing, "a save found that its state differs") | (wrong or {})
+        if is_spoilt and isinstance(outcome, Step) and outcome.members:
+            ring.discard(outcome)  # It has a gradient of a wrong state. Its batches stay due.
+        if ring.name in wrong:
+            return self._take_copy(exchange, wrong[ring.name])
+        for name, why in wrong.items():
+            machine.log.add(differs=name, warning=f"{name} takes a copy of the state: {why}")
+        notes.ignore(wrong)
+
+        self.is_applying = True
+        try:
+            if news.started:
+                machine.start(news.started, ring)
+            machine.ledger.seat(crew, notes.names)
+            step = course.step
+            if not is_held and not is_spoilt:
+                machine.apply(exchange, outcome, notes)
+            machine.ledger.deal()
+        except JobError:
+            self._ends_for_all = True
+            raise
+        finally:
+            self.is_applying = False
+        if is_due(self._recipe.save_every, step, course.step):
+            self._checkpoints.want()
+        self._follow_requests(exchange, notes, len(crew))
+        self._follow_saves(news)
+        course.round += 1
+        machine.log.follow(ring.name, notes)
+        if self._checkpoints.is_due and not self._ending:
+            self._checkpoints.begin(course.step, machine.before_save(ring))
+
+    def _take_copy(self, exchange: Exchange, why: str) -> None:
+        self._copies += 1
+        if self._copies > _MOST_COPIES:
+            name = exchange.ring.name
+            raise JobError(f"{name} leaves the job, as its state keeps going wrong: {why}")
+        exchange.abandon()
+        exchange.ring.take_copy()
+
+    def _follow_requests(self, exchange: Exchange, notes: Notes, crew: int) -> None:
+        course, ring = self._course, exchange.ring
+        if ring.name in notes.names:
+            self._requests.note_heard()
+        if notes.having(Flag.SAVE):
+            self._checkpoints.want()
+        if notes.having(Flag.STOP) and not course.stopped_under:
+            course.stopped_under = [self._recipe.steps, self._recipe.epochs]
+
+        signalled = len(notes.having(Flag.SIGNALLED))
+        is_too_many = signalled and (2 * signalled >= crew or crew - signalled < ring.min_workers)
+        if course.pause_at is None and (is_too_many or notes.having(Flag.PAUSE)):
+            # The time may run out during the flush, so an ordinary save begins at once.
+            is_exact = ring.bits == 32 or ring.state_dict()["exact"] or course.agenda
+            course.pause_at = course.round + (0 if is_exact else 1 + len(self._recipe.turns))
+            self._checkpoints.want()
+        if course.pause_at is not None:
+            if course.round + 1 < course.pause_at:
+                ring.request_flush(ring.next_step + 1)
+        elif ring.name in notes.having(Flag.LEAVING) and not self._machine.is_done:
+            exchange.abandon()
+            ring.leave(_SECONDS_TO_LEAVE)
+            raise _paused(f"the job goes on without {ring.name}", _SIGNALLED)
+
+    def _follow_saves(self, news: News) -> None:
+        course = self._course
+        if saved := news.confirmed:
+            self._machine.log.add(step=saved.step, saved=saved.name, tags=saved.tags)
+            self._ending = next((tag for tag in (FINAL, PAUSED) if tag in saved.tags), None)
+            self._ends_for_all = self._ending is not None
+        if not self._checkpoints.holds_training:
+            if self._machine.is_done:
+                self._checkpoints.want(FINAL)
+            elif course.pause_at is not None and course.round >= course.pause_at:
+                self._checkpoints.want(PAUSED)
+
+    # ---- The `SharedState` that a joiner copies
+
+    def describe(self) -> tuple[bytes, Sequence[Buffer]]:
+        header, buffers = self._checkpoints.describe()
+        return json.dumps(self._recipe.terms).encode() + b"\n" + header, buffers
+
+    def prepare(self, header: bytes, /) -> Sequence[Buffer]:
+        terms, _, header = header.partition(b"\n")
+        for key, theirs in json.loads(terms).items():
+            if (ours := self._recipe.terms[key]) != theirs:
+                raise JobError(
+                    f"the running job has {key}={theirs}, and this worker has {ours}. Give every "
+                    "worker the same script. To change it, pause the job and launch it again"
+                )
+        # Whatever this worker has made for the round under way is of the state that now goes.
+        self._note = b""
+        if self._exchange:
+            self._exchange.withdraw()
+        return self._checkpoints.prepare(header)
+
+    def loaded(self) -> None:
+        self._checkpoints.loaded()
+        self._machine.log.note_gap()
+
+
+def _paused(what: str, code: int) -> Paused:
+    logger.warning("this worker was asked to stop: %s. The same command resumes", what)
+    return Paused(what, code)

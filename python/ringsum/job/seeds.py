@@ -1,0 +1,65 @@
+"""Random numbers that are the same whichever worker draws them."""
+
+import hashlib
+import random
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+Integers = NDArray[np.int64]
+
+_LISTED_UP_TO = 1 << 16
+_FEISTEL_ROUNDS = 6
+
+
+def number_of(*key: object) -> int:
+    """64 bits that depend on a key of plain integers and strings."""
+    return int.from_bytes(hashlib.blake2b(repr(key).encode(), digest_size=8).digest(), "big")
+
+
+def seed_everything(*key: object) -> None:
+    """Seeds the global generators of Python, NumPy and PyTorch. docs/job.md lists the keys."""
+    seed = number_of(*key)
+    random.seed(seed)
+    np.random.seed(divmod(seed, 1 << 32))
+    torch.default_generator.manual_seed(seed)
+    if torch.cuda.is_initialized():
+        torch.cuda.manual_seed_all(seed)
+
+
+class Permutation:
+    """A shuffle of `range(size)`. A large one is never listed: a Feistel network computes it."""
+
+    def __init__(self, size: int, *key: object) -> None:
+        self._size = size
+        self._keys = [np.uint64(number_of(*key, turn)) for turn in range(_FEISTEL_ROUNDS)]
+        self._listed = None
+        if size <= _LISTED_UP_TO:
+            self._listed = np.argsort(_mixed(np.arange(size, dtype=np.uint64) + self._keys[0]))
+
+    def at(self, place: int) -> int:
+        return int(self.between(place, place + 1)[0])
+
+    def between(self, start: int, stop: int) -> Integers:
+        if self._listed is not None:
+            return self._listed[start:stop]
+        values = self._enciphered(np.arange(start, min(stop, self._size), dtype=np.uint64))
+        while (beyond := values >= self._size).any():
+            values[beyond] = self._enciphered(values[beyond])
+        return values.astype(np.int64)
+
+    def _enciphered(self, values: NDArray[np.uint64]) -> NDArray[np.uint64]:
+        """A bijection on the smallest square above the size, so that few values fall beyond it."""
+        side = np.uint64(int(self._size**0.5) + 1)
+        left, right = np.divmod(values, side)
+        for key in self._keys:
+            left, right = right, (left + _mixed(right + key) % side) % side
+        return np.asarray(left * side + right)
+
+
+def _mixed(values: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    """The finalizer of SplitMix64."""
+    values = (values ^ (values >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    values = (values ^ (values >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return values ^ (values >> np.uint64(31))

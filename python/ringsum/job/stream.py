@@ -1,0 +1,100 @@
+"""`Stream`: data that is read from the start of a shard to its end."""
+
+import math
+import os
+from collections.abc import Callable, Iterable, Mapping, Set
+from dataclasses import replace
+from itertools import islice
+from typing import Any
+
+from ringsum.job.data import Computed, Data, Source, digest_of
+from ringsum.job.errors import JobError, exiting_if_broken, whole
+from ringsum.job.seeds import Permutation, number_of
+
+_SEEDS = 1 << 31
+"""Twice this is the most that NumPy takes as a seed."""
+
+
+class Stream(Data):
+    """Shards, each of which one worker reads.
+
+    Args:
+        shards: A list of anything, such as paths. Or a function of `(seed, epoch)` that gives one.
+        read: Yields a shard's batches. Whoever takes over half a shard reads past the first half,
+            so it must yield the same items in the same order each time. It may use the global
+            generators, which are seeded for it.
+        shuffle: With a list. By default training shuffles the shards, and evaluation does not.
+        num_workers: How many loader processes read ahead, each in a shard of its own.
+    """
+
+    is_indexed = False
+
+    @exiting_if_broken()
+    def __init__(
+        self,
+        shards: Iterable[Any] | Callable[[int, int], Iterable[Any]],
+        read: Callable[[Any], Iterable[Any]],
+        *,
+        shuffle: bool | None = None,
+        num_workers: int = 0,
+    ) -> None:
+        if isinstance(shards, str | bytes | os.PathLike | Set | Mapping) or not callable(read):
+            raise JobError(
+                "Stream takes a list of shards, such as sorted(glob(pattern)), and a function "
+                "that yields one shard's batches. For several sources, see Stream.mix"
+            )
+        if callable(shards) and shuffle is not None:
+            raise JobError("a function that lists the shards also orders them; drop shuffle=")
+        listed = [] if callable(shards) else list(shards)
+
+        def units(seed: int, epoch: int, is_training: bool) -> Iterable[Any]:
+            if callable(shards):
+                return shards(seed, epoch)
+            if not (is_training if shuffle is None else shuffle):
+                return listed
+            order = Permutation(len(listed), seed, epoch)
+            return Computed(len(listed), lambda place: listed[order.at(place)])
+
+        self.num_workers = whole("num_workers", num_workers, 0)
+        self.sources = [Source(units, read, {"shards": digest_of(listed)})]
+
+    @classmethod
+    @exiting_if_broken()
+    def endless(
+        cls, read: Callable[[int], Iterable[Any]], *, batches: int = 1000, num_workers: int = 0
+    ) -> "Stream":
+        """A source with no end and no epochs: `read(seed)` yields batches for as long as asked.
+
+        It is called with a new seed after that many `batches`, which bounds what is read again
+        after a fault. No seed is given twice.
+        """
+        most = whole("batches", batches)
+
+        def seeds(seed: int, _epoch: int) -> range:
+            return range(first := number_of(seed, "endless") % _SEEDS, first + _SEEDS)
+
+        stream = cls(seeds, lambda seed: islice(read(seed), most), num_workers=num_workers)
+        stream.sources = [replace(stream.sources[0], facts={"batches": most}, is_endless=True)]
+        return stream
+
+    @classmethod
+    @exiting_if_broken()
+    def mix(cls, weights: Mapping["Stream", float], *, num_workers: int | None = None) -> "Stream":
+        """Takes batches from each stream in proportion to its weight. One that ends starts again.
+
+        An epoch has ended when every stream that has an end has been read through.
+        """
+        if not isinstance(weights, Mapping) or not weights:
+            raise JobError("give Stream.mix a dict, such as {read_speech: 0.8, calls: 0.2}")
+        for stream, weight in weights.items():
+            if not isinstance(stream, Stream) or not 0 < weight < math.inf:
+                raise JobError("Stream.mix takes a Stream for each key, and a weight above 0")
+        if num_workers is None:
+            num_workers = max(stream.num_workers for stream in weights)
+        mixed, total = cls([], iter, num_workers=num_workers), sum(weights.values())
+        mixed.sources = [
+            replace(source, weight=float(source.weight * weight / total))
+            for stream, weight in weights.items()
+            for source in stream.sources
+        ]
+        return mixed

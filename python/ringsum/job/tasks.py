@@ -1,0 +1,221 @@
+"""What happens between steps: evaluations, which all workers share, and the script's own tasks."""
+
+import json
+import time
+from collections.abc import Iterator, Mapping
+from itertools import compress, count
+from typing import Any
+
+import numpy as np
+import torch
+
+from ringsum import NOTES_BYTES
+from ringsum.job.buffers import Buffers
+from ringsum.job.data import BatchId, Catalogue
+from ringsum.job.errors import JobError, blaming
+from ringsum.job.failures import BatchFailed, Failures, trying
+from ringsum.job.ledger import Ledger
+from ringsum.job.loaders import Loaders
+from ringsum.job.log import Log
+from ringsum.job.modes import Modes
+from ringsum.job.notes import Note, Notes
+from ringsum.job.recipe import Course, Recipe
+from ringsum.job.seeds import seed_everything
+
+_SECONDS_A_ROUND = 3.0
+"""A worker scores for about this long and then reports, so that signals and saves are not held up."""
+
+_Totals = dict[str, Any]
+"""As JSON. A list is joined to the next, a number is added, and so is `{"array": values}`."""
+
+
+class Tasks:
+    def __init__(
+        self,
+        recipe: Recipe,
+        course: Course,
+        modes: Modes,
+        buffers: Buffers,
+        failures: Failures,
+        log: Log,
+    ) -> None:
+        self._tasks, self._seed, self._course = recipe.tasks, recipe.seed, course
+        self._modes, self._buffers, self._failures, self._log = modes, buffers, failures, log
+        self._results: dict[int, _Totals] = {}
+        """Of the evaluation under way, by unit."""
+        self.batch: BatchId | None = None
+        """The one that the script is scoring."""
+        # This worker's own progress. What it has scored is offered until a round has counted it.
+        self._occasion: tuple[str, int, int] | None = None
+        self._scored: dict[int, _Totals] = {}
+        self._begun: dict[int, Iterator[None]] = {}
+
+    def state_dict(self) -> dict[str, Any]:
+        return {"results": json.dumps(list(self._results.items()))}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        self._results = dict(json.loads(state["results"]))
+
+    def resume(self) -> None:
+        """This launch may have other tasks, or other data for one, so an evaluation starts again."""
+        self._course.agenda = [name for name in self._course.agenda if name in self._tasks]
+        self._results = {}
+
+    # ---- Work
+
+    def work(self, worker: str, ledger: Ledger, loaders: Mapping[str, Loaders], note: Note) -> None:
+        catalogue = self._tasks[name := self._course.agenda[0]].catalogue
+        assert catalogue
+        if self._occasion != (occasion := (name, self._course.step, ledger.epoch)):
+            self._occasion, self._scored, self._begun = occasion, {}, {}
+        self._scored = {k: v for k, v in self._scored.items() if k not in self._results}
+        try:
+            if not self._scored:
+                with self._modes.evaluating():
+                    self._score(catalogue, loaders[name], self._share(worker, catalogue, ledger))
+        except BatchFailed as failed:
+            del self._begun[failed.batch.unit]
+            note.details["failed"] = self._failures.report(worker, catalogue, failed)
+        room = NOTES_BYTES // 2 // max(1, len(ledger.seats))
+        for unit, totals in self._scored.items():
+            if (size := len(json.dumps(totals))) > NOTES_BYTES // 2:
+                raise JobError(f"one batch or shard of {name} scores {size} bytes; return less")
+            note.details.setdefault("scores", []).append([unit, totals])
+            if (room := room - size) < 0:
+                break
+
+    def _share(self, worker: str, catalogue: Catalogue, ledger: Ledger) -> list[int]:
+        """A unit stays its seat's, unless that worker is late or has failed on it."""
+        seats, present = ledger.seats, list(compress(ledger.seats, ledger.present))
+        suspects = self._failures.suspects(catalogue.name)
+
+        def owner(unit: int) -> str:
+            seat = unit % len(seats)
+            name = seats[seat] if ledger.present[seat] else present[unit % len(present)]
+            return present[present.index(name) - 1] if suspects.get(unit) == name else name
+
+        owed = [unit for unit in range(catalogue.count(0, 0)) if unit not in self._results]
+        return [unit for unit in owed if present and owner(unit) == worker]
+
+    def _score(self, catalogue: Catalogue, loaders: Loaders, units: list[int]) -> None:
+        deadline = time.monotonic() + _SECONDS_A_ROUND
+        units.sort(key=lambda unit: unit not in self._begun)
+        for at, unit in enumerate(units, 1):
+            if unit not in self._begun:
+                after = units[at : at + 2 * catalogue.data.num_workers]
+                self._begun[unit] = self._scoring(catalogue, loaders, unit, after)
+            for _ in self._begun[unit]:
+                if time.monotonic() > deadline:
+                    return
+            del self._begun[unit]
+            if time.monotonic() > deadline:
+                return
+
+    def _scoring(
+        self, catalogue: Catalogue, loaders: Loaders, unit: int, after: list[int]
+    ) -> Iterator[None]:
+        """Scores one unit, and yields between its batches."""
+        score, totals = self._tasks[catalogue.name].score, _Totals()
+        assert score
+        later = [BatchId(0, each, 0) for each in after]
+        for position in count():
+            batch = BatchId(0, unit, position)
+            following = [] if catalogue.data.is_indexed else [BatchId(0, unit, position + 1)]
+            loaders.hold([batch, *later], [batch, *following, *later])
+            read = self._failures.read(catalogue.name, loaders, batch)
+            if read.pickled is not None:
+                self.batch = batch
+                try:
+                    with trying(batch), torch.no_grad():
+                        values = read.batch()
+                        seed_everything(self._seed, catalogue.name, *batch)
+                        _add(totals, _as_json(catalogue.name, score(values)))
+                finally:
+                    self.batch = None
+                    self._buffers.put_back()
+                self._failures.note_own_success()
+            if read.is_last:
+                break
+            yield
+        self._scored[unit] = totals
+
+    # ---- Apply
+
+    def schedule(self, step_before: int, epoch_before: int, epoch: int) -> None:
+        for name, task in self._tasks.items():
+            by_steps = is_due(task.steps, step_before, self._course.step)
+            if by_steps or is_due(task.epochs, epoch_before, epoch):
+                self._course.agenda.append(name)
+
+    def collect(self, notes: Notes) -> None:
+        catalogue = self._tasks[self._course.agenda[0]].catalogue
+        assert catalogue
+        scores = [each for many in notes.details("scores").values() for each in many]
+        for unit, totals in scores:
+            self._results.setdefault(unit, totals)
+        good = any(totals for _, totals in scores)
+        for record in self._failures.judge(catalogue, notes.details("failed"), has_good_ones=good):
+            self._log.add(**record)
+
+    def run_those_ready(self) -> None:
+        while agenda := self._course.agenda:
+            task, arguments = self._tasks[name := agenda[0]], []
+            if task.catalogue:
+                if len(self._results) < task.catalogue.count(0, 0):
+                    return
+                arguments.append(totals := self._totals())
+                self._failures.end_evaluation(name, has_good_ones=bool(totals))
+                self._log.add(**{name: totals})
+            del agenda[0]
+            if task.then:
+                seed_everything(self._seed, "task", name, self._course.step)
+                with blaming(f"the task {name}, at step {self._course.step},"):
+                    task.then(*arguments)
+
+    def _totals(self) -> dict[str, Any]:
+        """In the data's order, so that they do not depend on who scored what."""
+        totals, results, self._results = _Totals(), self._results, {}
+        for unit in sorted(results):
+            _add(totals, results[unit])
+        return {
+            key: torch.from_numpy(np.array(each["array"])) if isinstance(each, dict) else each
+            for key, each in totals.items()
+        }
+
+
+def is_due(period: int | None, before: int, now: int) -> bool:
+    return period is not None and now // period > before // period
+
+
+def _as_json(name: str, scores: Any) -> _Totals:
+    def plain(value: Any) -> Any:
+        if isinstance(value, torch.Tensor | np.ndarray | np.generic):
+            return {"array": value.tolist()} if value.ndim else value.item()
+        if isinstance(value, list | tuple):
+            return json.loads(json.dumps(value, default=lambda each: each.tolist()))
+        return value + 0
+
+    try:
+        return {key + "": plain(value) for key, value in scores.items()}
+    except (AttributeError, TypeError):
+        raise JobError(
+            f"the score of {name} must return a dict of numbers or tensors, which are added up, "
+            f"and of lists of strings or numbers, which are joined. It returned {scores!r:.200}"
+        ) from None
+
+
+def _add(totals: _Totals, scores: _Totals) -> None:
+    for key, value in scores.items():
+        try:
+            if isinstance(value, list):
+                totals.setdefault(key, []).extend(value)
+            elif isinstance(value, dict) and key in totals:
+                both = np.stack([totals[key]["array"], value["array"]])
+                totals[key] = {"array": both.sum(axis=0).tolist()}
+            else:
+                totals[key] = value if isinstance(value, dict) else totals.get(key, 0) + value
+        except (AttributeError, TypeError, ValueError):
+            raise JobError(
+                f"the score {key!r} has another kind or shape for each batch, so it cannot be "
+                "added up. Sum it over the batch, or return a list"
+            ) from None

@@ -1,0 +1,267 @@
+"""A training round: a worker's batches become its gradient, and the committed sum an update."""
+
+import math
+from collections.abc import Iterable, Mapping
+from contextlib import nullcontext
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from ringsum.core.errors import BadInput
+from ringsum.core.step import Array, Step
+from ringsum.job.buffers import Buffers
+from ringsum.job.data import BatchId
+from ringsum.job.errors import JobError, blaming
+from ringsum.job.failures import BatchFailed, Failures, trying
+from ringsum.job.ledger import Ledger
+from ringsum.job.loaders import Loaders, Read
+from ringsum.job.log import Log
+from ringsum.job.notes import Flag, Note, Notes
+from ringsum.job.modes import frozen
+from ringsum.job.recipe import Course, Recipe
+from ringsum.job.seeds import Integers, seed_everything
+from ringsum.job.sums import Sums
+from ringsum.torch.exchange import Exchange
+
+_MOST_REFUSALS = 40
+_STEPS_BEFORE_GROWTH = 2000
+_LEAST_SCALE, _MOST_SCALE = 2.0**-14, 2.0**40
+
+
+class _Overflow(Exception):
+    """A gradient is not finite at this loss scale, and is at a lower one."""
+
+
+@dataclass
+class Update:
+    """What `update` may ask about its round."""
+
+    epoch: int
+    seats: list[str]
+    counted: Integers
+    """Each batch's seat, epoch, unit and position."""
+    sums: dict[str, Tensor]
+    loss: float
+    weight: float
+    is_discarded: bool = False
+
+
+class Training:
+    def __init__(
+        self, recipe: Recipe, course: Course, buffers: Buffers, failures: Failures, log: Log
+    ) -> None:
+        self._recipe, self._course, self._buffers = recipe, course, buffers
+        self._failures, self._log, self._catalogue = failures, log, recipe.catalogue
+        self.ledger = Ledger(self._catalogue, recipe.micro_batches, len(recipe.turns), recipe.epochs)
+        self.sums = Sums(recipe.max_added, next(iter(recipe.parameters.values())).device)
+        self.sizes = {"(loss)": 1, **buffers.sizes, **self.sums.sizes}
+        """Of the exact tensors that travel beside the gradient."""
+        self.batch: BatchId | None = None
+        """The one that the script's loss is working on."""
+        self.update: Update | None = None
+        """While the script's update runs."""
+        self._all_parameters = [p for each in recipe.modules.values() for p in each.parameters()]
+
+    # ---- Work
+
+    def work(self, exchange: Exchange, loaders: Loaders, note: Note) -> dict[str, Array]:
+        """Begins the round and hands in a gradient. Returns the exact tensors that go with it.
+
+        After any trouble this worker abstains, so its batches stay due, and its note says why.
+        """
+        name = exchange.ring.name
+        try:
+            batches = self._draw(name, loaders, note)
+            if batches is not None:
+                loss = self._compute(exchange, batches)
+                if not (kinds := self.sums.unannounced()):
+                    note.flags |= Flag.PLAYED
+                    exact = {"(loss)": loss, **self._buffers.changes(), **self.sums.pages()}
+                    return {key: each.reshape(-1).cpu().numpy() for key, each in exact.items()}
+                note.details["kinds"] = kinds
+        except BatchFailed as failed:
+            note.details["failed"] = self._failures.report(name, self._catalogue, failed)
+        except _Overflow:
+            note.details["overflow"] = True
+        exchange.begin(None)
+        return {}
+
+    def _draw(self, name: str, loaders: Loaders, note: Note) -> dict[BatchId, Read] | None:
+        def read(batch: BatchId) -> Read:
+            return self._failures.read(self._catalogue.name, loaders, batch)
+
+        ledger, course = self.ledger, self._course
+        loaders.hold(ledger.held(name), ledger.coming(name))
+        due, note.ended = ledger.draw(name, course.step, course.turn, lambda b: read(b).is_last)
+        if not due:
+            return None
+        reads = {} if ledger.to_skip else {batch: read(batch) for batch in due}
+        if missing := [batch for batch, each in reads.items() if each.pickled is None]:
+            note.details["missing"] = missing
+        return {batch: each for batch, each in reads.items() if each.pickled is not None}
+
+    def _compute(self, exchange: Exchange, batches: Mapping[BatchId, Read]) -> Tensor:
+        """The last backward pass hides the exchange, unless each gradient must first be examined."""
+        scale, is_careful = self._course.loss_scale, self._course.refusals > 0
+        losses, weight = {}, 0.0
+        self._clear_gradients()
+        self.sums.begin()
+        for at, (batch, read) in enumerate(batches.items(), 1):
+            hides = exchange if at == len(batches) and not is_careful else None
+            losses[batch], weight = self._backward(batch, read, scale, weight, hides)
+            if is_careful:
+                self._examine(batch, read)
+        if is_careful or not batches:
+            exchange.begin(weight, scale, is_sum=True, unscaled=True)
+            for parameter in exchange.lacking():
+                exchange.add(parameter, parameter.grad)
+        total = 0.0
+        for batch, loss in losses.items():
+            if not math.isfinite(total := total + loss.item()):
+                raise BatchFailed(batch, f"its loss is {loss.item()}")
+        if batches:
+            self._failures.note_own_success()
+        return torch.tensor([total], dtype=torch.float32, device="cpu")
+
+    def _backward(
+        self, batch: BatchId, read: Read, scale: float, weight: float, exchange: Exchange | None
+    ) -> tuple[Tensor, float]:
+        """Returns the batch's loss, and `weight` with the batch's added."""
+        turn, self.batch = self._recipe.turns[self._course.turn], batch
+        try:
+            with trying(batch), frozen(turn.others), torch.enable_grad():
+                values = read.batch()
+                seed_everything(self._recipe.seed, self._catalogue.name, *batch)
+                loss, own_weight = _loss_and_weight(turn.loss(values))
+                weight += own_weight
+                if exchange:
+                    exchange.begin(weight, scale, is_sum=True, unscaled=True)
+                with exchange.handing_in() if exchange else nullcontext():
+                    (loss if scale == 1 else loss.float() * scale).backward()
+                return loss.detach(), weight
+        finally:
+            self.batch = None
+            self._buffers.put_back()
+
+    def _examine(self, batch: BatchId, read: Read) -> None:
+        parameters = self._recipe.turns[self._course.turn].parameters
+        if not _are_finite([*self._buffers.changes().values(), *self.sums.added()]):
+            raise BatchFailed(batch, "what it gave to a buffer or to job.add() is not finite")
+        if _are_finite(each.grad for each in parameters):
+            return
+        if self._recipe.loss_scale and self._course.loss_scale > _LEAST_SCALE:
+            self._clear_gradients()
+            self._backward(batch, read, _LEAST_SCALE, 0.0, None)
+            if _are_finite(each.grad for each in parameters):
+                raise _Overflow
+        raise BatchFailed(batch, "its gradient is not finite")
+
+    def _clear_gradients(self) -> None:
+        for parameter in self._all_parameters:
+            parameter.grad = None
+
+    # ---- Apply
+
+    def apply(self, exchange: Exchange, outcome: Step | BadInput, notes: Notes) -> None:
+        course, ledger, epoch = self._course, self.ledger, self.ledger.epoch
+        counted = self._count(outcome, notes) if isinstance(outcome, Step) else None
+        has_counted = counted is not None and len(counted) > 0
+        if counted is not None and isinstance(outcome, Step) and outcome.sums["(weight)"][0]:
+            self._update(exchange, outcome, epoch, counted)
+        self._clear_gradients()
+
+        failed, overflows, kinds = map(notes.details, ("failed", "overflow", "kinds"))
+        for each in kinds.values():
+            self.sums.announce(each)
+        is_last_turn = course.turn == len(self._recipe.turns) - 1
+        good = has_counted and is_last_turn
+        for record in self._failures.judge(self._catalogue, failed, has_good_ones=good):
+            self._log.add(**record)
+        doubted = self._failures.suspects(self._catalogue.name) if failed else {}
+        if names := [name for name, (batch, *_) in failed.items() if batch[1] in doubted]:
+            ledger.pass_on(names)
+
+        has_trouble = bool(failed or overflows or kinds) or counted is None
+        self._follow_refusals(outcome, has_overflow=bool(overflows), has_trouble=has_trouble)
+        if has_counted or not has_trouble:
+            course.turn = 0 if is_last_turn else course.turn + 1
+            if is_last_turn and course.has_updated:
+                course.step, course.has_updated = course.step + 1, False
+
+    def _count(self, step: Step, notes: Notes) -> Integers:
+        ledger, is_skipping = self.ledger, self.ledger.to_skip > 0
+        played = notes.having(Flag.PLAYED)
+        assert set(played) == set(step.members), "a note and a gradient count together"
+        seats = ledger.seats_of(played)
+        counted = ledger.count(seats, notes.ended(), self._course.step, self._course.turn)
+        for batches in notes.details("missing").values():
+            for batch in batches:
+                counted = counted[(counted[:, 1:] != batch).any(axis=1)]
+        return counted[:0] if is_skipping else counted
+
+    def _update(self, exchange: Exchange, step: Step, epoch: int, counted: Integers) -> None:
+        course, weight = self._course, float(step.sums["(weight)"][0])
+        loss = float(step.sums["(loss)"][0]) / weight
+        moved = self._buffers.average(step.sums, len(counted))
+        averages = exchange.averages(step)
+        self._clear_gradients()
+        exchange.set_gradients(averages)
+        seed_everything(self._recipe.seed, "update", course.step, course.turn)
+        sums = self.sums.read(step.sums)
+        self.update = update = Update(epoch, self.ledger.seats, counted, sums, loss, weight)
+        try:
+            with blaming(f"update(), at step {course.step},"):
+                self._recipe.turns[course.turn].update()
+        finally:
+            self.update = None
+        if update.is_discarded:
+            exchange.ring.discard(step)
+            for buffer, before in moved:
+                buffer.data.copy_(before)
+        course.has_updated = True
+        figures = {"workers": len(step.members), "batches": len(counted)}
+        figures |= {"late": len(self.ledger.seats) - int(self.ledger.present.sum())}
+        self._log.add_step(
+            {f"loss{course.turn or ''}": loss, "epoch": epoch}, figures, step.report
+        )
+
+    def _follow_refusals(
+        self, outcome: Step | BadInput, *, has_overflow: bool, has_trouble: bool
+    ) -> None:
+        """A first refusal lowers no scale, since one bad batch would then bring it down to nothing."""
+        course = self._course
+        if isinstance(outcome, BadInput):
+            has_overflow |= course.refusals > 0
+            course.refusals += 1
+            if course.refusals > _MOST_REFUSALS:
+                raise JobError(f"{_MOST_REFUSALS} sums in a row were refused. The last: {outcome}")
+        elif not has_trouble:
+            course.refusals = 0
+        if not self._recipe.loss_scale:
+            return
+        if has_overflow or course.step - course.scaled_at >= _STEPS_BEFORE_GROWTH:
+            scale = course.loss_scale * (0.5 if has_overflow else 2.0)
+            course.loss_scale = min(max(scale, _LEAST_SCALE), _MOST_SCALE)
+            course.scaled_at = course.step
+            self._log.add(loss_scale=course.loss_scale)
+
+
+def _loss_and_weight(result: Any) -> tuple[Tensor, float]:
+    loss, weight = result if isinstance(result, tuple) and len(result) == 2 else (result, 1)
+    try:
+        if isinstance(loss, Tensor) and loss.numel() == 1 and 0 <= float(weight) < math.inf:
+            return loss, float(weight)
+    except (TypeError, ValueError, RuntimeError):
+        pass
+    raise JobError(
+        "loss(batch) must return a tensor of one value, or that and its weight, such as a number "
+        f"of frames. It returned {result!r:.200}"
+    )
+
+
+def _are_finite(tensors: Iterable[Tensor | None]) -> bool:
+    """So must their squares be, for the codec."""
+    dense = (each.to_dense() for each in tensors if each is not None)
+    return all(each.float().square().sum().isfinite() for each in dense)

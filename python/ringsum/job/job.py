@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 from torch import Tensor, nn
-from torch.optim import Optimizer
+from torch.optim import LBFGS, Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from ringsum.checkpoints import Checkpoints
@@ -23,7 +23,8 @@ from ringsum.job.sinks import Destination, sinks_for
 from ringsum.job.state import check_declared
 from ringsum.job.training import Update
 from ringsum.torch import widths
-from ringsum.torch.support import check_layers, check_optimizers, check_parameters
+from ringsum.torch.parallel import DataParallel
+from ringsum.torch.support import check_parameters
 
 logger = logging.getLogger("ringsum")
 
@@ -89,7 +90,7 @@ class Job:
         declared = {k: v for k, v in (state or {}).items() if v is not None and own.get(k) is not v}
         if taken := own.keys() & declared.keys():
             raise JobError(f"the job itself uses the name {min(taken)!r}; rename that in state=")
-        check_layers(model)
+        _check_stand_alone(model, self._optimizers)
         self._parameters = _summed(model, self._optimizers)
         for name, each in (own | declared).items():
             check_declared(name, each)
@@ -333,6 +334,18 @@ def _listed(value: Any) -> list[Any]:
     return list(value) if isinstance(value, list | tuple) else [value]
 
 
+def _check_stand_alone(model: nn.Module, optimizers: list[Optimizer]) -> None:
+    wrappers = DataParallel, nn.parallel.DistributedDataParallel, nn.DataParallel
+    for layer in model.modules():
+        if isinstance(layer, wrappers):
+            raise JobError(f"the model is in a {type(layer).__name__}; give Job the bare model")
+        if isinstance(layer, nn.SyncBatchNorm):
+            raise JobError("SyncBatchNorm needs every worker; use BatchNorm, which Job averages")
+    for each in optimizers:
+        if isinstance(each, LBFGS) or hasattr(each, "consolidate_state_dict"):
+            raise JobError(f"{type(each).__name__} needs more than a gradient; use a plain optimizer")
+
+
 def _optimized(optimizers: Iterable[Optimizer]) -> set[nn.Parameter]:
     return {p for each in optimizers for group in each.param_groups for p in group["params"]}
 
@@ -347,7 +360,6 @@ def _summed(model: nn.Module, optimizers: list[Optimizer]) -> dict[str, nn.Param
         )
     named = {name: p for name, p in model.named_parameters() if p.requires_grad or p in optimized}
     check_parameters(named)
-    check_optimizers(optimizers, set(named.values()))
     return named
 
 

@@ -21,7 +21,7 @@ class Script:
 
     device = "cpu"
     steps, epochs, micro_batches = None, 3, 2
-    options = {}  # noqa: RUF012
+    options = {}
     faults = ()
     """Each is a worker, a place in the script, the first step at which it is due, and a signal."""
     is_replay = False
@@ -135,7 +135,9 @@ def history(crew):
 
 def counts(crew, turn=0):
     """How often each item has counted in each epoch."""
-    batches = (each for event in history(crew) if event["turn"] == turn for each in event["batches"])
+    batches = (
+        each for event in history(crew) if event["turn"] == turn for each in event["batches"]
+    )
     return Counter((batch[0], item) for batch, items in batches for item in items)
 
 

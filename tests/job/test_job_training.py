@@ -129,10 +129,13 @@ def test_a_bad_batch_is_dropped_and_leaves_the_loss_scale_alone(launch):
 
 def test_added_tensors_and_large_integers_reach_update_exactly_under_compression(launch):
     class Counting(Script):
-        options = {"bits": 2}  # noqa: RUF012
+        options = {"bits": 2}
 
         def make_state(self):
-            return super().make_state() | {"seen": torch.zeros(1000), "tally": {"big": 0, "late": 0}}
+            return super().make_state() | {
+                "seen": torch.zeros(1000),
+                "tally": {"big": 0, "late": 0},
+            }
 
         def loss(self, items):
             self.job.add(seen=items.bincount(minlength=1000) / 4, big=-(2**40) - 1)

@@ -88,7 +88,9 @@ class Checks:
             if len(after.versions) != len(before.versions):
                 return name
             if self._checksums or after.versions != before.versions:
-                for path, old, new in zip(after.tensors, before.versions, after.versions, strict=True):
+                for path, old, new in zip(
+                    after.tensors, before.versions, after.versions, strict=True
+                ):
                     if self._has_changed(path, after.tensors[path], is_written=old != new):
                         return path if isinstance(path, str) else name
             if after.digest != before.digest:

@@ -84,7 +84,7 @@ class Catalogue:
     def describe(self, batch: BatchId) -> str:
         if self.data.is_indexed:
             return f"the batch of {self.name} with the items {[*map(_item, self.unit(batch))]}"
-        return f"batch {batch.position} of the shard {str(self.unit(batch)):.300} of {self.name}"
+        return f"batch {batch.position} of the shard {self.unit(batch)!s:.300} of {self.name}"
 
     def digest(self, source: int, epoch: int) -> str:
         """Of an epoch's length, and of units from all over it."""

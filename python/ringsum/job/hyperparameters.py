@@ -102,5 +102,7 @@ def _rescaled(rate: float, old: dict[str, Any], new: dict[str, Any]) -> float:
     if before == after:
         return rate
     if before is None or after is None:
-        raise JobError("an optimizer cannot resume with lr=None in place of a number, or the reverse")
+        raise JobError(
+            "an optimizer cannot resume with lr=None in place of a number, or the reverse"
+        )
     return float(after * (rate / before) if before else after)

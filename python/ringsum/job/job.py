@@ -170,7 +170,9 @@ class Job:
             Paused: A `SystemExit`, after SIGTERM or `job.request("pause")`.
         """
         if self._running:
-            raise JobError("a Job runs once. For stages, see job.every, or give each a Job and folder")
+            raise JobError(
+                "a Job runs once. For stages, see job.every, or give each a Job and folder"
+            )
         catalogue = Catalogue(data, self._seed, _TRAIN, is_training=True)
         is_endless = all(source.is_endless for source in data.sources)
         if is_endless and (epochs or any(task.epochs for task in self._tasks.values())):
@@ -195,7 +197,11 @@ class Job:
         checkpoints = Checkpoints(
             self._location, machine.state, identity=identity, accept=self._accept, keep=self._keep
         )
-        self._running = machine, checkpoints, (rounds := Rounds(machine, checkpoints, self._requests))
+        self._running = (
+            machine,
+            checkpoints,
+            (rounds := Rounds(machine, checkpoints, self._requests)),
+        )
         options = widths.for_optimizers(self._parameters, self._optimizers, self._options)
         rounds.run(self._quorum_timeout, options)
 
@@ -317,7 +323,9 @@ class Job:
     def _turns(self, losses: list[Loss], update: Any) -> list[Turn]:
         teams = [self._optimizers] if len(losses) == 1 else [[each] for each in self._optimizers]
         updates = list(map(_stepping, teams)) if update is None else _listed(update)
-        if not len(losses) == len(updates) == len(teams) or not all(map(callable, losses + updates)):
+        if not len(losses) == len(updates) == len(teams) or not all(
+            map(callable, losses + updates)
+        ):
             raise JobError("give one function as the loss and one as update=, or one per optimizer")
         for name, each in self._objects.items() if update is None and not self._tasks else ():
             if isinstance(each, LRScheduler) and not isinstance(each, ReduceLROnPlateau):
@@ -343,7 +351,9 @@ def _check_stand_alone(model: nn.Module, optimizers: list[Optimizer]) -> None:
             raise JobError("SyncBatchNorm needs every worker; use BatchNorm, which Job averages")
     for each in optimizers:
         if isinstance(each, LBFGS) or hasattr(each, "consolidate_state_dict"):
-            raise JobError(f"{type(each).__name__} needs more than a gradient; use a plain optimizer")
+            raise JobError(
+                f"{type(each).__name__} needs more than a gradient; use a plain optimizer"
+            )
 
 
 def _optimized(optimizers: Iterable[Optimizer]) -> set[nn.Parameter]:

@@ -132,7 +132,9 @@ class _Writer(threading.Thread):
             except OSError:
                 raise
             except Exception:  # Another worker would fare no better.
-                logger.exception("log= has raised on the record %.300r, and the job goes on", record)
+                logger.exception(
+                    "log= has raised on the record %.300r, and the job goes on", record
+                )
 
 
 def _kept(value: Any) -> Any:

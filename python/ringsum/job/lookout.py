@@ -51,7 +51,9 @@ class Lookout:
         # Looks grow rarer, since a thousand workers may be waiting for one slow step.
         while not self._is_closed.wait(min(max(_SECONDS_OF_QUIET, quiet / 2), 15.0)):
             quiet = time.monotonic() - self._heard_at
-            is_told_to_go = min(quiet, self._requests.seconds_since_signal) > _SECONDS_AFTER_A_SIGNAL
+            is_told_to_go = (
+                min(quiet, self._requests.seconds_since_signal) > _SECONDS_AFTER_A_SIGNAL
+            )
             if is_told_to_go or (quiet > _SECONDS_OF_QUIET and self.final()):
                 self.gives_up.set()
                 self.cancel()

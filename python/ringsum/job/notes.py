@@ -1,11 +1,11 @@
 """What a worker tells the others in a round.
 
-    1 byte    flags
-    8         four digests of its state
-    4         the round up to which it has written the log
-    0 or more for a stream, a bit for each micro-batch: it was the last of its shard
-    rarely    4 bytes of length, and JSON: a failure, or scores
-    the rest  the checkpoints' own note
+1 byte    flags
+8         four digests of its state
+4         the round up to which it has written the log
+0 or more for a stream, a bit for each micro-batch: it was the last of its shard
+rarely    4 bytes of length, and JSON: a failure, or scores
+the rest  the checkpoints' own note
 """
 
 import enum

@@ -63,7 +63,9 @@ class Rounds:
             raise _paused(f"the job has saved step {self._course.step}, and paused", LOST)
         if final:
             folder = self._checkpoints.folder
-            logger.warning("the job in %s has ended already, at step %d", folder.location, final.step)
+            logger.warning(
+                "the job in %s has ended already, at step %d", folder.location, final.step
+            )
             folder.load(final, self._machine.state)
         report_finished()
 
@@ -78,7 +80,11 @@ class Rounds:
             stack.callback(self._machine.log.close)
             own = {"state": self, "same_start": True, "cancel": self._lookout.gives_up}
             self._exchange = exchange = Exchange(
-                recipe.objects["model"], recipe.parameters, sizes, quorum_timeout, {**options, **own}
+                recipe.objects["model"],
+                recipe.parameters,
+                sizes,
+                quorum_timeout,
+                {**options, **own},
             )
             stack.enter_context(exchange.ring)
             stack.callback(lambda: self._checkpoints.close(is_over=self._ends_for_all))
@@ -99,7 +105,9 @@ class Rounds:
         if self._checkpoints.is_ready:
             exact = self._machine.work(exchange, self._loaders, note, is_held=self._is_held)
             if not (exact or note.details or self._is_held):
-                time.sleep(_SECONDS_IDLE)  # Or rounds would spin while all the work is a late one's.
+                time.sleep(
+                    _SECONDS_IDLE
+                )  # Or rounds would spin while all the work is a late one's.
         else:
             exchange.begin(None)
         note.flags |= self._requests.flags()

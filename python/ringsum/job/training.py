@@ -18,8 +18,8 @@ from ringsum.job.failures import BatchFailed, Failures, trying
 from ringsum.job.ledger import Ledger
 from ringsum.job.loaders import Loaders, Read
 from ringsum.job.log import Log
-from ringsum.job.notes import Flag, Note, Notes
 from ringsum.job.modes import frozen
+from ringsum.job.notes import Flag, Note, Notes
 from ringsum.job.recipe import Course, Recipe
 from ringsum.job.seeds import Integers, seed_everything
 from ringsum.job.sums import Sums
@@ -54,7 +54,9 @@ class Training:
     ) -> None:
         self._recipe, self._course, self._buffers = recipe, course, buffers
         self._failures, self._log, self._catalogue = failures, log, recipe.catalogue
-        self.ledger = Ledger(self._catalogue, recipe.micro_batches, len(recipe.turns), recipe.epochs)
+        self.ledger = Ledger(
+            self._catalogue, recipe.micro_batches, len(recipe.turns), recipe.epochs
+        )
         self.sums = Sums(recipe.max_added, next(iter(recipe.parameters.values())).device)
         self.sizes = {"(loss)": 1, **buffers.sizes, **self.sums.sizes}
         """Of the exact tensors that travel beside the gradient."""
@@ -223,9 +225,7 @@ class Training:
         course.has_updated = True
         figures = {"workers": len(step.members), "batches": len(counted)}
         figures |= {"late": len(self.ledger.seats) - int(self.ledger.present.sum())}
-        self._log.add_step(
-            {f"loss{course.turn or ''}": loss, "epoch": epoch}, figures, step.report
-        )
+        self._log.add_step({f"loss{course.turn or ''}": loss, "epoch": epoch}, figures, step.report)
 
     def _follow_refusals(
         self, outcome: Step | BadInput, *, has_overflow: bool, has_trouble: bool

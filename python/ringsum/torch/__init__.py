@@ -5,6 +5,9 @@ compresses, inside a DistributedDataParallel that is already there. `Loader` dea
 the data. Importing this package also adds the backend "ringsum" to `torch.distributed`.
 """
 
+from importlib import import_module
+from typing import TYPE_CHECKING
+
 from ringsum.torch.backend import joined_late
 from ringsum.torch.checkpoint import RingsumState
 from ringsum.torch.evaluation import EvalLoader
@@ -14,13 +17,29 @@ from ringsum.torch.parallel import DataParallel
 from ringsum.torch.replica import Diverged
 from ringsum.torch.support import Unsupported
 
+if TYPE_CHECKING:
+    from ringsum.job import Batches, Job, JobError, Paused, Stream
+else:
+
+    def __getattr__(name: str) -> object:
+        """`ringsum.job` is built on this package, and so is imported only when it is asked for."""
+        if name in ("Batches", "Job", "JobError", "Paused", "Stream"):
+            return getattr(import_module("ringsum.job"), name)
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+
+
 __all__ = [
+    "Batches",
     "DataParallel",
     "Diverged",
     "EvalLoader",
     "HookState",
+    "Job",
+    "JobError",
     "Loader",
+    "Paused",
     "RingsumState",
+    "Stream",
     "Unsupported",
     "ddp_hook",
     "joined_late",

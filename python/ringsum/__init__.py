@@ -7,11 +7,7 @@
 Every member gets the same bits, or none gets any. Start at `join`.
 """
 
-import os
-import sys
-
 from ringsum._core import NOTES_BYTES, VERSION, simd_level
-from ringsum.core import keeping
 from ringsum.core.collectives import Collectives
 from ringsum.core.coordinator import Coordinator
 from ringsum.core.errors import (
@@ -67,12 +63,3 @@ __all__ = [
     "join",
     "simd_level",
 ]
-
-# A data loader's process has its worker's environment, and never comes to a loop.
-if keeping.is_worker() and "--multiprocessing-fork" not in sys.orig_argv:
-    keeping.keeper.start()
-
-if "RINGSUM_DRILL" in os.environ:
-    from ringsum.tools.drill import probe
-
-    probe.install()

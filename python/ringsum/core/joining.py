@@ -11,9 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ringsum import _core
-from ringsum.core.career import Career
 from ringsum.core.errors import JoinError
-from ringsum.core.keeping import keeper, note_named_job
 from ringsum.core.options import Options
 from ringsum.core.ring import Ring
 from ringsum.core.settings import SettingError, Settings, resolve
@@ -89,8 +87,6 @@ def join(
     # `start` waits on a lock that an interrupt can break, and only the main thread is interrupted.
     relay = threading.Thread(target=_relay, args=(log, settings.name), daemon=True)
     _thread.start_new_thread(relay.start, ())
-    career = Career(settings, tensors)
-    note_named_job(settings)
     # `ringsum.torch`, which gives the divisor, watches over its model by itself.
     watched = access if divisor is None else None
     before = watched.digest() if watched and _half_written else None
@@ -109,9 +105,6 @@ def join(
                 "since an earlier join() was interrupted while it loaded the job's. Restart this "
                 "worker, or set the state anew before you call join() again"
             )
-        career.enter(core)
-        keeper.note_join()
-        note_named_job(settings)  # The store may have been down until now.
         return Ring(core, checked, settings, widths | dict.fromkeys(exact, 32), watched)
     except BaseException:
         # After Ctrl-C, the traceback would keep this worker alive, and its name from the retry.

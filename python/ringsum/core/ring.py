@@ -7,7 +7,6 @@ A signal handler may raise at the start of any function, and after any call. So 
 import atexit
 import copy
 import logging
-import mmap
 import os
 import sys
 import threading
@@ -22,10 +21,8 @@ import numpy as np
 from ringsum import _core
 from ringsum.core.errors import BadInput, Error, OutcomeUnknown, StaleGradient
 from ringsum.core.growth import GrowthWatch
-from ringsum.core.keeping import keeper
 from ringsum.core.outliers import OutlierWatch
 from ringsum.core.outputs import BFLOAT16, Outputs
-from ringsum.core.replaced import FOR_GOOD
 from ringsum.core.settings import Settings
 from ringsum.core.state import Access
 from ringsum.core.step import Array, Report, Step
@@ -114,7 +111,6 @@ class Ring:
         """Its last outcome came from `catch_up`."""
         self._is_withheld = self._has_withheld = False
         """The gradient for its next step is of a state that a copy has replaced; or one was."""
-        self._has_collectives = False
         self._tensors = sorted(shapes)
         self._index = {name: index for index, name in enumerate(self._tensors)}
         self._places = core.places()
@@ -125,12 +121,6 @@ class Ring:
         self._growth = GrowthWatch(self.name)
         self._outliers = OutlierWatch(self.name)
         self._is_closed = False
-        self._has_finished = mmap.mmap(-1, 1)
-        """It was closed with no error. Forked children share this byte."""
-        for earlier in _finished.pop(os.getpid(), ()):
-            earlier[0] = FOR_GOOD
-        self._exit = _core.Exit()
-        self._store = settings.coordinator, settings.job, settings.secret
         self._wasted_gradients = self._tries = 0
         self._stale_starts = 0
         """Since it last began a step. Until it does, the loop may go back to its collectives."""
@@ -153,7 +143,6 @@ class Ring:
         """
         try:
             began = time.perf_counter()
-            keeper.note_step()
             note = None if note is None else _as_bytes(note)
             if fault := self._first_fault(gradients):
                 pending = self.begin()
@@ -406,8 +395,6 @@ class Ring:
         """
         if os.getpid() == self._pid:
             self._is_closed, is_clean = True, _is_no_failure(sys.exc_info()[1])
-            self._has_finished[0] |= is_clean
-            _finished.setdefault(self._pid, []).extend([self._has_finished] * is_clean)
             self._core.close(is_clean)
 
     def __enter__(self) -> "Ring":
@@ -613,7 +600,6 @@ class Ring:
         """What is unclaimed, as the caller will see it."""
         raw = self._core.unclaimed
         assert raw is not None
-        _rounds_reached[self.name] = self._core.rounds_seen()
         if not isinstance(raw, _core.RawError):
             return self._step(raw, began)
         if raw.culprit:
@@ -767,8 +753,6 @@ class Pending:
         try:
             began = time.perf_counter()
             ring = self._open()
-            if not ring._has_collectives:  # They know whether this is a wrapper's dry run.
-                keeper.note_step()
             with ring._call(self._token):
                 if ring._core.unclaimed is None:
                     if self._is_withdrawn:
@@ -812,11 +796,7 @@ def _is_no_failure(error: BaseException | None) -> bool:
     return error is None or (isinstance(error, SystemExit) and not error.code)
 
 
-_finished: dict[int, list[mmap.mmap]] = {}
-"""The bytes of the rings that each process has closed since it last joined one."""
 _open_rings: "weakref.WeakSet[Ring]" = weakref.WeakSet()
-_rounds_reached: dict[str, int] = {}
-"""By each worker of this process, whose ring may have been freed by the time that it exits."""
 
 
 @atexit.register
@@ -838,7 +818,6 @@ class _Inherited:
 
 
 def _disown_in_child() -> None:
-    _rounds_reached.clear()
     for ring in _open_rings:
         ring._core = cast(_core.Ring, _Inherited())
 

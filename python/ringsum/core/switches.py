@@ -14,15 +14,15 @@ import json
 import os
 import re
 import secrets
-import shutil
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+from ringsum.core.files import duplicate, is_deleted, is_folder, rename, sync
+
+CLASH = "is a folder in one save, and a file or a link in the other. Remove it, or use another name"
 _SWITCH = re.compile(r"\.ringsum-\w+\.switch")
 _DRAFT = re.compile(r"\.ringsum-\w+-\w+\.draft")
-_DELETED = re.compile(r"\.nfs[0-9a-fA-F]+")
-"""What NFS calls a file that has been replaced while it was open. It cannot be moved."""
 
 
 class _Tree(NamedTuple):
@@ -33,8 +33,8 @@ class _Tree(NamedTuple):
 
 
 class Switch:
-    def __init__(self, folder: Path, draft: Path, sync: Callable[[Path], None]) -> None:
-        self._folder, self._draft, self._sync = folder, draft, sync
+    def __init__(self, folder: Path, draft: Path) -> None:
+        self._folder, self._draft = folder, draft
 
     def replace(self, source: Path, names: Iterable[str]) -> None:
         """Each of `names` in the folder becomes what it is in `source`, which stays whole."""
@@ -42,10 +42,7 @@ class Switch:
         self._settle_inside(_tree(self._folder, names).folders)
         old, new = _tree(self._folder, names), _tree(source, names)
         if clash := {*old.files} & {*new.folders} | {*old.folders} & {*new.files}:
-            raise FileExistsError(
-                f"{self._folder / min(clash)} is a folder in one save, and a file or a link in the "
-                "other. Remove it, or save under another name"
-            )
+            raise FileExistsError(f"{self._folder / min(clash)} {CLASH}")
         files, switch = sorted({*old.files, *new.files}), self._new_switch()
         built = self._draft / switch.name
         built.mkdir()
@@ -56,17 +53,17 @@ class Switch:
         (built / "plan").write_text(json.dumps(plan))
         (built / "current").symlink_to("old")
         self._sync_all([built / "plan", built])
-        built.rename(switch)
-        self._sync(self._folder)
+        rename(built, switch)
+        sync(self._folder)
 
         for name in sorted(spare["old"]):
             (empty := self._scratch()).mkdir()
-            empty.rename(self._folder / name)
+            rename(empty, self._folder / name)
         for number, name in enumerate(files):
             self._point(self._folder / name, _through(switch, number, name))
         self._sync_all({(self._folder / name).parent for name in (*files, *spare["old"])})
         self._point(switch / "current", "new")
-        self._sync(switch)
+        sync(switch)
         self._settle(switch)
 
     def settle_earlier(self) -> None:
@@ -79,18 +76,18 @@ class Switch:
         for name in sorted(names, reverse=True):
             is_in_draft = any(map(_DRAFT.fullmatch, Path(name).parts))  # It may be half built.
             if is_folder(inner := self._folder / name) and not is_in_draft:
-                Switch(inner, self._draft, self._sync).settle_earlier()
+                Switch(inner, self._draft).settle_earlier()
 
     def _fill(self, side: Path, root: Path, files: list[str], present: set[str]) -> None:
         side.mkdir()
         for number, name in enumerate(files):
             if name in present:
-                self._link(root / name, side / f"{number}.as-it-is")
+                duplicate(root / name, side / f"{number}.as-it-is")
                 # A link of the script's own must lead to the same place from in here.
                 own = os.readlink(root / name) if (root / name).is_symlink() else None
                 lead = f"{number}.as-it-is" if own is None else Path("../..", name).parent / own
                 (side / str(number)).symlink_to(lead)
-        self._sync(side)
+        sync(side)
 
     def _settle(self, switch: Path) -> None:
         plan, current = json.loads((switch / "plan").read_text()), switch / "current"
@@ -102,32 +99,24 @@ class Switch:
             path, file = self._folder / name, switch / side / f"{number}.as-it-is"
             if path.is_symlink() and os.readlink(path) == _through(switch, number, name):
                 if os.path.lexists(file):
-                    self._link(file, scratch := self._scratch())
-                    scratch.replace(path)
+                    duplicate(file, scratch := self._scratch())
+                    rename(scratch, path)
                 else:
-                    path.rename(self._scratch())
+                    rename(path, self._scratch())
         for path in (self._folder / name for name in reversed(spare)):
             if is_folder(path) and not os.listdir(path):
-                path.rename(self._scratch())
+                rename(path, self._scratch())
         parents = {(self._folder / name).parent for name in (*plan["files"], *spare)}
         self._sync_all(filter(Path.is_dir, parents))
-        switch.rename(self._scratch())
+        rename(switch, self._scratch())
 
     def _point(self, path: Path, to: str) -> None:
         (link := self._scratch()).symlink_to(to)
-        link.replace(path)
-
-    def _link(self, source: Path, target: Path) -> None:
-        try:
-            os.link(source, target, follow_symlinks=False)
-        except OSError:  # Some file systems have no hard links.
-            shutil.copy2(source, target, follow_symlinks=False)
-            if not target.is_symlink():
-                self._sync(target)
+        rename(link, path)
 
     def _sync_all(self, paths: Iterable[Path]) -> None:
         for path in paths:
-            self._sync(path)
+            sync(path)
 
     def _new_switch(self) -> Path:
         return self._folder / f".ringsum-{secrets.token_hex(8)}.switch"
@@ -143,14 +132,10 @@ def entries(folder: Path) -> Iterator[tuple[str, Path]]:
         if len(lead) > 2 and _SWITCH.fullmatch(lead[-3]):
             if os.path.lexists(file := Path(folder, *lead[:-1], f"{lead[-1]}.as-it-is")):
                 yield path.name, file
-        elif _SWITCH.fullmatch(path.name) or _DELETED.fullmatch(path.name):
+        elif _SWITCH.fullmatch(path.name) or is_deleted(path.name):
             continue
         elif not _is_only_a_switchs(path):
             yield path.name, path
-
-
-def is_folder(path: Path) -> bool:
-    return path.is_dir() and not path.is_symlink()
 
 
 def _is_only_a_switchs(path: Path) -> bool:
@@ -169,6 +154,6 @@ def _tree(root: Path, names: Iterable[str]) -> _Tree:
             inner = _tree(root, [f"{name}/{each}" for each in sorted(os.listdir(path))])
             tree.folders.extend([name, *inner.folders])
             tree.files.extend(inner.files)
-        elif os.path.lexists(path) and not _DELETED.fullmatch(path.name):
+        elif os.path.lexists(path) and not is_deleted(path.name):
             tree.files.append(name)
     return tree

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
-from ringsum.core.ending import UNFINISHED
+from ringsum.core.errors import BROKEN as UNFINISHED
 from ringsum.tools.drill.findings import Finding, finding
 from ringsum.tools.drill.probe import checksum
 from ringsum.tools.drill.runs import Event, Run

@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
-from ringsum.core.ending import UNFINISHED
+from ringsum.core.errors import BROKEN as UNFINISHED
 from ringsum.core.errors import Error
 from ringsum.tools.drill import files
 from ringsum.tools.drill.fence import Fence

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, TextIO
 
-from ringsum.core.ending import UNFINISHED
+from ringsum.core.errors import BROKEN as UNFINISHED
 from ringsum.lab import Fleet, Process
 from ringsum.lab.process import kill_together
 from ringsum.tools.drill.fence import Fence

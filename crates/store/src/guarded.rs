@@ -4,7 +4,7 @@
 //! processes of etcd that were running before it was written. While a majority of its members
 //! are on that list, etcd has not been restored from a backup. Once they are not, the value is
 //! *possibly rolled back* until it is next swapped.
-//! The embedded coordinator has no disk, and needs no such list.
+//! The embedded coordinator needs no such list, since it knows when its disk may be old.
 //!
 //! The value can also be *challenged*, by one who would replace it if its owners are gone.
 
@@ -159,7 +159,11 @@ impl Guarded<'_> {
 
     /// Brings the witnesses and the doubt up to date.
     async fn check(&self, entry: &Entry, envelope: &mut Envelope) -> Result<Check, StoreError> {
-        let Client::Etcd(etcd) = &self.store.client else { return Ok(Check::Unchanged) };
+        let Client::Etcd(etcd) = &self.store.client else {
+            let is_doubted = entry.serial != envelope.serial;
+            envelope.may_be_rolled_back |= is_doubted;
+            return Ok(if is_doubted { Check::Amended } else { Check::Unchanged });
+        };
         let known = &envelope.process_ids;
         let live = etcd.processes(known).await?;
         let has_process_ids = live.has_a_majority_of(known);

@@ -143,3 +143,42 @@ fn a_url_that_makes_no_sense_is_refused_with_examples() {
         assert!(Store::open(url, &secret()).is_ok(), "{url}");
     }
 }
+
+/// Runs a coordinator on `folder` for one look and, if given, one write. A doubt shows as `?`.
+async fn one_life(folder: &std::path::Path, then_write: Option<&str>) -> String {
+    let coordinator = Coordinator::bind(ANY_PORT.parse().unwrap(), &secret()).unwrap();
+    let store = open(coordinator.local_address());
+    let serving = tokio::spawn(coordinator.keep_in(folder).unwrap().serve());
+    let found = store.guarded("ring").read().await.unwrap();
+    if let Some(value) = then_write {
+        assert!(store.guarded("ring").swap(found.version, value.as_bytes()).await.unwrap());
+    }
+    serving.abort();
+    serving.await.unwrap_err();
+    assert!(store.read("ring").await.is_err());
+    let doubt = if found.may_be_rolled_back { "?" } else { "" };
+    String::from_utf8(found.value.unwrap_or_default()).unwrap() + doubt
+}
+
+#[tokio::test]
+async fn a_coordinator_vouches_for_its_own_disk_and_doubts_a_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let [table, backup] = ["table.redb", "backup"].map(|name| folder.path().join(name));
+    assert_eq!(one_life(folder.path(), Some("old")).await, "");
+    std::fs::copy(&table, &backup).unwrap();
+    assert_eq!(one_life(folder.path(), Some("new")).await, "old");
+    assert_eq!(one_life(folder.path(), None).await, "new");
+
+    std::fs::copy(&backup, &table).unwrap();
+    assert_eq!(one_life(folder.path(), None).await, "old?");
+    assert_eq!(one_life(folder.path(), Some("newer")).await, "old?");
+    assert_eq!(one_life(folder.path(), None).await, "newer");
+}
+
+#[tokio::test]
+async fn two_coordinators_cannot_share_a_disk() {
+    let folder = tempfile::tempdir().unwrap();
+    let bind = || Coordinator::bind(ANY_PORT.parse().unwrap(), &secret()).unwrap();
+    let _first = bind().keep_in(folder.path()).unwrap();
+    assert!(bind().keep_in(folder.path()).is_err());
+}

@@ -32,7 +32,8 @@ class Fleet:
     """Workers w0, w1, ... all run `command`, on loopback or, given a `topology`, in a lab.
 
     With `processes`, each is a replica of so many. Nothing runs until `start`. Leaving the `with`
-    block ends and removes everything.
+    block ends and removes everything. Unless the coordinator `has_disk`, it comes back from a
+    restart empty, which is the harder case to test.
     """
 
     def __init__(
@@ -42,6 +43,7 @@ class Fleet:
         *,
         processes: int | None = None,
         store: StoreKind = StoreKind.COORDINATOR,
+        has_disk: bool = False,
         topology: Topology | None = None,
         env: Mapping[str, str] | None = None,
         output: Output = print_prefixed,
@@ -60,7 +62,7 @@ class Fleet:
             if topology:
                 network = stack.enter_context(closing(Network(topology, names, store.hosts)))
             self.site = stack.enter_context(closing(Site(network)))
-            self.store = store.create(self.site, self.secret)
+            self.store = store.create(self.site, self.secret, has_disk)
             self.env = {**self._job_env(names), **(env or {})}
             """What every worker is told, on top of our own environment."""
             self.workers = {

@@ -58,12 +58,13 @@ class Store(ABC):
 class CoordinatorStore(Store):
     HOSTS = ("coordinator",)
 
-    def __init__(self, site: Site, secret: str) -> None:
+    def __init__(self, site: Site, secret: str, has_disk: bool) -> None:
         super().__init__()
         (name,) = self.HOSTS
         self._address = (site.address(name), site.reserve_port(name))
         listen = "{}:{}".format(*self._address)
         command = [sys.executable, "-m", "ringsum", "coordinator", "--listen", listen]
+        command += ["--data-dir", str(site.supervisor.directory / name)] if has_disk else ["--no-disk"]
         self._process = site.process(name, command, {"RINGSUM_SECRET": secret}, self._keep)
         self.url = f"ringsum://{listen}"
         self.members = {name: self._process}
@@ -92,6 +93,7 @@ class EtcdStore(Store):
                 # With its default logger, etcd 3.4.23 crashes if a busy machine stalls a read.
                 "--logger=zap",
                 f"--data-dir={disk}",
+                "--auto-compaction-retention=1h",
                 f"--listen-client-urls=http://{self._clients[name]}",
                 f"--advertise-client-urls=http://{self._clients[name]}",
                 f"--listen-peer-urls={peers[name]}",
@@ -155,5 +157,5 @@ class StoreKind(str, Enum):
     def hosts(self) -> tuple[str, ...]:
         return EtcdStore.HOSTS if self is StoreKind.ETCD else CoordinatorStore.HOSTS
 
-    def create(self, site: Site, secret: str) -> Store:
-        return EtcdStore(site) if self is StoreKind.ETCD else CoordinatorStore(site, secret)
+    def create(self, site: Site, secret: str, has_disk: bool = False) -> Store:
+        return EtcdStore(site) if self is StoreKind.ETCD else CoordinatorStore(site, secret, has_disk)

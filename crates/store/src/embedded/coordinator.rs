@@ -1,31 +1,48 @@
-//! The embedded coordinator: a table in memory, behind an authenticated listener.
+//! The embedded coordinator: a table, behind an authenticated listener.
 
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use ringsum_secure::{BindError, Listener, Secret, Stream, read_value, write_value};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
+use super::disk::Disk;
 use super::{MESSAGE_LIMIT_BYTES, Request};
 use crate::{Entry, Serial, Write, new_version};
 
 /// Clients close idle connections much sooner. This clears up after those whose host has vanished.
 const SILENCE_LIMIT: Duration = Duration::from_secs(30);
 
-/// A store in one process. It keeps nothing on disk: after a restart, the members fill it again.
+/// A store in one process. If it comes back without its data, the members fill it again.
 pub struct Coordinator {
     listener: Listener,
+    table: Table,
 }
 
 impl Coordinator {
     /// Starts to listen. Must be called inside a Tokio runtime.
     pub fn bind(address: SocketAddr, secret: &Secret) -> Result<Self, BindError> {
-        Ok(Self { listener: Listener::bind(address, secret)? })
+        let table = Table {
+            entries: HashMap::new(),
+            missing_version: new_version(),
+            started: Instant::now(),
+            disk: None,
+        };
+        Ok(Self { listener: Listener::bind(address, secret)?, table })
+    }
+
+    /// Takes up the table that `folder` holds, and answers no write before it is synced there.
+    pub fn keep_in(mut self, folder: &Path) -> io::Result<Self> {
+        let (disk, entries) = Disk::open(folder)?;
+        self.table.entries = entries.into_iter().map(|(key, it)| (key, Arc::new(it))).collect();
+        self.table.disk = Some(disk);
+        Ok(self)
     }
 
     /// The address that it listens on, with the port that the kernel chose.
@@ -35,12 +52,7 @@ impl Coordinator {
 
     /// Answers clients until this future is dropped, which closes every connection.
     pub async fn serve(mut self) {
-        let table = Table {
-            entries: HashMap::new(),
-            missing_version: new_version(),
-            started: Instant::now(),
-        };
-        let table = Arc::new(Mutex::new(table));
+        let table = Arc::new(Mutex::new(self.table));
         let mut clients = JoinSet::new();
         loop {
             tokio::select! {
@@ -55,14 +67,15 @@ async fn serve(mut stream: Stream, table: Arc<Mutex<Table>>) {
     while let Ok(Ok(())) = timeout(SILENCE_LIMIT, answer(&mut stream, &table)).await {}
 }
 
-async fn answer(stream: &mut Stream, table: &Mutex<Table>) -> io::Result<()> {
+async fn answer(stream: &mut Stream, table: &Arc<Mutex<Table>>) -> io::Result<()> {
     match read_value(stream, MESSAGE_LIMIT_BYTES).await? {
         Request::Read { key } => {
             let entry = table.lock().read(&key);
             write_value(stream, &entry).await
         }
         Request::Write(write) => {
-            let written = table.lock().write(write);
+            let table = table.clone();
+            let written = spawn_blocking(move || table.lock().write(write)).await?;
             write_value(stream, &written).await
         }
         Request::Age { key, version } => {
@@ -77,6 +90,7 @@ struct Table {
     /// Differs from run to run, so that "missing" in an earlier run is no ground for a swap.
     missing_version: u64,
     started: Instant,
+    disk: Option<Disk>,
 }
 
 impl Table {
@@ -99,6 +113,12 @@ impl Table {
         let held = self.read(&key);
         if over == held.version {
             let entry = Entry { version, serial: held.serial.next(), value: Some(value) };
+            if let Some(Err(error)) = self.disk.as_mut().map(|disk| disk.put(&key, &entry)) {
+                eprintln!(
+                    "ringsum: the coordinator goes on without its disk, which failed: {error}"
+                );
+                self.disk = None;
+            }
             self.entries.insert(key, Arc::new(entry));
         }
         over == held.version

@@ -2,6 +2,7 @@
 
 mod client;
 mod coordinator;
+mod disk;
 
 use serde::{Deserialize, Serialize};
 

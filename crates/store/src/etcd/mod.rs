@@ -66,7 +66,7 @@ impl Client {
     /// Asks after etcd's processes, until a majority of its members are found among `process_ids`.
     pub async fn processes(&self, process_ids: &[Process]) -> Result<LiveProcesses, StoreError> {
         let list: MemberListResponse = match self.ask(MEMBER_LIST, &()).await {
-            // etcd 3.5.28 tells only root. With no members, nobody can vouch for anything.
+            // etcd 3.5.28 tells only root. The members are then counted from their metrics.
             Err(StoreError::Denied(_)) => MemberListResponse::default(),
             answer => answer?.value,
         };

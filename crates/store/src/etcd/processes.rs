@@ -32,14 +32,26 @@ const ASK_NEXT_AFTER: Duration = Duration::from_millis(50);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// etcd 3.4 serves about 130 kB, and a tenth of that compressed.
 const METRICS_LIMIT_BYTES: usize = 8 << 20;
+/// No member is started, witnessed, restored and started again within so short a time.
+const MOST_DRIFT_MS: u64 = 2000;
+/// It has a line for each other member that this one has ever been connected to.
+const PEERS: &str = "etcd_network_active_peers{";
 const WANTED: [&str; 3] =
     ["etcd_server_id", "process_start_time_seconds", "etcd_server_has_leader"];
 
 /// One life of one member of etcd.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Process {
     member: u64,
     started_ms: u64,
+}
+
+impl PartialEq for Process {
+    /// etcd adds its age to the time of boot, which is in whole seconds, and moves with the clock.
+    fn eq(&self, other: &Self) -> bool {
+        let drift_ms = self.started_ms.abs_diff(other.started_ms);
+        self.member == other.member && drift_ms <= MOST_DRIFT_MS + 1 && (drift_ms + 1) % 1000 <= 2
+    }
 }
 
 impl Process {
@@ -95,6 +107,7 @@ impl ProcessList {
         })
     }
 
+    /// With no `voters`, there are as many as our endpoints, or as any member knows of.
     pub async fn call(&self, voters: &[Member], process_ids: &[Process]) -> LiveProcesses {
         let endpoints = self.endpoints_of(voters);
         let first = self.calls.fetch_add(1, Relaxed) % endpoints.len();
@@ -102,15 +115,20 @@ impl ProcessList {
         let mut unasked = endpoints.iter().copied().cycle().skip(first).take(tries);
         let ask = |endpoint| async move { timeout(ANSWER_TIMEOUT, self.ask(endpoint)).await.ok()? };
 
-        let mut live = LiveProcesses { present: Vec::new(), majority: voters.len() / 2 + 1 };
+        let mut members = if voters.is_empty() { endpoints.len() } else { voters.len() };
+        let mut live = LiveProcesses { present: Vec::new(), majority: members / 2 + 1 };
         let mut asked = FuturesUnordered::from_iter(unasked.by_ref().take(live.majority).map(ask));
-        while !live.has_a_majority_of(process_ids) && live.present.len() < voters.len() {
+        while !live.has_a_majority_of(process_ids) && live.present.len() < members {
             let answer = match timeout(ASK_NEXT_AFTER, asked.next()).await {
                 Ok(None) => break,
                 answer => answer.ok().flatten().flatten(),
             };
-            let new = answer.filter(|new: &Process| {
-                voters.iter().any(|voter| voter.id == new.member)
+            if let Some((_, peers)) = answer.as_ref().filter(|_| voters.is_empty()) {
+                members = members.max(peers + 1);
+                live.majority = members / 2 + 1;
+            }
+            let new = answer.map(|(process, _)| process).filter(|new: &Process| {
+                (voters.is_empty() || voters.iter().any(|voter| voter.id == new.member))
                     && live.present.iter().all(|other| !other.is_same_member(new))
             });
             // Each try that does not bring one of `process_ids` is replaced.
@@ -132,12 +150,14 @@ impl ProcessList {
         endpoints
     }
 
-    async fn ask(&self, endpoint: &str) -> Option<Process> {
+    /// The process there, and how many other members it knows of.
+    async fn ask(&self, endpoint: &str) -> Option<(Process, usize)> {
         let metrics = match &self.tls {
             None => get_metrics(TcpStream::connect(endpoint).await.ok()?, endpoint).await?,
             Some(tls) => get_metrics(tls::connect(tls, endpoint).await.ok()?, endpoint).await?,
         };
-        Process::from_metrics(&metrics)
+        let peers = metrics.lines().filter(|line| line.starts_with(PEERS)).count();
+        Some((Process::from_metrics(&metrics)?, peers))
     }
 }
 
@@ -165,6 +185,13 @@ mod tests {
     const METRICS: &str = "etcd_server_has_leader 1\n\
         etcd_server_id{server_id=\"8e9e05c52164694d\"} 1\n\
         process_start_time_seconds 1.79907681734e+09\n";
+
+    #[test]
+    fn a_start_time_that_drifts_with_the_clock_is_no_restart() {
+        let at = |end| Process::from_metrics(&METRICS.replace("1734e", end)).unwrap();
+        let same = ["1834e", "1534e", "1835e", "1790e", "2034e"].map(|end| at(end) == at("1734e"));
+        assert_eq!(same, [true, true, false, false, false]);
+    }
 
     #[test]
     fn metrics_that_are_cut_short_or_show_no_leader_name_no_process() {

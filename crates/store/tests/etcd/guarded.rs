@@ -15,13 +15,13 @@ async fn read(store: &Store) -> Reading {
     eventually(|| async { store.guarded(KEY).read().await }).await.unwrap()
 }
 
-async fn write(store: &Store, value: &str) {
+pub async fn write(store: &Store, value: &str) {
     let version = read(store).await.version;
     assert!(store.guarded(KEY).swap(version, value.as_bytes()).await.unwrap());
 }
 
 /// The value, with a question mark if it is doubtful.
-async fn shown(store: &Store) -> String {
+pub async fn shown(store: &Store) -> String {
     let Reading { value, may_be_rolled_back, .. } = read(store).await;
     String::from_utf8(value.unwrap_or_default()).unwrap()
         + if may_be_rolled_back { "?" } else { "" }

@@ -4,6 +4,7 @@ mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
 mod guarded;
+mod unlisted;
 
 use cluster::Cluster;
 use common::{Race, assert_denied, check_reads_and_writes, eventually, put, secret};

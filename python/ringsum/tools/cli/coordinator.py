@@ -1,6 +1,11 @@
 """`ringsum coordinator`: the embedded store."""
 
+import hashlib
+import os
 import signal
+import socket
+from contextlib import suppress
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -8,15 +13,33 @@ import typer
 import ringsum
 from ringsum.lab.site import raise_descriptor_limit
 
+_SO_NETNS_COOKIE = 71
+
 
 def coordinator(
     listen: Annotated[
         str, typer.Option(metavar="HOST:PORT", help="Beyond loopback, set RINGSUM_SECRET too.")
     ] = "127.0.0.1:7400",
+    data_dir: Annotated[
+        Path | None,
+        typer.Option(help="Where it keeps what it knows.", show_default="in ~/.local/state/ringsum"),
+    ] = None,
+    disk: Annotated[bool, typer.Option(help="Without one, it comes back empty.")] = True,
 ) -> None:
     """Serve the embedded coordinator, where workers meet and record changes of ring."""
     raise_descriptor_limit()
-    with ringsum.Coordinator(listen) as server:
+    folder = (data_dir or _own_folder(listen)) if disk else None
+    with ringsum.Coordinator(listen, data_dir=folder) as server:
         typer.echo(f"serving {server.url}")
         while True:
             signal.pause()
+
+
+def _own_folder(listen: str) -> Path:
+    """Machines may share a home, and containers an address, but no two coordinators a table."""
+    network = b""
+    with socket.socket() as probe, suppress(OSError):  # Linux tells it from 5.14 on.
+        network = probe.getsockopt(socket.SOL_SOCKET, _SO_NETNS_COOKIE, 8)
+    identity = socket.gethostname(), network, listen, os.environ.get("RINGSUM_SECRET")
+    name = hashlib.sha256(repr(identity).encode()).hexdigest()[:16]
+    return Path(os.environ.get("XDG_STATE_HOME") or "~/.local/state", "ringsum", name)

@@ -32,13 +32,14 @@ def run(
 ) -> None:
     """Start a store and workers on this machine: ringsum run -n 8 -- python train.py
 
-    When a worker dies the others go on. The exit code is 0 if every worker's last run succeeded,
-    or if those that finished found the job's result saved. Otherwise it is that of the first to
-    fail for good. Workers exit with 70, and are not restarted, if the result may be missing.
+    When a worker of a `Job` or of `join` dies, the others go on, and it is restarted alone. A
+    lockstep job is restarted whole. A worker that exits with 70 is never restarted. The exit code
+    is 0 if every worker's last run succeeded, or a `Job` confirmed its last checkpoint. Otherwise
+    it is that of the first to fail for good.
     """
     with (
         closing(Printer()) as printer,
-        Fleet(command, workers, processes=processes, store=store, output=printer) as fleet,
+        Fleet(command, workers, processes=processes, store=store, has_disk=True, output=printer) as fleet,
     ):
         fleet.store.start()
         heard: list[tuple[int, float]] = []

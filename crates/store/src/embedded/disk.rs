@@ -1,0 +1,98 @@
+//! The coordinator's table on disk, and whether that is the table which it last wrote.
+//!
+//! A disk that is restored from a backup looks like any other. So each write also leaves a *seal*
+//! in shared memory, which outlives the process, but is in no backup.
+
+use std::collections::HashMap;
+use std::error::Error;
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use redb::{Database, ReadableTable, TableDefinition};
+use ringsum_secure::random;
+
+use crate::Entry;
+
+const ENTRIES: TableDefinition<&str, &[u8]> = TableDefinition::new("entries-1");
+/// The seal's name, and how many writes there have been under it.
+const SEAL: TableDefinition<(), (u64, u64)> = TableDefinition::new("seal-1");
+
+type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
+
+pub(super) struct Disk {
+    database: Database,
+    seal: File,
+    name: u64,
+    writes: u64,
+}
+
+impl Disk {
+    /// Without its seal, every entry is given a new serial, which a guarded key takes for a doubt.
+    pub fn open(folder: &Path) -> io::Result<(Self, HashMap<String, Entry>)> {
+        Self::try_open(folder).map_err(io::Error::other)
+    }
+
+    fn try_open(folder: &Path) -> Outcome<(Self, HashMap<String, Entry>)> {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let database = Database::create(folder.join("table.redb"))?;
+        let transaction = database.begin_write()?;
+        let last = transaction.open_table(SEAL)?.get(())?.map(|found| found.value());
+        let is_latest = last.is_some_and(|(name, writes)| is_sealed(name, writes));
+        let mut entries = HashMap::new();
+        for row in transaction.open_table(ENTRIES)?.iter()? {
+            let (key, bytes) = row?;
+            let mut entry: Entry = postcard::from_bytes(bytes.value())?;
+            if !is_latest {
+                (entry.version, entry.serial.created) = (crate::new_version(), random());
+            }
+            entries.insert(key.value().to_owned(), entry);
+        }
+        drop(transaction);
+
+        // Each life has a seal of its own, so no copy from an earlier one can pass for the latest.
+        let name = random();
+        let seal =
+            File::options().write(true).create_new(true).mode(0o600).open(seal_path(name))?;
+        let mut disk = Self { database, seal, name, writes: 0 };
+        disk.seal.write_all_at(&0u64.to_le_bytes(), 0)?;
+        disk.commit(entries.iter().map(|(key, entry)| (key.as_str(), entry)))?;
+        if let Some((last, _)) = last {
+            _ = fs::remove_file(seal_path(last));
+        }
+        Ok((disk, entries))
+    }
+
+    /// After an error the disk is stale, and its next reader will doubt it.
+    pub fn put(&mut self, key: &str, entry: &Entry) -> Outcome<()> {
+        self.commit([(key, entry)]).inspect_err(|_| _ = fs::remove_file(seal_path(self.name)))
+    }
+
+    fn commit<'a>(
+        &mut self,
+        entries: impl IntoIterator<Item = (&'a str, &'a Entry)>,
+    ) -> Outcome<()> {
+        self.writes += 1;
+        let transaction = self.database.begin_write()?;
+        for (key, entry) in entries {
+            transaction.open_table(ENTRIES)?.insert(key, &*postcard::to_stdvec(entry)?)?;
+        }
+        transaction.open_table(SEAL)?.insert((), (self.name, self.writes))?;
+        transaction.commit()?;
+        Ok(self.seal.write_all_at(&self.writes.to_le_bytes(), 0)?)
+    }
+}
+
+/// The table may be one write ahead, which nobody was told of.
+fn is_sealed(name: u64, writes: u64) -> bool {
+    let path = seal_path(name);
+    let user = rustix::process::geteuid().as_raw();
+    let is_ours = fs::symlink_metadata(&path).is_ok_and(|it| it.is_file() && it.uid() == user);
+    let sealed = || Some(u64::from_le_bytes(fs::read(&path).ok()?.try_into().ok()?));
+    is_ours && sealed().is_some_and(|sealed| sealed <= writes)
+}
+
+fn seal_path(name: u64) -> PathBuf {
+    format!("/dev/shm/.ringsum-seal-{name:016x}").into()
+}

@@ -47,8 +47,13 @@ impl Observer {
             address: SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
             incarnation: Incarnation(random()),
         };
-        let identity =
-            Identity { job: job.to_owned(), secret, me, patience: Patience::new(CALL_TIMEOUT) };
+        let identity = Identity {
+            job: job.to_owned(),
+            secret,
+            me,
+            source: None,
+            patience: Patience::new(CALL_TIMEOUT),
+        };
         Ok(Self { registry, rpc: RpcClient::new(identity), contact: Mutex::default() })
     }
 

@@ -1,6 +1,8 @@
 //! Drives the protocol's [`Rendezvous`] over sockets and the store, until this worker has a view.
 
+use std::cell::Cell;
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -9,8 +11,8 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use ringsum_protocol::rendezvous::{Action, Event, Query, Refusal, Rendezvous, Reply, enrol_every};
 use ringsum_protocol::{Founder, Peer, View};
-use ringsum_secure::random;
-use ringsum_store::StoreError;
+use ringsum_secure::{random, socket_of};
+use ringsum_store::{StoreError, route_to};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -26,14 +28,18 @@ use crate::rpc::{Request, Response, RpcClient, answer, first_response, next_requ
 use crate::status::RendezvousStatus;
 
 const REMIND_EVERY: Duration = Duration::from_secs(10);
+/// Less than a caller waits for its answer. It is tried again whenever it enrols.
+const CALL_BACK_WITHIN: Duration = Duration::from_millis(700);
 const COUNT_EVERY: Duration = Duration::from_millis(250);
 
-/// Returns the job's view, and the members that have already opened links to us.
+/// Returns the job's view, and the members that have already opened links to us. If it fails for
+/// an address that we chose ourselves, it gives a `better_ip`.
 pub async fn find_job(
     parts: &mut Parts,
     deadline: Instant,
     was_gone: bool,
     has_missed_store: bool,
+    better_ip: &Cell<Option<IpAddr>>,
 ) -> Result<(Arc<View>, Vec<Inbound>), Error> {
     let Parts { config, workspace, rpc, registry, acceptor } = parts;
     let (worker, leftover) = (rpc.identity.me.clone(), workspace.residual.leftover(|_| true));
@@ -54,6 +60,7 @@ pub async fn find_job(
         rendezvous: Mutex::new(rendezvous),
         due: Notify::new(),
         epoch: Instant::now(),
+        better_ip,
     };
     let mut links = Vec::new();
     let view = tokio::select! {
@@ -76,6 +83,7 @@ struct Driver<'a> {
     /// Cuts a wait short.
     due: Notify,
     epoch: Instant,
+    better_ip: &'a Cell<Option<IpAddr>>,
 }
 
 impl Driver<'_> {
@@ -132,6 +140,7 @@ impl Driver<'_> {
     }
 
     async fn call(&self, peer: &Peer, query: Query) -> Result<Event, Error> {
+        self.check_own_address(peer).await?;
         match self.rpc.call(peer, &Request::Rendezvous(query)).await {
             Ok(Response::Rendezvous(reply)) => Ok(Event::Reply(peer.clone(), reply)),
             Ok(_) | Err(DialError::Silent) => Ok(Event::Silent),
@@ -140,6 +149,31 @@ impl Driver<'_> {
                 Err(self.refused(format!("{}: {error}", peer.name)))
             }
         }
+    }
+
+    /// A worker on the store's machine is often led there by loopback, as Debian does for a
+    /// machine's own name. That shows to be wrong when it meets a worker on another machine.
+    async fn check_own_address(&self, peer: &Peer) -> Result<(), Error> {
+        let (ours, told) =
+            (self.rpc.identity.me.address, self.config.advertise.or(self.config.listen));
+        if ours.ip().is_loopback()
+            && told.is_none_or(|told| told.ip().is_unspecified())
+            && let Ok(ip) = route_to(peer.address)
+            && !ip.is_loopback()
+            && ip != peer.address.ip()
+            && self.rpc.reaches(peer).await
+        {
+            self.better_ip.set(Some(ip));
+            return Err(self.refused(format!("{} cannot dial {ours}", peer.name)));
+        }
+        Ok(())
+    }
+
+    /// Tries the caller's address, unless that is where it calls from.
+    async fn can_call_back(&self, caller: &Inbound) -> bool {
+        let from = socket_of(&caller.stream).peer_addr().map(|it| it.ip().to_canonical());
+        from.is_ok_and(|from| from == caller.worker.address.ip())
+            || timeout(CALL_BACK_WITHIN, self.rpc.reaches(&caller.worker)).await == Ok(true)
     }
 
     async fn hedge(&self, peers: &[Peer], query: Query) -> Result<Event, Error> {
@@ -192,6 +226,10 @@ impl Driver<'_> {
     async fn serve(&self, mut caller: Inbound) -> Option<()> {
         loop {
             let response = match next_request(&mut caller.stream).await? {
+                Request::Rendezvous(Query::Enrol { .. }) if !self.can_call_back(&caller).await => {
+                    let now = self.epoch.elapsed();
+                    Response::Rendezvous(self.rendezvous.lock().turn_away(&caller.worker, now))
+                }
                 Request::Rendezvous(query) => {
                     let now = self.epoch.elapsed();
                     Response::Rendezvous(self.rendezvous.lock().answer(&caller.worker, query, now))
@@ -230,6 +268,10 @@ impl Driver<'_> {
         let mut why = self.rendezvous.lock().waiting_for().to_owned();
         if self.registry.follows_another_secret() {
             why += "; the job's last run had a different secret, so check this RINGSUM_SECRET";
+        }
+        let ours = self.rpc.identity.me.address;
+        if ours.ip().is_loopback() && !self.config.coordinator.contains(&ours.ip().to_string()) {
+            why += &format!("; this worker's address is {ours}, which no other machine can dial");
         }
         why
     }

@@ -1,7 +1,7 @@
 //! The dialling end of a connection.
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use tokio::io::AsyncReadExt;
 use tokio_rustls::TlsConnector;
@@ -30,12 +30,23 @@ pub enum ConnectError {
 
 /// Opens a connection, and returns once each end has accepted the other. It has no timeout.
 pub async fn connect(address: SocketAddr, secret: &Secret) -> Result<Stream, ConnectError> {
-    let mut outcome = dial(address, secret).await;
+    connect_from(None, address, secret).await
+}
+
+/// As [`connect`], but by the card that has the address `source`, if that can lead there.
+pub async fn connect_from(
+    source: Option<IpAddr>,
+    address: SocketAddr,
+    secret: &Secret,
+) -> Result<Stream, ConnectError> {
+    let kind = |ip: IpAddr| (ip.is_ipv4(), ip.is_loopback());
+    let source = source.filter(|&source| kind(source) == kind(address.ip()));
+    let mut outcome = dial(source, address, secret).await;
     for _ in 0..REDIALS {
         if !outcome.as_ref().is_err_and(hung_up) {
             break;
         }
-        outcome = dial(address, secret).await;
+        outcome = dial(source, address, secret).await;
     }
     outcome.map_err(|error| match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(rustls::Error::InvalidCertificate(_)) => ConnectError::WrongSecret,
@@ -44,8 +55,8 @@ pub async fn connect(address: SocketAddr, secret: &Secret) -> Result<Stream, Con
     })
 }
 
-async fn dial(address: SocketAddr, secret: &Secret) -> io::Result<Stream> {
-    let socket = crate::tcp::connect(address).await?;
+async fn dial(source: Option<IpAddr>, address: SocketAddr, secret: &Secret) -> io::Result<Stream> {
+    let socket = crate::tcp::connect(source, address).await?;
     let connector = TlsConnector::from(secret.0.client.clone());
     let name = secret.name_for(crate::random());
     let mut stream = connector.connect(name.into(), crate::buffered(socket)).await?;

@@ -18,7 +18,7 @@ use std::net::SocketAddr;
 use tokio::io::BufReader;
 use tokio::net::{TcpSocket, TcpStream};
 
-pub use connect::{ConnectError, connect};
+pub use connect::{ConnectError, connect, connect_from};
 pub use fork::{between_forks, close_on_fork};
 pub use listener::{BindError, Listener};
 pub use own::own_secret;

@@ -4,7 +4,7 @@
 //! burst, and a second to resend a SYN. A step ends with thousands of such last packets.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, RawFd};
 use std::time::Duration;
 
@@ -20,8 +20,16 @@ const FIRST_HEDGE_AFTER: Duration = Duration::from_millis(50);
 const LAST_HEDGE_AFTER: Duration = Duration::from_millis(400);
 
 /// Races later attempts against the first, which is kept in case the path is only slow.
-pub async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
-    let attempt = || async { crate::new_socket(address)?.connect(address).await };
+pub async fn connect(source: Option<IpAddr>, address: SocketAddr) -> io::Result<TcpStream> {
+    let attempt = || async {
+        let socket = crate::new_socket(address)?;
+        if let Some(source) = source {
+            // Otherwise each connection would keep a port from all others until it is forgotten.
+            set_option(socket.as_raw_fd(), libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1);
+            socket.bind(SocketAddr::new(source, 0))?;
+        }
+        socket.connect(address).await
+    };
     let hedges = async {
         let mut wait = FIRST_HEDGE_AFTER;
         sleep(wait).await;
@@ -49,16 +57,19 @@ pub fn tune(socket: &TcpStream) -> io::Result<()> {
 /// Sets the least retransmission timeout: ours, or else Linux's. Before Linux 6.15 it can be set only
 /// for a whole host, which `ringsum doctor` asks for.
 pub fn resend_soon(socket: RawFd, is_soon: bool) {
-    let set_least_timeout = |micros: &libc::c_int| {
-        let (option, value) = (TCP_RTO_MIN_US as libc::c_int, std::ptr::from_ref(micros).cast());
-        let len = size_of_val(micros) as libc::socklen_t;
-        // SAFETY: the kernel only reads `len` bytes at `value`.
-        unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, option, value, len) == 0 }
-    };
+    let set_least_timeout =
+        |&micros| set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US as libc::c_int, micros);
     _ = match is_soon {
         true => LEAST_RETRANSMISSION_TIMEOUTS_US.iter().any(set_least_timeout),
         false => set_least_timeout(&LINUX_RETRANSMISSION_TIMEOUT_US),
     };
+}
+
+/// Returns whether the kernel took it.
+fn set_option(socket: RawFd, level: libc::c_int, option: libc::c_int, value: libc::c_int) -> bool {
+    let len = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: the kernel only reads `len` bytes at `value`.
+    unsafe { libc::setsockopt(socket, level, option, (&raw const value).cast(), len) == 0 }
 }
 
 #[cfg(test)]
@@ -81,7 +92,7 @@ mod tests {
             sleep(FIRST_HEDGE_AFTER / 2).await;
             listener.accept().await.unwrap()
         };
-        let dial = timeout(Duration::from_secs(10), connect(address));
+        let dial = timeout(Duration::from_secs(10), connect(None, address));
         tokio::join!(dial, make_room).0.expect("no second SYN was sent").unwrap();
     }
 }

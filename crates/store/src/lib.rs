@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 pub use embedded::Coordinator;
 pub use etcd::EtcdAccess;
 pub use guarded::{Guarded, Reading};
-pub use url::is_another_live_store;
 use url::{Scheme, Url};
+pub use url::{is_another_live_store, route_to};
 
 /// The largest value. By default etcd takes requests of up to 1.5 MiB, keys included.
 pub const VALUE_LIMIT_BYTES: usize = 1400 << 10;

@@ -116,19 +116,19 @@ fn is_host_and_port(endpoint: &str) -> bool {
         })
 }
 
-/// Connecting a UDP socket makes the kernel choose a route, and sends nothing.
 async fn source_for(endpoint: &str) -> io::Result<IpAddr> {
-    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in resolve(endpoint).await? {
-        let any: IpAddr = match address {
-            SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-        };
-        outcome = outcome.or_else(|_: io::Error| {
-            let socket = UdpSocket::bind((any, 0))?;
-            socket.connect(address)?;
-            Ok(socket.local_addr()?.ip())
-        });
-    }
-    outcome
+    let none = Err(io::ErrorKind::AddrNotAvailable.into());
+    resolve(endpoint).await?.into_iter().fold(none, |found, it| found.or_else(|_| route_to(it)))
+}
+
+/// The address of ours that packets to this one would come from. Connecting a UDP socket makes the
+/// kernel choose a route, and sends nothing.
+pub fn route_to(address: SocketAddr) -> io::Result<IpAddr> {
+    let any: IpAddr = match address {
+        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    let socket = UdpSocket::bind((any, 0))?;
+    socket.connect(address)?;
+    Ok(socket.local_addr()?.ip())
 }

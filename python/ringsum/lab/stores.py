@@ -64,7 +64,9 @@ class CoordinatorStore(Store):
         self._address = (site.address(name), site.reserve_port(name))
         listen = "{}:{}".format(*self._address)
         command = [sys.executable, "-m", "ringsum", "coordinator", "--listen", listen]
-        command += ["--data-dir", str(site.supervisor.directory / name)] if has_disk else ["--no-disk"]
+        command += (
+            ["--data-dir", str(site.supervisor.directory / name)] if has_disk else ["--no-disk"]
+        )
         self._process = site.process(name, command, {"RINGSUM_SECRET": secret}, self._keep)
         self.url = f"ringsum://{listen}"
         self.members = {name: self._process}
@@ -158,4 +160,6 @@ class StoreKind(str, Enum):
         return EtcdStore.HOSTS if self is StoreKind.ETCD else CoordinatorStore.HOSTS
 
     def create(self, site: Site, secret: str, has_disk: bool = False) -> Store:
-        return EtcdStore(site) if self is StoreKind.ETCD else CoordinatorStore(site, secret, has_disk)
+        return (
+            EtcdStore(site) if self is StoreKind.ETCD else CoordinatorStore(site, secret, has_disk)
+        )

@@ -178,6 +178,21 @@ impl Rendezvous {
         }
     }
 
+    /// Answers a worker that would enrol, but whose address leads nowhere. All go on waiting, since
+    /// a port may be forwarded late, and say why.
+    pub fn turn_away(&mut self, from: &Peer, now: Duration) -> Reply {
+        if !self.is_hosting {
+            return Reply::Later;
+        }
+        let (Peer { name, address, .. }, host) = (from, &self.me.worker.name);
+        let why = format!(
+            "{host} cannot reach {name} at {address}, so check its RINGSUM_LISTEN and \
+             RINGSUM_ADVERTISE"
+        );
+        self.roster.refuse(name, why, now);
+        self.roster.progress(now)
+    }
+
     /// Takes what came of the last action, and returns the next.
     pub fn advance(&mut self, event: Event, now: Duration) -> Action {
         match (std::mem::replace(&mut self.state, State::Starting), event) {

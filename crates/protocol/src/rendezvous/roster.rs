@@ -41,6 +41,10 @@ impl Roster {
             None => self.arrival = now,
         }
         self.participants.insert(name, (new, now));
+        self.progress(now)
+    }
+
+    pub fn progress(&self, now: Duration) -> Reply {
         let (conflict, given_up) = (self.conflict.clone(), self.has_given_up(now));
         Reply::Enrolled { present: self.len(), conflict, given_up, last_run: self.last_run.clone() }
     }

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use ringsum_protocol::{Incarnation, Peer};
 use ringsum_secure::{
-    ConnectError, Listener, Secret, Stream, connect, read_value, socket_of, write_value,
+    ConnectError, Listener, Secret, Stream, connect_from, read_value, socket_of, write_value,
 };
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
@@ -56,6 +57,8 @@ pub struct Identity {
     pub job: String,
     pub secret: Secret,
     pub me: Peer,
+    /// The address of the card to send by, if the user has chosen one.
+    pub source: Option<IpAddr>,
     pub patience: Patience,
 }
 
@@ -64,7 +67,7 @@ impl Identity {
     pub async fn dial(&self, to: &Peer, purpose: Purpose) -> Result<Stream, DialError> {
         let keep_trying = async {
             loop {
-                match connect(to.address, &self.secret).await {
+                match connect_from(self.source, to.address, &self.secret).await {
                     Err(ConnectError::Refused | ConnectError::WrongSecret) => {
                         return Err(DialError::Gone);
                     }

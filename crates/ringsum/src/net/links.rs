@@ -45,6 +45,7 @@ pub struct Links<L> {
     sinks: HashSet<Incarnation>,
     pub tail_probe: Arc<TailProbe>,
     counted_losses: Instant,
+    has_found_black_hole: bool,
     read_round_trips: Instant,
     identity: Identity,
     listener: Weak<L>,
@@ -59,6 +60,7 @@ impl<L: Listen> Links<L> {
             sinks,
             tail_probe,
             counted_losses: Instant::now(),
+            has_found_black_hole: false,
             read_round_trips: Instant::now(),
             identity,
             listener,
@@ -190,6 +192,18 @@ impl<L: Listen> Links<L> {
             self.tail_probe.enable();
             meters().for_each(Meter::resend_soon);
         }
+    }
+
+    /// The first peer to which small packets pass and large ones do not, and our MTU. It is told
+    /// only once.
+    pub fn new_black_hole(&mut self) -> Option<(Incarnation, u32)> {
+        if self.has_found_black_hole || !self.tail_probe.is_enabled() {
+            return None;
+        }
+        let mut links = self.peers.values().flatten().map(|watched| &watched.link);
+        let found = links.find_map(|link| Some((link.peer, link.meter.black_hole()?)));
+        self.has_found_black_hole = found.is_some();
+        found
     }
 
     /// Dials and calls cross the same queues as the open links.

@@ -8,6 +8,10 @@ use std::time::Duration;
 use linux_raw_sys::net::tcp_info;
 use parking_lot::Mutex;
 
+/// Every path carries this much in a packet.
+const SMALL_PACKET_BYTES: u64 = 1200;
+const RESENT_IN_VAIN: u8 = 3;
+
 #[derive(Clone, Copy, Default)]
 pub struct Reading {
     /// Those that the peer has acknowledged.
@@ -55,6 +59,20 @@ impl Meter {
     pub fn has_lost_packets(&self) -> bool {
         let info = self.socket.lock().and_then(|(socket, _)| read(socket));
         info.is_some_and(|i| self.resent.swap(i.tcpi_total_retrans, Relaxed) > i.tcpi_dsack_dups)
+    }
+
+    /// Our MTU, if a full packet has been lost time after time while smaller ones have passed.
+    pub fn black_hole(&self) -> Option<u32> {
+        let info = self.socket.lock().and_then(|(socket, _)| read(socket))?;
+        let lost_bytes =
+            (info.tcpi_bytes_sent - info.tcpi_bytes_retrans).saturating_sub(info.tcpi_bytes_acked);
+        // A path that has ever carried a full packet has some other fault.
+        let has_carried_little =
+            info.tcpi_bytes_acked < u64::from(info.tcpi_delivered) * SMALL_PACKET_BYTES;
+        (info.tcpi_retransmits >= RESENT_IN_VAIN
+            && lost_bytes > SMALL_PACKET_BYTES
+            && has_carried_little)
+            .then_some(info.tcpi_pmtu)
     }
 
     pub fn resend_soon(&self) {

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ringsum_protocol::{Fault, Frame, Incarnation, Message, Milestone, Output, Pool, Probe};
+use ringsum_protocol::{Fault, Frame, Incarnation, Message, Milestone, Output, Peer, Pool, Probe};
 use ringsum_store::StoreError;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::{Alarm, Node, State};
+use crate::Level;
 use crate::net::{Link, Listen};
 use crate::timeline::Activity;
 use crate::{Error, failpoint};
@@ -63,6 +64,12 @@ impl Node {
                 links.ping(idle_for, |peer| consensus.neighbours().any(|w| w.incarnation == peer));
                 links.adapt_to_losses();
                 links.adapt_to_queues();
+                if let Some((peer, mtu)) = links.new_black_hole()
+                    && let Some(rank) = consensus.view().rank_of(peer)
+                {
+                    let peer = &consensus.view().members[rank].worker;
+                    self.config.log.say(Level::Warning, black_hole_warning(peer, mtu));
+                }
             }
             Output::Disconnect(peer) => links.disconnect(peer),
             Output::Ring { sinks, .. } => {
@@ -258,4 +265,13 @@ impl Listen for Node {
         // A caller that is closing waits for its links to end.
         self.news.notify_all();
     }
+}
+
+fn black_hole_warning(Peer { name, address, .. }: &Peer, mtu: u32) -> String {
+    let (ip, headers) = (address.ip(), if address.is_ipv4() { 28 } else { 48 });
+    format!(
+        "small packets have reached {name}, but no large one has. This card's MTU is {mtu}, and a \
+         switch or tunnel on the way may have a smaller one: try `ping -M do -s {} {ip}`",
+        mtu - headers
+    )
 }

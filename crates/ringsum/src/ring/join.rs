@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -84,9 +84,16 @@ impl Ring {
             .map_err(|error| Error::Join(format!("cannot start a thread: {error}")))?;
 
         let start = async {
-            let (mut parts, has_missed_store) = open(config, workspace, deadline).await?;
-            let (view, inbound_links) =
-                find_job(&mut parts, deadline, was_gone, has_missed_store).await?;
+            let (mut parts, has_missed_store) = open(config, workspace, None, deadline).await?;
+            let better_ip = Cell::new(None);
+            let (view, inbound_links) = loop {
+                let found =
+                    find_job(&mut parts, deadline, was_gone, has_missed_store, &better_ip).await;
+                match better_ip.take() {
+                    None => break found?,
+                    ip => parts = open(config, parts.workspace, ip, deadline).await?.0,
+                }
+            };
             Ok::<_, Error>(Node::start(parts, view, inbound_links))
         };
         let node = {
@@ -126,10 +133,12 @@ fn no_workspace(config: &Config, error: &io::Error) -> Error {
     })
 }
 
+/// Where the user has left our address open, it is `ip`, or else the one that leads to the store.
 /// Also says whether it had to wait for the store.
 async fn open(
     config: &Config,
     workspace: Workspace,
+    ip: Option<IpAddr>,
     deadline: Instant,
 ) -> Result<(Parts, bool), Error> {
     let refused = |error: &dyn std::fmt::Display| Error::Join(error.to_string());
@@ -138,6 +147,9 @@ async fn open(
     // The coordinator's name may not resolve until it has started.
     let has_missed_store = Cell::new(false);
     let routed = async || loop {
+        if let Some(ip) = ip {
+            return Ok(ip);
+        }
         match registry.store.local_ip().await {
             Err(error) if Instant::now() < deadline => {
                 if !has_missed_store.replace(true) {
@@ -169,6 +181,7 @@ async fn open(
         job: config.job.clone(),
         secret: config.secret.clone(),
         me: Peer { name, rack, address, incarnation: Incarnation(random()) },
+        source: config.listen.map(|listen| listen.ip()).filter(|ip| !ip.is_unspecified()),
         patience: Patience::new(config.dial_timeout()),
     };
     let (acceptor, rpc) = (Acceptor::new(listener, identity.clone()), RpcClient::new(identity));

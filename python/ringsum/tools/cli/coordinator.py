@@ -22,7 +22,9 @@ def coordinator(
     ] = "127.0.0.1:7400",
     data_dir: Annotated[
         Path | None,
-        typer.Option(help="Where it keeps what it knows.", show_default="in ~/.local/state/ringsum"),
+        typer.Option(
+            help="Where it keeps what it knows.", show_default="in ~/.local/state/ringsum"
+        ),
     ] = None,
     disk: Annotated[bool, typer.Option(help="Without one, it comes back empty.")] = True,
 ) -> None:

@@ -39,7 +39,9 @@ def run(
     """
     with (
         closing(Printer()) as printer,
-        Fleet(command, workers, processes=processes, store=store, has_disk=True, output=printer) as fleet,
+        Fleet(
+            command, workers, processes=processes, store=store, has_disk=True, output=printer
+        ) as fleet,
     ):
         fleet.store.start()
         heard: list[tuple[int, float]] = []

@@ -194,6 +194,10 @@ class Ring:
         """Has the call under way, or else the next, raise `Cancelled`. Any thread may call this."""
         self._core.cancel()
 
+    def is_replaced(self) -> bool | None:
+        """Whether another run has taken this one's place. None if the coordinator is silent."""
+        return self._core.is_replaced()
+
     def take_copy(self) -> None:
         """Replaces this worker's `state` with the other members', as of `next_step` or later.
 

@@ -12,6 +12,7 @@ from ringsum.core.errors import Error
 from ringsum.tools.cli import (
     bench,
     check,
+    checkpoints,
     compare,
     coordinator,
     doctor,
@@ -37,6 +38,9 @@ app.command(context_settings=_TAKES_A_COMMAND)(lab.lab)
 app.command(context_settings=_TAKES_A_COMMAND)(compare.compare)
 app.command()(coordinator.coordinator)
 app.command()(status.status)
+app.command()(checkpoints.checkpoints)
+app.command()(checkpoints.rollback)
+app.command()(checkpoints.export)
 app.command()(doctor.doctor)
 app.command()(bench.bench)
 app.command()(plan.plan)

@@ -1,0 +1,302 @@
+"""`Checkpoints`, the one object through which a job resumes and saves, a round at a time."""
+
+import json
+import logging
+import math
+import os
+import time
+from collections.abc import Iterable, Mapping, Sequence
+from concurrent import futures
+from copy import deepcopy
+from dataclasses import asdict, fields
+from typing import Any, Protocol
+
+from ringsum.checkpoints import chores, lease, opening
+from ringsum.checkpoints.errors import Refused, Unavailable
+from ringsum.checkpoints.folder import Folder, name_of
+from ringsum.checkpoints.identity import flatten
+from ringsum.checkpoints.layout import digest_of
+from ringsum.checkpoints.log import Checkpoint
+from ringsum.checkpoints.opening import Claiming, Comparing, Gathering, Probing
+from ringsum.checkpoints.resuming import Loading
+from ringsum.checkpoints.saving import Confirming, Resting, Writing
+from ringsum.checkpoints.stage import OVERDUE, WELL, Ledger, Member, News, Note, Stage, half_say
+from ringsum.checkpoints.state import State
+from ringsum.core.launchers import is_restart
+from ringsum.core.state import Buffer
+
+logger = logging.getLogger("ringsum")
+
+_UNCLAIMED = Gathering, Probing, Comparing
+_OPENING = *_UNCLAIMED, Claiming, Loading
+_STAGES: dict[str, type[Stage]] = {
+    kind.__name__: kind for kind in (*_OPENING, Writing, Confirming, Resting)
+}
+_LONGEST_PAUSE = 0.05
+_WARNINGS = 10
+
+
+class Worker(Protocol):
+    """What is needed of a `ringsum.Ring`."""
+
+    @property
+    def name(self) -> str: ...
+    @property
+    def run_id(self) -> int: ...
+    def is_replaced(self) -> bool | None: ...
+
+
+class Checkpoints:
+    """One member's part in resuming and saving. No call but `peek` waits for the storage.
+
+    Put `note()` in every round, and give every committed round to `apply` before the state is
+    changed. All members call `want` and `begin` alike, between the same two rounds.
+
+    Args:
+        location: A path that all workers share, or an object store's URL.
+        identity: The settings that make this the same job, as nested dicts.
+        accept: Dotted names in `identity` that may differ from the checkpoint's. `RINGSUM_ACCEPT`
+            adds more, with commas between them.
+        keep: How many of the newest checkpoints are kept.
+        keep_older: Whether a few older ones are kept too, at growing gaps.
+        deadline: Seconds that a member may lag behind the others' I/O before another does its
+            part. By default `RINGSUM_SAVE_DEADLINE`, or 10.
+        overdue: Seconds after which a save that is not confirmed fails the job. It warns at each
+            tenth of that. By default `RINGSUM_SAVE_OVERDUE`, or 900.
+    """
+
+    def __init__(
+        self,
+        location: str | os.PathLike[str] | Folder,
+        state: State,
+        *,
+        identity: Mapping[str, Any] | None = None,
+        accept: Iterable[str] = (),
+        keep: int = 3,
+        keep_older: bool = True,
+        deadline: float | None = None,
+        overdue: float | None = None,
+    ) -> None:
+        if keep < 1:
+            raise Refused(f"keep must be at least 1, and is {keep}")
+        self.folder = location if isinstance(location, Folder) else Folder(location)
+        given = accept if isinstance(accept, str) else ",".join(accept)
+        names = f"{given},{os.getenv('RINGSUM_ACCEPT', '')}".split(",")
+        leaves = flatten(identity or {})
+        self._member = Member(
+            self.folder,
+            state,
+            leaves,
+            accept=[name.strip() for name in names],
+            keep=keep,
+            keep_older=keep_older,
+            deadline=_seconds(deadline, "RINGSUM_SAVE_DEADLINE", 10.0),
+            ledger=Ledger(digest_of([json.dumps(leaves).encode()])),
+        )
+        self._overdue = _seconds(overdue, "RINGSUM_SAVE_OVERDUE", 900.0)
+        self._stage: Stage | None = Gathering(self._member)
+        self._crew: frozenset[str] = frozenset()
+        self._ring: Worker | None = None
+        self._renewal: lease.Renewal | None = None
+        self._recovery: futures.Future[None] | None = None
+        self._applied_at, self._has_failed = time.monotonic(), False
+        self._incoming: dict[str, Any] = {}
+        if not is_restart():
+            chores.start(opening.mark, self.folder.storage)
+
+    def open(self, ring: Worker) -> None:
+        """Call it once, after `join`."""
+        self._ring, self._applied_at = ring, time.monotonic()
+        self._member.name, self._member.run = ring.name, f"{ring.run_id:016x}"
+
+    @property
+    def is_ready(self) -> bool:
+        """The run holds the folder, and has loaded whatever there was to load."""
+        return not isinstance(self._stage, _OPENING)
+
+    @property
+    def is_due(self) -> bool:
+        """A save is wanted, and `begin` may be called."""
+        return self._member.ledger.wanted is not None and self._stage is None
+
+    @property
+    def holds_training(self) -> bool:
+        """The next round must carry notes only, and leave the state as it is.
+
+        So it is until the run is ready, while a save waits for the one before, and until a tagged
+        save is confirmed, so that one which fails is tried again with the same state.
+        """
+        ledger, stage = self._member.ledger, self._stage
+        if isinstance(stage, Writing | Confirming):
+            return bool(stage.save["tags"]) or ledger.wanted is not None
+        return bool(ledger.wanted) or not self.is_ready
+
+    def want(self, tag: str | None = None) -> None:
+        """Asks for a save. The newest checkpoint with each tag is never removed."""
+        if tag is not None and (not isinstance(tag, str) or not tag or tag.isdigit()):
+            raise Refused(f'a checkpoint\'s tag must be a word such as "best", and is {tag!r}')
+        ledger = self._member.ledger
+        ledger.wanted = sorted({*(ledger.wanted or ()), *([tag] if tag else ())})
+
+    def begin(self, step: int, info: Mapping[str, Any] | None = None) -> None:
+        """Saves the state as it is now. Its weights must not change before the next `apply`."""
+        if not self.is_due:
+            raise ValueError("begin() may be called only when is_due")
+        ledger = self._member.ledger
+        ledger.serial += 1
+        save = {
+            "name": name_of(int(step), ledger.claim, ledger.serial),
+            "step": int(step),
+            "tags": ledger.wanted,
+            "info": json.loads(json.dumps(dict(info or {}))),
+        }
+        ledger.wanted = None
+        ledger.sick = [] if self._crew <= set(ledger.sick) else ledger.sick
+        self._enter(stage := Writing(self._member, save, sorted(self._crew - set(ledger.sick))))
+        stage.take_snapshot()
+        if self._member.name in ledger.sick and (not self._recovery or self._recovery.done()):
+            self._recovery = chores.start(self._try_storage, ledger.last)
+        self._advance()
+
+    def note(self) -> bytes:
+        """This member's part of the next round. If that holds no training, it is paced here."""
+        if stage := self._stage:
+            self._advance()
+            if stage.rounds and self.holds_training:
+                time.sleep(min((time.monotonic() - stage.since) / 4, _LONGEST_PAUSE))
+        flags, body = stage.note() if stage else Note()
+        flags |= OVERDUE * (self._member.waited > self._overdue)
+        if self._recovery and self._recovery.done() and not self._recovery.exception():
+            flags |= WELL
+        return bytes([self._member.ledger.turn % 256, flags]) + body if stage or flags else b""
+
+    def apply(self, notes: Mapping[str, bytes | memoryview], crew: Iterable[str]) -> News:
+        """Takes in a committed round, whose `members` and `skipped` together are `crew`.
+
+        Raises:
+            Refused: The run must end, and a restart would not help.
+            Unavailable: The storage has failed for too long.
+        """
+        member, ledger, news = self._member, self._member.ledger, News()
+        if member.snapshot:
+            member.snapshot.digest.result()
+        self._crew, turn = frozenset(crew), ledger.turn % 256
+        heard = {
+            name: Note(note[1], memoryview(note)[2:])
+            for name, note in notes.items()
+            if note and note[0] == turn
+        }
+        ledger.sick = [name for name in ledger.sick if not heard.get(name, Note()).flags & WELL]
+        if member.name not in ledger.sick:
+            self._recovery = None
+        self._count_time()
+        if stage := self._stage:
+            stage.rounds += 1
+            try:
+                if half_say(OVERDUE, heard, len(heard) + 1):
+                    raise Unavailable(
+                        self._delay(self._overdue) + ". Mend the storage, and restart"
+                    )
+                self._enter(stage.apply(heard, self._crew, news))
+            except (Refused, Unavailable):
+                self._has_failed = not isinstance(stage, Loading)  # There it may be ours alone.
+                raise
+        if news.started or news.confirmed:
+            member.waited = 0.0
+        self._advance()
+        return news
+
+    def peek(self) -> Checkpoint | None:
+        """The folder's newest checkpoint, if this same job saved it."""
+        self.folder.check_log(last := self.folder.log.last())
+        newest = last.newest()
+        is_ours = newest and self.folder.log.read(newest.entry).identity == self._member.identity
+        return newest if is_ours else None
+
+    def close(self, *, is_over: bool = False) -> None:
+        """With `is_over`, the whole run has ended, so the next need not wait for its lease."""
+        if self._ring and isinstance(self._stage, _UNCLAIMED) and self._has_failed:
+            opening.remove_probe(self._member)
+        if self._renewal:
+            self._renewal.stop(release=is_over or self._has_failed)
+        futures.wait(self._member.tidying, self._member.deadline)
+        self._ring = self._renewal = self._member.snapshot = None
+
+    def state_dict(self) -> dict[str, Any]:
+        """What a joiner must be given with its copy of the state, as JSON."""
+        state: dict[str, Any] = {"ledger": asdict(self._member.ledger), "stage": None}
+        if stage := self._stage:
+            shared = {each.name: getattr(stage, each.name) for each in fields(stage)[1:]}
+            state["stage"] = [type(stage).__name__, deepcopy(shared)]
+        return state | {"crew": sorted(self._crew)}
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        member, state = self._member, deepcopy(state)
+        if state["ledger"]["identity"] != member.ledger.identity:
+            raise opening.differing_identity(member.name or "this worker")
+        member.ledger, member.snapshot, member.waited = Ledger(**state["ledger"]), None, 0.0
+        self._crew, self._stage = frozenset(state["crew"]), None
+        if state["stage"]:
+            kind, shared = state["stage"]
+            self._stage = _STAGES[kind](member, **shared)
+
+    # These three make it a `ringsum.SharedState` of the state and itself, for `join(state=)`.
+
+    def describe(self) -> tuple[bytes, Sequence[Buffer]]:
+        header, tensors = self._member.state.tensors()
+        ours = json.dumps(self.state_dict()).encode()
+        return ours + b"\n" + header, [each.buffer for each in tensors]
+
+    def prepare(self, header: bytes, /) -> Sequence[Buffer]:
+        ours, _, header = header.partition(b"\n")
+        self._incoming = json.loads(ours)
+        return self._member.state.prepare(header)
+
+    def loaded(self) -> None:
+        self._member.state.loaded()
+        self.load_state_dict(self._incoming)
+
+    def _enter(self, stage: Stage | None) -> None:
+        self._member.ledger.turn += stage is not self._stage
+        self._stage = stage
+
+    def _advance(self) -> None:
+        if self._ring is None:
+            raise ValueError("call open(ring) after join(), and before the first round")
+        if not isinstance(self._stage, _UNCLAIMED):
+            storage, run = self.folder.storage, self._member.run
+            self._renewal = self._renewal or lease.Renewal(storage, run, self._ring.is_replaced)
+            self._renewal.members = len(self._crew)
+        if self._stage:
+            self._stage.advance()
+
+    def _count_time(self) -> None:
+        """One long round, as when the whole job is frozen, does not make a save overdue."""
+        member, before, self._applied_at = self._member, self._applied_at, time.monotonic()
+        if self._stage:
+            gap = self._overdue / _WARNINGS
+            warnings = member.waited // gap
+            member.waited += min(self._applied_at - before, gap / _WARNINGS)
+            if member.waited // gap > warnings:
+                delay = self._delay(member.waited)
+                logger.warning("%s: %s. The job fails at %g s", member.name, delay, self._overdue)
+
+    def _delay(self, seconds: float) -> str:
+        what = "a checkpoint in" if self.is_ready else "the opening of"
+        reason = self._member.ledger.trouble or "the storage is slow, or does not answer"
+        return f"{what} {self.folder.location} is overdue, after {seconds:.0f} s: {reason}"
+
+    def _try_storage(self, last: int) -> None:
+        self.folder.log.read(last)
+        lease.renew(self.folder.storage, self._member.run)
+
+
+def _seconds(given: float | None, variable: str, default: float) -> float:
+    text = (os.getenv(variable) or default) if given is None else given
+    try:
+        seconds = float(text)
+    except ValueError:
+        seconds = math.nan
+    if not seconds > 0:
+        raise Refused(f"{variable} must be a positive number of seconds, and is {text!r}")
+    return seconds

@@ -1,0 +1,175 @@
+"""The format of one checkpoint: an index, and the state's bytes cut into safetensors files."""
+
+import json
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+import xxhash
+
+from ringsum.checkpoints import state
+from ringsum.checkpoints.errors import Changed, NotFinite
+from ringsum.core.state import Buffer, Bytes
+
+FORMAT = 1
+SLICE_BYTES = 64 << 20
+"""The most in one file. It is one request to an object store, and little for a reader to hold."""
+_CHECKED_BYTES = 1 << 20
+
+
+class Dtype(NamedTuple):
+    code: str
+    size: int
+    exponent: int = 0
+    """The bits that are all set in a value that is not finite."""
+
+
+DTYPES = {
+    "bool": Dtype("BOOL", 1),
+    **{f"int{bits}": Dtype(f"I{bits}", bits // 8) for bits in (8, 16, 32, 64)},
+    **{f"uint{bits}": Dtype(f"U{bits}", bits // 8) for bits in (8, 16, 32, 64)},
+    "float8_e4m3fn": Dtype("F8_E4M3", 1, 0x7F),
+    "float8_e5m2": Dtype("F8_E5M2", 1, 0x7C),
+    "float16": Dtype("F16", 2, 0x7C00),
+    "bfloat16": Dtype("BF16", 2, 0x7F80),
+    "float32": Dtype("F32", 4, 0x7F80 << 16),
+    "float64": Dtype("F64", 8, 0x7FF0 << 48),
+    "complex64": Dtype("C64", 8, 0x7F80 << 16),
+}
+
+
+class Spec(NamedTuple):
+    """A tensor, less its values."""
+
+    name: str
+    dtype: str
+    shape: Sequence[int]
+    is_weight: bool = False
+    aliases: Sequence[str] = ()
+
+    @property
+    def nbytes(self) -> int:
+        return math.prod(self.shape) * DTYPES[self.dtype].size
+
+
+class Piece(NamedTuple):
+    """A range of one tensor's bytes."""
+
+    tensor: int
+    start: int
+    stop: int
+
+
+class File(NamedTuple):
+    """It is named by its hash, so a worker with wrong bytes cannot take the right file's name."""
+
+    number: int
+    size: int
+    digest: str
+
+    def path(self, checkpoint: str) -> str:
+        stem = f"slice-{self.number:05}" if self.number else "index"
+        return f"{checkpoint}/{stem}-{self.digest}.safetensors"
+
+
+def digest_of(parts: Iterable[Any]) -> str:
+    hasher = xxhash.xxh3_64()
+    for part in parts:
+        hasher.update(part)
+    return hasher.hexdigest()
+
+
+def safetensors_head(specs: Iterable[Spec], metadata: Mapping[str, str]) -> bytes:
+    """What comes before these tensors' bytes. The library would copy them, holding the GIL."""
+    table: dict[str, object] = {"__metadata__": metadata}
+    at = 0
+    for spec in specs:
+        offsets = [at, at := at + spec.nbytes]
+        code = DTYPES[spec.dtype].code
+        table[spec.name] = {"dtype": code, "shape": spec.shape, "data_offsets": offsets}
+    text = json.dumps(table, separators=(",", ":")).encode()
+    text += b" " * (-len(text) % 8)
+    return len(text).to_bytes(8, "little") + text
+
+
+class Layout:
+    """Which bytes lie in which file. File 0 is the index, and the slices follow from 1."""
+
+    def __init__(self, header: bytes, specs: Sequence[Spec], slices: int) -> None:
+        self.header, self.specs = header, specs
+        self.pieces: list[list[Piece]] = [[] for _ in range(slices + 1)]
+        length = sum(spec.nbytes for spec in specs) // slices + 1
+        base = 0
+        for tensor, spec in enumerate(specs):
+            start, size, nbytes = 0, DTYPES[spec.dtype].size, spec.nbytes
+            while start < nbytes:
+                number = (base + start) // length + 1
+                end = number * length - base
+                stop = min(end + -end % size, nbytes)
+                self.pieces[number].append(Piece(tensor, start, stop))
+                start = stop
+            base += nbytes
+        for pieces in self.pieces:  # With the widest first, each is aligned.
+            pieces.sort(key=lambda piece: -DTYPES[specs[piece.tensor].dtype].size)
+
+    @classmethod
+    def for_writers(cls, header: bytes, specs: Sequence[Spec], writers: int) -> "Layout":
+        each = sum(spec.nbytes for spec in specs) // (writers * SLICE_BYTES) + 1
+        return cls(header, specs, writers * each)
+
+    @classmethod
+    def from_index(cls, index: bytes) -> "Layout":
+        end = 8 + int.from_bytes(index[:8], "little")
+        metadata = json.loads(index[8:end])["__metadata__"]
+        specs = [Spec(*each) for each in json.loads(metadata["tensors"])]
+        return cls(index[end:], specs, int(metadata["slices"]))
+
+    def head(self, number: int) -> bytes:
+        """All of a file that comes before its pieces."""
+        metadata = {"ringsum": str(FORMAT)}
+        if number:
+            return safetensors_head(map(self._spec_of, self.pieces[number]), metadata)
+        metadata |= {"slices": str(len(self.pieces) - 1), "tensors": json.dumps(self.specs)}
+        header = Spec("header", "uint8", [len(self.header)])
+        return safetensors_head([header], metadata) + self.header
+
+    def payload(self, number: int) -> int:
+        """How many bytes the pieces of a file have. They come last in it."""
+        return sum(stop - start for _, start, stop in self.pieces[number])
+
+    def buffers_in(self, target: state.State) -> Sequence[Buffer]:
+        buffers = target.prepare(self.header)
+        if [buffer.nbytes for buffer in buffers] != [spec.nbytes for spec in self.specs]:
+            raise Changed("the checkpoint's tensors differ in size from this job's")
+        return buffers
+
+    def scatter(self, file: File, offset: int, data: memoryview, into: Sequence[Buffer]) -> None:
+        """Puts in their places the bytes that lie at `offset` in a file."""
+        values = np.frombuffer(data, np.uint8)
+        at = file.size - self.payload(file.number) - offset
+        for tensor, start, stop in self.pieces[file.number]:
+            first, last = max(at, 0), min(at + stop - start, len(values))
+            if first < last:
+                state.write(into[tensor], start + first - at, values[first:last])
+            at += stop - start
+
+    def check_finite(self, number: int, data: Bytes) -> None:
+        at = len(data) - self.payload(number)
+        for tensor, start, stop in self.pieces[number]:
+            spec, values = self.specs[tensor], data[at : (at := at + stop - start)]
+            if not spec.is_weight or not (mask := DTYPES[spec.dtype].exponent):
+                continue
+            for first in range(0, len(values), _CHECKED_BYTES):
+                words = values[first : first + _CHECKED_BYTES].view(
+                    f"u{mask.bit_length() // 8 + 1}"
+                )
+                if (words & mask).max() == mask:
+                    raise NotFinite(f"{spec.name} holds a NaN or an infinity")
+
+    def _spec_of(self, piece: Piece) -> Spec:
+        spec = self.specs[piece.tensor]
+        if piece.stop - piece.start == spec.nbytes:
+            return spec
+        first, last = (at // DTYPES[spec.dtype].size for at in (piece.start, piece.stop))
+        return Spec(f"{spec.name}[{first}:{last}]", spec.dtype, [last - first])

@@ -1,0 +1,132 @@
+"""The folder's log. Creating entry n+1 is both the order of events and the fence between runs."""
+
+import json
+from collections.abc import Sequence
+from dataclasses import asdict, dataclass, field, replace
+from typing import Any
+
+from ringsum.checkpoints.errors import Damaged, Refused
+from ringsum.checkpoints.layout import FORMAT, File, digest_of
+from ringsum.checkpoints.storage import Storage
+
+LOG = "_ringsum/log"
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    """One that the log has confirmed."""
+
+    name: str
+    """Of its folder."""
+    step: int
+    tags: tuple[str, ...]
+    info: dict[str, Any]
+    """What was given to `begin`."""
+    nbytes: int
+    entry: int = 0
+    """The number of the entry that confirmed it."""
+    ordinal: int = 0
+    """One more than that of the checkpoint which it follows."""
+    is_set_aside: bool = False
+    """A rollback has left it behind. It is neither resumed from nor removed."""
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "tags", tuple(self.tags))
+
+
+@dataclass(frozen=True)
+class Entry:
+    """Each says all that the folder holds, so only the last is needed. Entry 0 is not stored."""
+
+    number: int = 0
+    kind: str = ""
+    """It is a "claim", a "checkpoint" or a "rollback"."""
+    parent: str = ""
+    """The digest of the entry before."""
+    run: str = ""
+    """The only run that may add a checkpoint after it."""
+    serial: int = 0
+    """Which of that run's saves it confirms."""
+    kept: Sequence[Checkpoint] = ()
+    skip_batches: int = 0
+    files: Sequence[File] = ()
+    identity: dict[str, str] = field(default_factory=dict)
+
+    @property
+    def digest(self) -> str:
+        return _digest(asdict(self))
+
+    def newest(self, tag: str | None = None) -> Checkpoint | None:
+        line = (each for each in reversed(self.kept) if not each.is_set_aside)
+        return next((each for each in line if tag is None or tag in each.tags), None)
+
+    def child(self, kind: str, run: str, **changes: Any) -> "Entry":
+        child = Entry(self.number + 1, kind, self.digest, run, 0, self.kept, self.skip_batches)
+        return replace(child, **changes)
+
+
+class Log:
+    def __init__(self, storage: Storage, location: str) -> None:
+        self._storage, self._location = storage, location
+
+    def last(self) -> Entry:
+        """Found by bisecting names, since a listing may lag. Entries are never removed."""
+        present, absent = 0, 1
+        while self.has(absent):
+            present, absent = absent, 2 * absent
+        while absent - present > 1:
+            middle = (present + absent) // 2
+            present, absent = (middle, absent) if self.has(middle) else (present, middle)
+        return self.read(present)
+
+    def has(self, number: int) -> bool:
+        return self._storage.stat(_path(number)) is not None
+
+    def read(self, number: int) -> Entry:
+        if not number:
+            return Entry()
+        where, data = f"{self._location}/{_path(number)}", self._storage.read(_path(number))
+        try:
+            stored = json.loads(bytes(data))
+            if stored["format"] > FORMAT:
+                raise Refused(f"{where} has format {stored['format']}; upgrade ringsum to read it")
+            fields = stored["entry"]
+            is_whole = _digest(fields) == stored["digest"] and fields["number"] == number
+        except (ValueError, KeyError, TypeError):
+            is_whole = False
+        if not is_whole:
+            raise Damaged(
+                f"{where} is damaged. Restore it from a backup. If it is the last entry, you may "
+                "move it away instead, which gives up any checkpoint that it confirmed"
+            )
+        fields["kept"] = [Checkpoint(**each) for each in fields["kept"]]
+        fields["files"] = [File(*each) for each in fields["files"]]
+        return Entry(**fields)
+
+    def append(self, entry: Entry) -> Entry:
+        """Returns what the log then has in that place, which is another's if the race was lost."""
+        stored = {"format": FORMAT, "digest": entry.digest, "entry": asdict(entry)}
+        self._storage.create(_path(entry.number), json.dumps(stored).encode())
+        return self.read(entry.number)
+
+
+def thinned(kept: Sequence[Checkpoint], keep: int, keep_older: bool) -> list[Checkpoint]:
+    """The newest few, the newest of each tag, and older ones at gaps that double from both ends."""
+    newest = kept[-1].ordinal
+    tagged = {tag: each.name for each in kept if not each.is_set_aside for tag in each.tags}
+
+    def stays(each: Checkpoint) -> bool:
+        age, gap = newest - each.ordinal, each.ordinal & -each.ordinal
+        if each.is_set_aside or age < keep or each.name in tagged.values():
+            return True
+        return keep_older and (age < 2 * gap or gap == each.ordinal)
+
+    return list(filter(stays, kept))
+
+
+def _path(number: int) -> str:
+    return f"{LOG}/{number:08}.json"
+
+
+def _digest(fields: dict[str, Any]) -> str:
+    return digest_of([json.dumps(fields, sort_keys=True).encode()])

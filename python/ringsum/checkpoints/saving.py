@@ -1,0 +1,272 @@
+"""A save: members write their shares and check each other's, and then two confirm it in the log."""
+
+import logging
+import time
+from collections import Counter
+from collections.abc import Mapping, Set
+from concurrent.futures import Future
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+from ringsum.checkpoints import chores
+from ringsum.checkpoints.errors import Diverged, InUse, NotFinite
+from ringsum.checkpoints.layout import File
+from ringsum.checkpoints.log import Checkpoint, thinned
+from ringsum.checkpoints.snapshot import Snapshot
+from ringsum.checkpoints.stage import (
+    LATE,
+    NOT_FINITE,
+    NOT_SPARED,
+    NOT_WRITTEN,
+    SPARED,
+    WROTE,
+    Member,
+    News,
+    Note,
+    Poll,
+    Stage,
+    half_say,
+)
+
+logger = logging.getLogger("ringsum")
+
+_DIGEST_BYTES = 8
+_LOOKERS = 32
+
+
+@dataclass
+class Writing(Stage):
+    """Share `j` is written by `writers[j]`. Its spare, half way round, sees to it afterwards."""
+
+    save: dict[str, Any]
+    """The checkpoint's name, step, tags and info."""
+    writers: list[str]
+    digests: dict[str, str] = field(default_factory=dict)
+    """Of each member's whole state. Empty for one that has joined since, and so has none."""
+    agreed: str = ""
+    named: list[str] = field(default_factory=list)
+    wrote: dict[str, bool] = field(default_factory=dict)
+    spared: dict[str, bool] = field(default_factory=dict)
+    lateness: int = 0
+    """After one deadline spares stop waiting for writers, and after two the save is given up."""
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        self._own: Future[float] | None = None
+        self._spare: Future[float] | None = None
+
+    def take_snapshot(self) -> None:
+        self.member.snapshot = Snapshot(self.member.state, len(self.writers), set(self._shares()))
+
+    def advance(self) -> None:
+        if not (snapshot := self.member.snapshot) or not (shares := self._shares()):
+            return
+        self._own = self._own or chores.start(self._store, snapshot, shares[0])
+        if not self._spare and (self.lateness or self.writers[shares[1]] in self.wrote):
+            self._spare = chores.start(self._store, snapshot, shares[1])
+
+    def note(self) -> Note:
+        if not (snapshot := self.member.snapshot):
+            return Note(NOT_WRITTEN | NOT_SPARED | self.late_after(self.deadline))
+        if not snapshot.digest.done():
+            return Note()
+        flags, body = 0, bytes.fromhex(snapshot.digest.result())
+        for chore, good, bad in (self._own, WROTE, NOT_WRITTEN), (self._spare, SPARED, NOT_SPARED):
+            if chore and chore.done():
+                flags |= bad if (error := chore.exception()) else good
+                if error and not flags & NOT_FINITE:
+                    flags |= NOT_FINITE * isinstance(error, NotFinite)
+                    body = body[:_DIGEST_BYTES] + f"{error!s:.500}".encode(errors="replace")
+        if flags & WROTE or (not self._own and self.member.name not in self.member.ledger.sick):
+            # Storage that is slow for all is not late, so the deadline grows with our own time.
+            took = self._own.result() if self._own else 0.0
+            flags |= self.late_after(self.deadline + 2 * took)
+        return Note(flags, body)
+
+    def apply(self, notes: Mapping[str, Note], crew: Set[str], news: News) -> Stage | None:
+        self._hear(notes, crew)
+        sick = set(self.member.ledger.sick)
+        if half_say(LATE, notes, len(crew - sick)):
+            self.lateness += 1
+            self.reset_clock()
+        self._compare(crew, news)
+        if not self.agreed:
+            is_hopeless = self.lateness > 1 or crew <= self.digests.keys()
+            return self._give_up("too few of its workers are left", crew) if is_hopeless else self
+        good = {name for name, digest in self.digests.items() if digest == self.agreed}
+        for name in sorted(name for name, note in notes.items() if note.flags & NOT_FINITE):
+            if name in good:
+                raise NotFinite(
+                    f"step {self.save['step']} is not saved, since {_reason(notes[name])}. "
+                    "Earlier checkpoints are as they were; `ringsum rollback` chooses among them"
+                )
+        is_whole, half = True, len(self.writers) // 2
+        spares = self.writers[half:] + self.writers[:half]
+        for writer, spare in zip(self.writers, spares, strict=True):
+            if spare in good and self.spared.get(spare):
+                continue
+            if writer in good and self.wrote.get(writer):
+                is_whole &= spare in self.spared or self.lateness > 0
+            elif self.lateness > 1 or (writer in self.wrote and spare in self.spared):
+                return self._give_up(f"neither {writer} nor its spare {spare} wrote a slice", crew)
+            else:
+                is_whole = False
+        if not is_whole:
+            return self
+        self._blame_the_silent()
+        return Confirming(self.member, self.member.well_first(good & crew), self.save)
+
+    def _shares(self) -> tuple[int, ...]:
+        """This member's own, and the one whose spare it is."""
+        if self.member.name not in self.writers:
+            return ()
+        place, count = self.writers.index(self.member.name), len(self.writers)
+        return place, (place - count // 2) % count
+
+    def _store(self, snapshot: Snapshot, share: int) -> float:
+        member, writer, began = self.member, self.writers[share], time.monotonic()
+        is_said_written = self.wrote.get(writer) and not self.named
+        if snapshot.store(member.folder.storage, self.save["name"], share) and is_said_written:
+            logger.warning(
+                "%s did not find what %s wrote in %s, and has written it again. One of their "
+                "mounts may be stale",
+                *(member.name, writer, member.folder.location),
+            )
+        return time.monotonic() - began
+
+    def _hear(self, notes: Mapping[str, Note], crew: Set[str]) -> None:
+        for name, note in sorted(notes.items()):
+            flags, body = note
+            if name not in self.digests and (body or flags & NOT_WRITTEN):
+                self.digests[name] = body[:_DIGEST_BYTES].hex()
+            if flags & (WROTE | NOT_WRITTEN) and not self.wrote.get(name):
+                self.wrote[name] = bool(flags & WROTE)
+            if flags & (SPARED | NOT_SPARED) and not self.spared.get(name):
+                self.spared[name] = bool(flags & SPARED)
+            if len(body) > _DIGEST_BYTES and not flags & NOT_FINITE:
+                self.member.mark_sick(name, _reason(note))
+        for name in self.writers:
+            if name not in crew:
+                self.wrote.setdefault(name, False)
+                self.spared.setdefault(name, False)
+
+    def _compare(self, crew: Set[str], news: News) -> None:
+        if not self.agreed:
+            votes = Counter(filter(None, self.digests.values()))
+            digest, count = votes.most_common(1)[0] if votes else ("", 0)
+            voters = votes.total() + len(crew - self.digests.keys())
+            if 2 * count > voters and count >= min(2, len(crew)):
+                self.agreed = digest
+            elif all(map(self.digests.get, crew)):
+                raise Diverged(
+                    f"at step {self.save['step']}, {voters} workers hold {len(votes)} different "
+                    "states, and none has a majority, so nothing is saved. Something changes the "
+                    "state by what only one worker knows, such as its batch, its rank or a clock"
+                )
+        if self.agreed:
+            odd = [name for name, digest in self.digests.items() if digest not in ("", self.agreed)]
+            news.differing, self.named = tuple(sorted({*odd} - {*self.named})), odd
+
+    def _blame_the_silent(self) -> None:
+        for name in self.writers if self.lateness else ():
+            if name not in self.wrote:
+                self.member.mark_sick(name, "it has not written its slice in time")
+
+    def _give_up(self, reason: str, crew: Set[str]) -> Stage:
+        member = self.member
+        self._blame_the_silent()
+        if member.name == member.well_first(crew)[0]:  # Or failed saves would fill the disk.
+            member.tidy(member.folder.storage.remove_folder, self.save["name"])
+        return _try_again(member, self.save, reason)
+
+
+@dataclass
+class Confirming(Poll):
+    """Whoever confirms a save writes the same entry, so any number may try."""
+
+    save: dict[str, Any]
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        member = self.member
+        self._files = member.snapshot.files if member.snapshot else []
+        self._last, self._serial = member.ledger.last, member.ledger.serial
+        member.snapshot = None
+
+    def perform(self) -> tuple[int, int, int]:
+        member, log = self.member, self.member.folder.log
+        if not self._files:
+            raise OSError("it has been restarted since this save began")
+        chores.for_each(self._look_for, self._files, _LOOKERS)
+        ours = Checkpoint(**self.save, nbytes=sum(file.size for file in self._files))
+        last = log.read(self._last)
+        # An earlier save of this run may reach the log after it was given up. Ours then follows it.
+        while last.run == member.run and last.serial < self._serial:
+            ordinal = newest.ordinal + 1 if (newest := last.newest()) else 1
+            kept = [*last.kept, replace(ours, entry=last.number + 1, ordinal=ordinal)]
+            entry = last.child(
+                "checkpoint",
+                member.run,
+                serial=self._serial,
+                kept=thinned(kept, member.keep, member.keep_older),
+                skip_batches=0,
+                files=self._files,
+                identity=member.identity,
+            )
+            last = log.append(entry)
+        if last.run != member.run:
+            raise InUse(
+                f"another launch or a rollback has taken over {member.folder.location}, so this "
+                f"run ends, and its step {ours.step} is not saved. It has removed nothing"
+            )
+        if last.serial != self._serial:
+            raise OSError("a later save has been confirmed")
+        return ours.nbytes, last.number, last.kept[-1].ordinal
+
+    def apply(self, notes: Mapping[str, Note], crew: Set[str], news: News) -> Stage | None:
+        member, ledger = self.member, self.member.ledger
+        is_over = self.hear_pairs(notes, crew)
+        if isinstance(refusal := self.refusal(), InUse):
+            raise refusal
+        if not is_over:
+            return self
+        if not self.answers:
+            return _try_again(member, self.save, "no worker could confirm it")
+        nbytes, entry, ordinal = max(self.answers.values())
+        news.confirmed = Checkpoint(**self.save, nbytes=nbytes, entry=entry, ordinal=ordinal)
+        ledger.last, ledger.failures, ledger.trouble = entry, 0, ""
+        if member.name in self.answers:
+            member.tidy(member.folder.sweep, entry)
+        return None
+
+    def _look_for(self, file: File) -> None:
+        stat = self.member.folder.storage.stat(path := file.path(self.save["name"]))
+        if stat is None or stat.size != file.size:
+            raise OSError(f"it does not see all of {path}")
+
+
+@dataclass
+class Resting(Stage):
+    """The pause before a failed save is tried again. It grows with each failure."""
+
+    def note(self) -> Note:
+        return Note(self.late_after(self.deadline / 10 * (self.member.ledger.failures > 1)))
+
+    def apply(self, notes: Mapping[str, Note], crew: Set[str], news: News) -> Stage | None:
+        return None if half_say(LATE, notes, len(notes)) else self
+
+
+def _try_again(member: Member, save: Mapping[str, Any], reason: str) -> Stage:
+    ledger = member.ledger
+    ledger.wanted = sorted({*(ledger.wanted or ()), *save["tags"]})
+    ledger.failures += 1
+    member.snapshot = None
+    logger.warning(
+        "%s: the checkpoint of step %d has failed, since %s. The job will save again. %s",
+        *(member.name, save["step"], reason, ledger.trouble),
+    )
+    return Resting(member)
+
+
+def _reason(note: Note) -> str:
+    return bytes(note.body[_DIGEST_BYTES:]).decode()

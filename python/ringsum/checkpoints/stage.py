@@ -1,0 +1,232 @@
+"""What the stages of opening, resuming and saving share.
+
+A stage is a small replicated state machine. Its dataclass fields are the same on every member, and
+change only in `apply`, from a committed round's notes. All else in it is one member's own: clocks
+and the results of I/O, which reach the others through that member's note.
+"""
+
+import json
+import logging
+import time
+from collections import Counter
+from collections.abc import Mapping, Sequence, Set
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from ringsum.checkpoints import chores
+from ringsum.checkpoints.errors import REFUSALS, Refused
+from ringsum.checkpoints.folder import Folder
+from ringsum.checkpoints.log import Checkpoint
+from ringsum.checkpoints.snapshot import Snapshot
+from ringsum.checkpoints.state import State
+
+logger = logging.getLogger("ringsum")
+
+LATE, OVERDUE, WELL, WROTE, NOT_WRITTEN, SPARED, NOT_SPARED, NOT_FINITE = (1 << n for n in range(8))
+_ROUNDS_BEFORE_LATE = 3
+_MOST_FAILURES = 4
+
+
+class Note(NamedTuple):
+    flags: int = 0
+    body: bytes | memoryview = b""
+
+
+@dataclass(frozen=True)
+class Start:
+    """Where a run has started from."""
+
+    checkpoint: Checkpoint | None = None
+    changed: tuple[str, ...] = ()
+    """The settings that differ from the checkpoint's, and were accepted."""
+    skip_batches: int = 0
+    """How many batches a rollback has asked to pass over."""
+
+
+@dataclass
+class News:
+    """What one round has brought."""
+
+    started: Start | None = None
+    confirmed: Checkpoint | None = None
+    differing: tuple[str, ...] = ()
+    """Workers whose state was not the majority's at this save. They must take a copy."""
+
+
+@dataclass
+class Ledger:
+    """What every member knows between stages."""
+
+    identity: str
+    claim: int = 0
+    last: int = 0
+    """The number of this run's last entry in the log."""
+    serial: int = 0
+    turn: int = 0
+    """Counts stages, so that no note is taken for another's."""
+    wanted: list[str] | None = None
+    """The tags of a save that has yet to begin."""
+    failures: int = 0
+    """Of saves, in a row."""
+    sick: list[str] = field(default_factory=list)
+    """Members whose storage has failed. They are spared its use until they find it well."""
+    trouble: str = ""
+    """The last thing that went wrong."""
+
+
+@dataclass
+class Member:
+    """What one worker brings to every stage."""
+
+    folder: Folder
+    state: State
+    identity: dict[str, str]
+    accept: Sequence[str]
+    keep: int
+    keep_older: bool
+    deadline: float
+    ledger: Ledger
+    name: str = ""
+    run: str = ""
+    waited: float = 0.0
+    """Seconds since the save under way was first begun, or since a resume last made progress."""
+    snapshot: Snapshot | None = None
+    tidying: list[Future[None]] = field(default_factory=list)
+
+    def well_first(self, names: Set[str]) -> list[str]:
+        return sorted(names, key=lambda name: (name in self.ledger.sick, name))
+
+    def mark_sick(self, name: str, reason: str) -> None:
+        self.ledger.trouble = f"{name}: {reason}"
+        if name not in self.ledger.sick:
+            self.ledger.sick.append(name)
+            if name == self.name or len(self.ledger.sick) == 1:
+                logger.warning("%s cannot use %s: %s", name, self.folder.location, reason)
+
+    def tidy(self, call: Any, *arguments: object) -> None:
+        """Removes something in the background. A failure only leaves it for the next time."""
+
+        def run() -> None:
+            try:
+                call(*arguments)
+            except (OSError, Refused) as error:
+                logger.warning("%s could not tidy %s: %s", self.name, self.folder.location, error)
+
+        self.tidying = [*(each for each in self.tidying if not each.done()), chores.start(run)]
+
+
+@dataclass
+class Stage:
+    member: Member
+    rounds: int = field(default=0, kw_only=True)
+    """Since the clock was last set."""
+
+    def __post_init__(self) -> None:
+        self.since = time.monotonic()
+
+    def advance(self) -> None:
+        """Starts whatever this member now owes."""
+
+    def note(self) -> Note:
+        raise NotImplementedError
+
+    def apply(self, notes: Mapping[str, Note], crew: Set[str], news: News) -> "Stage | None":
+        """Returns the stage of the next round."""
+        raise NotImplementedError
+
+    def late_after(self, seconds: float) -> int:
+        """An answer takes rounds as well as time, and a round may be long."""
+        is_late = self.rounds >= _ROUNDS_BEFORE_LATE and time.monotonic() - self.since > seconds
+        return LATE * is_late
+
+    def reset_clock(self) -> None:
+        self.since, self.rounds = time.monotonic(), 0
+
+    @property
+    def deadline(self) -> float:
+        return self.member.deadline * (1 << min(self.member.ledger.failures, 4))
+
+
+def half_say(flag: int, notes: Mapping[str, Note], voters: int) -> bool:
+    """One member's clock decides nothing: it may have been paused."""
+    return 2 * sum(bool(note.flags & flag) for note in notes.values()) >= max(voters, 1)
+
+
+@dataclass
+class Poll(Stage):
+    """Each of the first `asked` candidates does one thing to the storage, and says how it went."""
+
+    candidates: list[str]
+    asked: int = field(default=2, kw_only=True)
+    answers: dict[str, Any] = field(default_factory=dict, kw_only=True)
+    errors: dict[str, list[str]] = field(default_factory=dict, kw_only=True)
+    """Each one's kind and message."""
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        self._chore: Future[bytes] | None = None
+
+    def perform(self) -> Any:
+        """Runs on another thread, and returns JSON."""
+        raise NotImplementedError
+
+    def advance(self) -> None:
+        if not self._chore and self.member.name in self.candidates[: self.asked]:
+            self._chore = chores.start(self._answer)
+
+    def note(self) -> Note:
+        if self._chore and not self._chore.done():
+            return Note()
+        is_new = self._chore and not self._has_answered(self.member.name)
+        body = self._chore.result() if self._chore and is_new else b""
+        return Note(self.late_after(self.deadline), body)
+
+    def gather(self, notes: Mapping[str, Note], crew: Set[str]) -> list[str]:
+        """Takes in a round's answers, and returns the members that still owe one."""
+        for name, note in sorted(notes.items()):
+            if note.body and not self._has_answered(name):
+                is_good, value = json.loads(bytes(note.body))
+                (self.answers if is_good else self.errors)[name] = value
+        asked = self.candidates[: self.asked]
+        return [name for name in asked if name in crew and not self._has_answered(name)]
+
+    def hear_pairs(self, notes: Mapping[str, Note], crew: Set[str]) -> bool:
+        """Asks two at a time until one succeeds, or there is no hope. True once it is over.
+
+        With two, a mount that only seems to take writes cannot keep one to itself.
+        """
+        owing = self.gather(notes, crew)
+        if owing and not half_say(LATE, notes, len(crew)):
+            return False
+        is_hopeless = self.asked >= len(self.candidates) or len(self.errors) >= _MOST_FAILURES
+        if self.answers or is_hopeless:
+            self.blame(owing)
+            return True
+        self.asked += 2
+        self.reset_clock()
+        return False
+
+    def blame(self, owing: Sequence[str]) -> None:
+        for name in owing:
+            self.member.mark_sick(name, "it does not answer")
+        for name, (kind, message) in self.errors.items():
+            if kind not in REFUSALS or self.answers:
+                self.member.mark_sick(name, message)
+
+    def refusal(self, at_least: int = 1) -> Refused | None:
+        """The commonest of those that members met, if so many met one."""
+        met = Counter((kind, text) for kind, text in self.errors.values() if kind in REFUSALS)
+        if met.total() < max(at_least, 1):
+            return None
+        kind, message = met.most_common(1)[0][0]
+        return REFUSALS[kind](message)
+
+    def _has_answered(self, name: str) -> bool:
+        return name in self.answers or name in self.errors
+
+    def _answer(self) -> bytes:
+        try:
+            return json.dumps([True, self.perform()]).encode()
+        except Exception as error:
+            return json.dumps([False, [type(error).__name__, f"{error!s:.4000}"]]).encode()

@@ -1,0 +1,97 @@
+"""How a state is shown to a checkpoint: a header, and named buffers that are used in place."""
+
+import json
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ringsum.checkpoints.errors import Changed
+from ringsum.core.state import Buffer, Bytes
+
+_DEVICE_BYTES = 2 << 20
+
+
+@dataclass(frozen=True)
+class Tensor:
+    """One buffer of a state."""
+
+    name: str
+    dtype: str
+    """As NumPy and PyTorch name it, such as "float32" or "bfloat16"."""
+    shape: tuple[int, ...]
+    buffer: Buffer
+    is_weight: bool = False
+    """It must be finite, and does not change between `begin` and the next `apply`, so it is read
+    in the background. Any other tensor is copied inside `begin`."""
+    aliases: tuple[str, ...] = ()
+    """Its other names, if it is tied."""
+
+
+class State(Protocol):
+    """All that a checkpoint holds. It must be the same on every member."""
+
+    def tensors(self) -> tuple[bytes, Sequence[Tensor]]:
+        """A header that `prepare` understands, and the buffers themselves."""
+
+    def prepare(self, header: bytes, /) -> Sequence[Buffer]:
+        """The buffers that a checkpoint's are to be written into, in the same order."""
+
+    def loaded(self) -> None:
+        """They have all been written."""
+
+
+class NamedArrays:
+    """A state that is a fixed set of NumPy arrays, which the trainer updates in place.
+
+    Those named in `may_be_infinite`, such as a best loss, need not be finite.
+    """
+
+    def __init__(
+        self, arrays: Mapping[str, NDArray[Any]], may_be_infinite: Sequence[str] = ()
+    ) -> None:
+        self._tensors = [
+            Tensor(name, array.dtype.name, array.shape, flat(array), name not in may_be_infinite)
+            for name, array in sorted(arrays.items())
+        ]
+        self._header = json.dumps([(t.name, t.dtype, t.shape) for t in self._tensors]).encode()
+
+    def tensors(self) -> tuple[bytes, Sequence[Tensor]]:
+        return self._header, self._tensors
+
+    def prepare(self, header: bytes, /) -> Sequence[Buffer]:
+        if header != self._header:
+            theirs, ours = header[:300].decode(errors="replace"), self._header[:300].decode()
+            raise Changed(f"the job's arrays are {theirs}, and this worker's are {ours}")
+        return [tensor.buffer for tensor in self._tensors]
+
+    def loaded(self) -> None:
+        pass
+
+
+def flat(buffer: Buffer) -> Buffer:
+    """The same memory, as bytes."""
+    if not isinstance(buffer, np.ndarray):
+        return buffer
+    if not buffer.flags.c_contiguous:
+        raise ValueError("the arrays of a state must be C-contiguous")
+    return buffer.reshape(-1).view(np.uint8)
+
+
+def read(buffer: Buffer, start: int, stop: int) -> Iterator[Bytes]:
+    """That range of bytes, in parts that are each valid until the next is taken."""
+    if isinstance(buffer := flat(buffer), np.ndarray):
+        yield buffer[start:stop]
+        return
+    for at in range(start, stop, _DEVICE_BYTES):
+        yield buffer.read(at, min(at + _DEVICE_BYTES, stop))
+
+
+def write(buffer: Buffer, start: int, values: Bytes) -> None:
+    if isinstance(buffer := flat(buffer), np.ndarray):
+        buffer[start : start + len(values)] = values
+        return
+    for at in range(0, len(values), _DEVICE_BYTES):
+        buffer.write(start + at, values[at : at + _DEVICE_BYTES].copy())

@@ -1,0 +1,168 @@
+"""Named files on a disk or in an object store. Each appears whole, and every failure is OSError."""
+
+import os
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import NamedTuple, Protocol
+
+import obstore
+from obstore.exceptions import AlreadyExistsError, BaseError
+from obstore.store import from_url
+
+from ringsum.checkpoints.errors import Refused
+
+
+class Stat(NamedTuple):
+    size: int
+    modified: float
+    """By the storage's own clock."""
+
+
+class Storage(Protocol):
+    def create(self, name: str, data: bytes | memoryview) -> bool:
+        """Writes durably, unless the name is taken. Of those who race, one is told True."""
+
+    def replace(self, name: str, data: bytes) -> None:
+        """Writes over what is there. A loss of power may undo it."""
+
+    def read(self, name: str) -> memoryview: ...
+    def stat(self, name: str) -> Stat | None: ...
+    def children(self, folder: str) -> list[str]: ...
+    def remove(self, name: str) -> None: ...
+    def remove_folder(self, folder: str) -> None: ...
+
+
+def storage_at(location: str) -> Storage:
+    path = location.removeprefix("file://")
+    return Bucket(location) if "://" in path else Disk(Path(path).expanduser().absolute())
+
+
+class Disk:
+    """Not obstore's `LocalStore`, which never syncs."""
+
+    def __init__(self, root: Path) -> None:
+        self._root = root
+
+    def create(self, name: str, data: bytes | memoryview) -> bool:
+        is_ours = False
+        with self._draft(name) as draft:
+            with draft.open("wb") as file:
+                file.write(data)
+                file.flush()
+                os.fsync(file.fileno())
+            with suppress(FileExistsError):
+                os.link(draft, self._root / name)
+                is_ours = True
+        for folder in Path(name).parents:  # Whoever made them may not have synced them yet.
+            sync(self._root / folder)
+        with suppress(PermissionError):
+            sync(self._root.parent)
+        return is_ours
+
+    def replace(self, name: str, data: bytes) -> None:
+        with self._draft(name) as draft:
+            draft.write_bytes(data)
+            draft.replace(self._root / name)
+
+    def read(self, name: str) -> memoryview:
+        return memoryview((self._root / name).read_bytes())
+
+    def stat(self, name: str) -> Stat | None:
+        # NFS answers a plain stat from its cache, and asks the server on an open.
+        with suppress(FileNotFoundError), (self._root / name).open("rb") as file:
+            found = os.fstat(file.fileno())
+            return Stat(found.st_size, found.st_mtime)
+        return None
+
+    def children(self, folder: str) -> list[str]:
+        with suppress(FileNotFoundError):
+            return os.listdir(self._root / folder)
+        return []
+
+    def remove(self, name: str) -> None:
+        (self._root / name).unlink(missing_ok=True)
+
+    def remove_folder(self, folder: str) -> None:
+        for name in self.children(folder):
+            self.remove(f"{folder}/{name}")
+        with suppress(OSError):  # Another has removed it, or a slow writer is still at work in it.
+            (self._root / folder).rmdir()
+
+    @contextmanager
+    def _draft(self, name: str) -> Iterator[Path]:
+        draft = (self._root / name).with_name(f".draft-{uuid.uuid4().hex}")
+        draft.parent.mkdir(parents=True, exist_ok=True)
+        try:
+            yield draft
+        finally:
+            draft.unlink(missing_ok=True)
+
+
+def sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+class Bucket:
+    """Credentials and the endpoint come from the environment, as `AWS_ENDPOINT_URL` does."""
+
+    def __init__(self, url: str) -> None:
+        if not url.startswith(("s3://", "gs://", "az://")):
+            raise Refused(f"checkpoints need a path, or an s3://, gs:// or az:// URL, not {url}")
+        try:
+            self._store = from_url(
+                url.rstrip("/"), client_options={"allow_http": True, "timeout": "600s"}
+            )
+        except (BaseError, ValueError) as error:
+            raise Refused(f"{url} cannot hold checkpoints: {_brief(error)}") from None
+
+    def create(self, name: str, data: bytes | memoryview) -> bool:
+        with _as_os_error(), suppress(AlreadyExistsError):
+            obstore.put(self._store, name, data, mode="create")
+            return True
+        return False
+
+    def replace(self, name: str, data: bytes) -> None:
+        with _as_os_error():
+            obstore.put(self._store, name, data)
+
+    def read(self, name: str) -> memoryview:
+        with _as_os_error():
+            return memoryview(obstore.get(self._store, name).bytes())
+
+    def stat(self, name: str) -> Stat | None:
+        with _as_os_error(), suppress(FileNotFoundError):
+            found = obstore.head(self._store, name)
+            return Stat(found["size"], found["last_modified"].timestamp())
+        return None
+
+    def children(self, folder: str) -> list[str]:
+        with _as_os_error():
+            found = obstore.list_with_delimiter(self._store, folder or None)
+        paths = [*found["common_prefixes"], *(each["path"] for each in found["objects"])]
+        return [path.rpartition("/")[2] for path in paths]
+
+    def remove(self, name: str) -> None:
+        with _as_os_error(), suppress(FileNotFoundError):
+            obstore.delete(self._store, name)
+
+    def remove_folder(self, folder: str) -> None:
+        with _as_os_error(), suppress(FileNotFoundError):
+            obstore.delete(self._store, [f"{folder}/{name}" for name in self.children(folder)])
+
+
+@contextmanager
+def _as_os_error() -> Iterator[None]:
+    try:
+        yield
+    except BaseError as error:
+        raise OSError(_brief(error)) from None
+
+
+def _brief(error: Exception) -> str:
+    return str(error).partition("\n\nDebug source")[0].replace("\n", " ")

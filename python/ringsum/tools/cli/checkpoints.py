@@ -1,0 +1,87 @@
+"""`ringsum checkpoints`, `rollback` and `export`: a job's folder, from outside the job."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from ringsum.core.errors import Error
+
+if TYPE_CHECKING:
+    from ringsum.checkpoints import Folder
+
+Location = Annotated[
+    str, typer.Argument(metavar="FOLDER", help="The job's checkpoints: a path, or a URL.")
+]
+
+
+def checkpoints(location: Location) -> None:
+    """List a job's checkpoints: ringsum checkpoints exp"""
+    with _opened(location) as folder:
+        newest = folder.find()
+        typer.echo(f"{'step':>9} {'MB':>9}  folder")
+        for each in folder.checkpoints():
+            remarks = [*each.tags, *["(set aside)"] * each.is_set_aside]
+            remarks += ["(a launch resumes here)"] * (each.name == newest.name)
+            line = f"{each.step:9} {each.nbytes / 1e6:9.1f}  {each.name:34} {' '.join(remarks)}"
+            typer.echo(line.rstrip())
+
+
+def rollback(
+    step: Annotated[str, typer.Argument(help="A checkpoint's step, tag or folder.")],
+    location: Location,
+    skip_batches: Annotated[
+        int, typer.Option(min=0, help="Pass over this many batches after it, of all workers.")
+    ] = 0,
+) -> None:
+    """Have a stopped job's next launch resume from an earlier step: ringsum rollback 9000 exp
+
+    Nothing is deleted. Later checkpoints are set aside, and another rollback can return to them.
+    """
+    with _opened(location) as folder:
+        target = folder.rollback(step, skip_batches)
+    skip = f", and pass over {skip_batches} batches" if skip_batches else ""
+    typer.echo(f"The next launch will resume from step {target.step}{skip}.")
+
+
+def export(
+    location: Location,
+    output: Annotated[Path, typer.Argument(help="A new file: .safetensors, or else torch.save's.")],
+    step: Annotated[
+        str | None, typer.Option("--step", "--tag", help="Which one. By default, the newest.")
+    ] = None,
+    part: Annotated[str, typer.Option(help="The model, or a name in the job's state.")] = "model",
+) -> None:
+    """Write a checkpoint's model as a plain state_dict: ringsum export exp model.safetensors"""
+    from ringsum.checkpoints.export import write_safetensors
+    from ringsum.checkpoints.storage import sync
+
+    if output.exists():
+        raise Error(f"{output} exists. Remove it, or give another name")
+    with _opened(location) as folder:
+        checkpoint = folder.find(step)
+        output.parent.mkdir(parents=True, exist_ok=True)
+        with TemporaryDirectory(prefix=".export-", dir=output.parent) as drafts:
+            draft = Path(drafts, "model.safetensors")
+            count = write_safetensors(folder, checkpoint, part, draft)
+            if output.suffix != ".safetensors":
+                import torch
+                from safetensors.torch import load_file
+
+                torch.save(load_file(draft), draft := draft.with_suffix(".pt"))
+            sync(draft)
+            draft.replace(output)
+    typer.echo(f"{output} has {count} tensors of step {checkpoint.step}.")
+
+
+@contextmanager
+def _opened(location: str) -> Iterator["Folder"]:
+    from ringsum.checkpoints import Folder
+
+    try:
+        yield Folder(location)
+    except OSError as error:
+        raise Error(str(error)) from None

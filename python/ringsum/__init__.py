@@ -24,6 +24,7 @@ from ringsum.core.errors import (
     StepAborted,
     TooFarBehind,
     Unfinished,
+    WorkerLost,
     WorkerMissing,
 )
 from ringsum.core.joining import join
@@ -58,6 +59,7 @@ __all__ = [
     "TensorReport",
     "TooFarBehind",
     "Unfinished",
+    "WorkerLost",
     "WorkerMissing",
     "WriteOff",
     "join",

@@ -2,15 +2,27 @@
 
 use std::fmt;
 
+use crate::names::some_of;
 use crate::view::View;
 
 /// Why there is no next ring yet.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Blocked {
-    TooFew { present: usize, needed: usize, missing: Vec<String> },
+    TooFew {
+        present: usize,
+        needed: usize,
+        missing: Vec<String>,
+    },
+    /// The same, in lockstep.
+    Awaits(Vec<String>),
     NobodyCaughtUp,
-    TooManySilent { silent: usize },
-    StoreForgot { acks: usize, members: usize },
+    TooManySilent {
+        silent: usize,
+    },
+    StoreForgot {
+        acks: usize,
+        members: usize,
+    },
     Evicted,
     StoreUnreachable(String),
 }
@@ -25,6 +37,9 @@ impl Blocked {
         let missing = missing.map(|rank| view.name(rank)).chain(absent).map(str::to_owned);
         let mut missing = Vec::from_iter(missing);
         missing.sort();
+        if view.is_lockstep {
+            return Self::Awaits(missing);
+        }
         Self::TooFew { present, needed: view.quorum.min_workers, missing }
     }
 }
@@ -40,6 +55,9 @@ impl fmt::Display for Blocked {
                     "only {present} workers are within reach, and min_workers is {needed} \
                      (missing: {named}{more}); restart them or mend the network"
                 )
+            }
+            Self::Awaits(missing) => {
+                write!(f, "it waits for {}, which some cannot reach", some_of(missing))
             }
             Self::NobodyCaughtUp => f.write_str(
                 "every member that holds the latest step is out of reach; if they are gone for \

@@ -116,6 +116,10 @@ impl Decision<'_> {
             matches!(reason, Reason::Left | Reason::MissedRollback)
                 || (reason == Reason::Diverged && is_split_again)
         };
+        // In lockstep any other doubt keeps the ring stopped, until it passes or becomes a loss.
+        if view.is_lockstep && evicted.values().any(|&reason| reason != Reason::Diverged) {
+            return Err(Blocked::too_few(view, size(&evicted), evicted.into_keys()));
+        }
         let is_short = |evicted: &BTreeMap<usize, Reason>| {
             size(evicted) + evicted.values().filter(|&&r| must_go(r)).count() < quorum.min_workers
         };
@@ -389,6 +393,7 @@ pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
         run,
         launch: Launch::default(),
         must_resume: false,
+        is_lockstep: false,
         ring: RingId { number: 1, nonce: fingerprint([run]) },
         quorum,
         start: Position::default(),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::catch_up::Failure;
+use crate::lockstep::Loss;
 use crate::view::Peer;
 
 /// Whatever went wrong in the caller's own code, such as an interrupt.
@@ -36,6 +37,9 @@ pub enum Error {
     /// This worker cannot go on. The job may.
     #[error("{0}")]
     Failed(String),
+    /// A run in lockstep is over, for every worker.
+    #[error("{0}")]
+    Lost(Loss),
     #[error("this ring is closed")]
     Closed,
     #[error("{0}")]

@@ -23,6 +23,7 @@
 //! - [`Consensus`] joins these, and leaves by a flush.
 //! - [`CatchUp`] brings a worker back into the ring, from the members' [`History`].
 //! - [`collective`]: small exact collectives between rounds.
+//! - [`lockstep`]: a run that waits for every worker, or ends. [`gather`] is its collective.
 //! - [`transfer`] brings a worker the model.
 //! - `frame`, `refusal`: a chunk as it travels, and what may travel in its place.
 //! - [`Worker`] joins all these to the step engine and to its caller, over a [`Backend`].
@@ -40,9 +41,11 @@ mod detector;
 pub mod encoding;
 mod error;
 mod frame;
+pub mod gather;
 mod gossip;
 mod history;
 mod lateness;
+pub mod lockstep;
 mod message;
 mod names;
 mod non_finite;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::commit_tree::Vote;
 use crate::detector::Heartbeat;
 use crate::lateness::Notice;
+use crate::lockstep::Loss;
 use crate::norms::Norm;
 use crate::reports::Reports;
 use crate::skipping::{Count, Cutoff, Generation};
@@ -76,4 +77,6 @@ pub enum Body {
         generation: Generation,
         cutoff: Cutoff,
     },
+    /// To every neighbour, in whichever ring: the run is over.
+    Lost(Loss),
 }

@@ -76,6 +76,8 @@ pub struct Reports {
     pub acks: BTreeMap<RingId, MemberSet>,
     /// Someone is waiting for the next ring.
     pub wanted: bool,
+    /// In lockstep, once members have closed: the fewest collectives that any had an answer to.
+    pub answered: Option<u64>,
     /// A collective is, and will do with one that is too short to step.
     pub gathers: bool,
 }
@@ -96,6 +98,7 @@ impl Reports {
         let mut grew = self.proposers.merge(&other.proposers) | self.merge_gone(other);
         grew |= self.overdue.merge(&other.overdue) | self.lapsed.merge(&other.lapsed);
         grew |= self.hearing.merge(&other.hearing) | self.suspicions.merge(&other.suspicions);
+        grew |= other.answered.is_some_and(|answered| self.note_answered(answered));
         grew |= self.leaving.merge(&other.leaving);
         grew |= self.newborn.merge(&other.newborn);
         grew |= self.without_gradient.merge(&other.without_gradient);
@@ -109,6 +112,12 @@ impl Reports {
             grew |= self.acks.entry(successor).or_default().merge(members);
         }
         grew || self.entries() > entries
+    }
+
+    /// Returns whether that is news.
+    pub fn note_answered(&mut self, answered: u64) -> bool {
+        let fewest = self.answered.map_or(answered, |known| known.min(answered));
+        self.answered.replace(fewest) != Some(fewest)
     }
 
     fn merge_gone(&mut self, other: &Self) -> bool {

@@ -25,6 +25,7 @@ const CHANCE_BUSY_S: f32 = 1.0;
 const RETEST_EVERY: Duration = Duration::from_secs(2);
 /// A worker that is slow again within this time must pass four times as many probes in a row.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
+const RETESTS_IN_LOCKSTEP: u32 = 4;
 const MOST_PASSES: u32 = 64;
 /// The usual rate is measured again at this age, in case the whole network has changed.
 const USUAL_RATE_KEPT: Duration = Duration::from_secs(60);
@@ -60,6 +61,9 @@ impl Inquiry {
 }
 
 struct Finding {
+    since: Duration,
+    /// Its last probe was not slow, though it may not have been healthy.
+    has_eased: bool,
     usual_rate: f64,
     compared: Duration,
     tested: Duration,
@@ -118,8 +122,15 @@ impl SlowLink {
             let usual_rate = usual_rate?;
             let relapse = self.recovered.filter(|&(at, _)| now < at + RELAPSE_WITHIN);
             let passes_needed = relapse.map_or(1, |(_, passes)| (4 * passes).min(MOST_PASSES));
-            let finding =
-                Finding { usual_rate, compared: now, tested: now, passes: 0, passes_needed };
+            let finding = Finding {
+                since: now,
+                has_eased: false,
+                usual_rate,
+                compared: now,
+                tested: now,
+                passes: 0,
+                passes_needed,
+            };
             self.finding = (rate < SLOW_BELOW * usual_rate).then_some(finding);
             return Some(usual_rate);
         };
@@ -128,12 +139,30 @@ impl SlowLink {
         }
         let usual_rate = finding.usual_rate;
         finding.passes = if rate >= HEALTHY_ABOVE * usual_rate { finding.passes + 1 } else { 0 };
-        finding.tested = now;
+        (finding.tested, finding.has_eased) = (now, rate >= SLOW_BELOW * usual_rate);
         if finding.passes >= finding.passes_needed {
             self.recovered = Some((now, finding.passes));
             (self.finding, self.inquiry) = (None, None);
         }
         Some(usual_rate)
+    }
+
+    /// In place of [`tick`](Self::tick), for a run in lockstep. It ends the run once every probe over
+    /// the whole `patience` has been slow. Each costs the ring a second, so there are few.
+    pub fn tick_in_lockstep(
+        &mut self,
+        worker: &mut Consensus,
+        patience: Duration,
+        now: Duration,
+    ) -> Option<Probe> {
+        self.finding.take_if(|finding| finding.has_eased);
+        let Finding { since, tested, .. } = *self.finding.as_ref()?;
+        if tested >= since + patience {
+            worker.excuse(Reason::Slow, now);
+            return None;
+        }
+        let next = tested + RETEST_EVERY.max(patience / RETESTS_IN_LOCKSTEP);
+        (now >= next.min(since + patience)).then_some(Probe::BothLinks)
     }
 
     /// Keeps our membership in line with our finding, and says when to test the link again. Call it

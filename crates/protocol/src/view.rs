@@ -163,6 +163,9 @@ pub enum Reason {
     Left,
     /// It was leaving, when the others loaded a checkpoint.
     MissedRollback,
+    /// In lockstep: its caller has not come to a collective in time, or has gone on to a step.
+    Late,
+    Passed,
 }
 
 impl Reason {
@@ -194,6 +197,7 @@ impl fmt::Display for Reason {
             Self::NonFinite => "its gradients held a NaN or an infinity, step after step",
             Self::Closed => "it closed its ring",
             Self::Left => "it has left",
+            Self::Late | Self::Passed => "it did not come to a collective",
             Self::MissedRollback => "it was leaving, and so missed a rollback",
         })
     }
@@ -233,17 +237,27 @@ pub struct Quorum {
     pub min_workers: usize,
 }
 
-/// Which start of which of the scheduler's jobs a worker belongs to.
+/// Which start of which launch a worker belongs to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Launch {
-    pub job: u64,
-    pub requeues: u64,
+    /// The counts of different launches are not compared.
+    pub id: u64,
+    /// Grows whenever the launcher starts the whole job again, alike for all its workers.
+    pub generation: u64,
+    /// The same, as counted by a launcher of only some of them, which may have missed a start.
+    pub restarts: u64,
 }
 
 impl Launch {
-    /// Whether the scheduler gave up on `earlier` before it started this one.
+    /// Whether the launcher gave up on the run of `earlier` before it made this start.
     pub fn follows(self, earlier: Self) -> bool {
-        self.job == earlier.job && self.requeues > earlier.requeues
+        self.id == earlier.id
+            && (self.generation, self.restarts) > (earlier.generation, earlier.restarts)
+    }
+
+    /// Whether a worker of `earlier` is a straggler, which must be in no run with one of this start.
+    pub fn outdates(self, earlier: Self) -> bool {
+        self.id == earlier.id && self.generation > earlier.generation
     }
 }
 
@@ -263,10 +277,12 @@ pub struct View {
     /// Drawn when the job is bootstrapped. Nothing carries over between runs that share only a
     /// name.
     pub run: u64,
-    /// Of the worker that bootstrapped it.
+    /// Of the workers that bootstrapped it.
     pub launch: Launch,
     /// It took the place of an unfinished run that had a checkpoint.
     pub must_resume: bool,
+    /// See [`lockstep`](crate::lockstep).
+    pub is_lockstep: bool,
     pub ring: RingId,
     pub quorum: Quorum,
     /// Where this ring starts, and so the fate of the last ring's attempt in flight.

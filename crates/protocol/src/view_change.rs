@@ -299,7 +299,7 @@ impl ViewChange {
     /// has writers of its own, and together they must not ask more of the store than one ring
     /// would.
     fn fragments(&self) -> u32 {
-        let is_helpless = matches!(self.blocked, Some(Blocked::TooFew { .. }))
+        let is_helpless = matches!(self.blocked, Some(Blocked::TooFew { .. } | Blocked::Awaits(_)))
             && !self.reports.proposers.contains(self.me);
         let fragments = self.members / self.reports.reporters().len().max(1);
         if is_helpless { fragments.min(MOST_FRAGMENTS) as u32 } else { 1 }

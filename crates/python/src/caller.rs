@@ -7,11 +7,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use pyo3::prelude::*;
 use pyo3::{PyTraverseError, PyVisit};
 use ringsum::{Caller, CallerError, Cancelled, Error, NoState, SharedState};
+use ringsum_protocol::lockstep::{Cause, Loss};
 
 use crate::state::Access;
 
 mod exceptions {
     pyo3::import_exception!(ringsum.core.errors, Cancelled);
+    pyo3::import_exception!(ringsum.core.errors, CollectiveTimeout);
     pyo3::import_exception!(ringsum.core.errors, Error);
     pyo3::import_exception!(ringsum.core.errors, JoinError);
     pyo3::import_exception!(ringsum.core.errors, OutcomeUnknown);
@@ -19,6 +21,7 @@ mod exceptions {
     pyo3::import_exception!(ringsum.core.errors, StaleGradient);
     pyo3::import_exception!(ringsum.core.errors, StepAborted);
     pyo3::import_exception!(ringsum.core.errors, TooFarBehind);
+    pyo3::import_exception!(ringsum.core.errors, WorkerLost);
 }
 
 /// A `ringsum.state.Access`, unless the model is not shared.
@@ -108,6 +111,12 @@ pub fn attached<T>(call: impl FnOnce(Python<'_>) -> PyResult<T>) -> Result<T, Ca
 pub fn to_python(py: Python<'_>, error: Error) -> PyErr {
     let message = error.to_string();
     match error {
+        Error::Lost(Loss { workers, cause: cause @ Cause::Late }) => {
+            exceptions::CollectiveTimeout::new_err((message, workers, cause.word()))
+        }
+        Error::Lost(Loss { workers, cause }) => {
+            exceptions::WorkerLost::new_err((message, workers, cause.word()))
+        }
         Error::StepAborted(_) => exceptions::StepAborted::new_err(message),
         Error::OutcomeUnknown(_) => exceptions::OutcomeUnknown::new_err(message),
         Error::StaleGradient { counted } => exceptions::StaleGradient::new_err((message, counted)),

@@ -9,9 +9,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use ringsum::Level;
+use ringsum::{Level, Lockstep};
 use ringsum_codec::TensorSpec;
-use ringsum_protocol::{Quorum, StragglerWait, Timing};
+use ringsum_protocol::{Launch, Quorum, StragglerWait, Timing};
 use ringsum_secure::Secret;
 
 #[derive(FromPyObject)]
@@ -41,6 +41,11 @@ pub struct Settings {
     tuning: Vec<(String, String)>,
     shares_model: bool,
     same_start: bool,
+    lockstep: bool,
+    patience: f64,
+    exit_on_loss: bool,
+    /// The fields of a [`Launch`].
+    start: (u64, u64, u64),
 }
 
 #[pyclass(frozen)]
@@ -67,6 +72,11 @@ impl Config {
         let address = |text: Option<String>| {
             text.map(|text| text.parse::<SocketAddr>()).transpose().map_err(invalid)
         };
+        let (id, generation, restarts) = settings.start;
+        let lockstep = Lockstep {
+            patience: seconds(settings.patience)?,
+            exits_on_loss: settings.exit_on_loss,
+        };
         Ok(Self(ringsum::Config {
             tensors: tensors
                 .into_iter()
@@ -79,6 +89,8 @@ impl Config {
             job: settings.job,
             secret: secret(py, settings.secret.as_deref())?,
             quorum: Quorum { workers: settings.workers, min_workers: settings.min_workers },
+            lockstep: settings.lockstep.then_some(lockstep),
+            launch: Launch { id, generation, restarts },
             name: settings.name,
             rank: settings.rank,
             rack: settings.rack,

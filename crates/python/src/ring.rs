@@ -7,16 +7,17 @@ use numpy::ndarray::ArrayView1;
 use numpy::{PyArray1, PyUntypedArray};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use pyo3::types::{IntoPyDict, PyDict, PyTuple};
+use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyTuple};
 use pyo3::{PyTraverseError, PyVisit};
 use ringsum::{
     Absence, Caller, Checkpoint, Error, Floats, Gradient, Key, Place, Report, Step, Wait,
 };
 use ringsum_protocol::Round;
+use ringsum_protocol::gather::{Contribution, Fold, MOST_BYTES};
 
 use crate::arrays::{Borrowed, plain_bytes};
 use crate::caller::{Callbacks, to_python};
-use crate::config::{Config, seconds};
+use crate::config::{Config, invalid, seconds};
 use crate::fork::Threaded;
 use crate::timeline::{RawEvent, raw_events};
 
@@ -55,6 +56,7 @@ pub struct RawError {
 }
 
 type RawAnswer = (Vec<(String, Vec<u8>)>, Vec<(String, &'static str)>);
+type Gathered<'py> = (Vec<(Vec<String>, Bound<'py, PyBytes>)>, Option<Bound<'py, PyBytes>>);
 type Names = (Arc<Vec<String>>, Py<PyTuple>);
 
 #[pyclass(frozen)]
@@ -301,6 +303,35 @@ impl Ring {
     fn fetch_set_up_log(&self, py: Python<'_>) -> Vec<(Vec<u8>, bool)> {
         let logs = py.detach(|| self.ring.fetch_set_up_log());
         logs.into_iter().map(|log| (log.bytes, log.is_complete)).collect()
+    }
+
+    /// Each distinct part with the workers that gave it, and the values if all gave the like.
+    #[pyo3(signature = (part, timeout, fold=None, values=b"".as_slice()))]
+    fn all_gather<'py>(
+        &self,
+        py: Python<'py>,
+        part: &[u8],
+        timeout: f64,
+        fold: Option<(String, String)>,
+        values: &[u8],
+    ) -> PyResult<Gathered<'py>> {
+        let fold = fold.map(|(operation, dtype)| Fold::parse(&operation, &dtype).map_err(invalid));
+        let values = fold.transpose()?.map(|fold| (fold, values.to_vec()));
+        let index =
+            py.detach(|| self.ring.next_collective()).map_err(|error| to_python(py, error))?;
+        let given = Contribution { index, part: part.to_vec(), values, timeout: seconds(timeout)? };
+        let members = self.members(py);
+        let answer = self.callbacks.block(py, |caller| self.ring.all_gather(given, caller))?;
+        if answer.is_too_large {
+            let limit = MOST_BYTES >> 20;
+            return Err(invalid(format!(
+                "the workers gave one collective over {limit} MiB together"
+            )));
+        }
+        let parts = answer.parts().map(|(part, givers)| {
+            (givers.map(|rank| members[rank].clone()).collect(), PyBytes::new(py, part))
+        });
+        Ok((parts.collect(), answer.values().map(|values| PyBytes::new(py, values))))
     }
 
     fn start_timeline(&self, limit: usize) {

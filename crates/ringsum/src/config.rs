@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ringsum_codec::{Settings, TensorSpec};
 use ringsum_plan::Schedule;
-use ringsum_protocol::{Quorum, Timing};
+use ringsum_protocol::{Launch, Quorum, Timing};
 use ringsum_secure::Secret;
 
 use crate::log::Log;
@@ -25,6 +25,8 @@ pub struct Config {
     pub job: String,
     pub secret: Secret,
     pub quorum: Quorum,
+    pub lockstep: Option<Lockstep>,
+    pub launch: Launch,
 
     pub name: String,
     /// As the launcher numbers its workers.
@@ -51,6 +53,15 @@ pub struct Config {
     /// Threads that encode and decode. By default as many as the model's size calls for.
     pub threads: Option<usize>,
     pub log: Log,
+}
+
+/// Every step and collective has all the workers. `quorum` must need them all.
+#[derive(Clone, Copy)]
+pub struct Lockstep {
+    /// How long a pause or a cut is waited out.
+    pub patience: Duration,
+    /// The whole process ends with the run.
+    pub exits_on_loss: bool,
 }
 
 impl Config {

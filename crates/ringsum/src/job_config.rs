@@ -17,6 +17,7 @@ pub struct JobConfig {
     divisor: Option<usize>,
     schedule: Schedule,
     quorum: Quorum,
+    lockstep: bool,
     straggler_wait: StragglerWait,
     shares_model: bool,
     same_start: bool,
@@ -27,7 +28,18 @@ impl JobConfig {
         let Config { divisor, schedule, quorum, shares_model, same_start, .. } = *config;
         let (tensors, codec) = (config.tensors.clone(), config.codec.clone());
         let straggler_wait = config.timing.straggler_wait;
-        Self { tensors, codec, divisor, schedule, quorum, straggler_wait, shares_model, same_start }
+        let lockstep = config.lockstep.is_some();
+        Self {
+            lockstep,
+            tensors,
+            codec,
+            divisor,
+            schedule,
+            quorum,
+            straggler_wait,
+            shares_model,
+            same_start,
+        }
     }
 
     pub fn encoded(&self) -> rendezvous::JobConfig {
@@ -66,6 +78,7 @@ impl JobConfig {
             ("divisor", format!("{:?}", self.divisor)),
             ("schedule", self.schedule.to_string()),
             ("workers", self.quorum.workers.to_string()),
+            ("lockstep", self.lockstep.to_string()),
             ("min_workers", self.quorum.min_workers.to_string()),
             ("straggler_wait", self.straggler_wait.to_string()),
             ("save_state", if self.shares_model { "given" } else { "not given" }.to_owned()),

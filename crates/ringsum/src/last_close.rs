@@ -26,7 +26,8 @@ pub fn note_exit_with_error() {
     let last = LAST.lock().take_if(|(.., pid)| *pid == std::process::id());
     let Some((config, run, round, _)) = last else { return };
     let noting = async move {
-        let registry = Registry::open(&config.coordinator, &config.job, &config.secret).ok()?;
+        let registry =
+            Registry::open(&config.coordinator, &config.job, &config.secret, config.launch).ok()?;
         let amend = |note: &mut RunNote| note.exit_with_error(round);
         let trying = async { while let Ok(false) = registry.amend_note(run, amend).await {} };
         tokio::time::timeout(LONGEST_WAIT, trying).await.ok()

@@ -9,6 +9,7 @@
 //! - `net` is connections, and the frames that a step sends on them.
 //! - `residual` keeps the residual where it outlives the process.
 //! - `observer` looks at a job from outside, and `status` is what it sees.
+//! - `watchdog` ends the process after a loss.
 //! - `timeline` records what the threads do, when asked to.
 
 mod backend;
@@ -34,9 +35,10 @@ mod rpc;
 mod slice_memory;
 mod status;
 mod timeline;
+mod watchdog;
 
 pub use backend::{Destination, Gradient, Outputs, Piece, Readable, UploadQueue, Writable};
-pub use config::Config;
+pub use config::{Config, Lockstep};
 pub use floats::Floats;
 pub use last_close::note_exit_with_error;
 pub use log::Log;

@@ -40,7 +40,7 @@ pub struct Observer {
 
 impl Observer {
     pub fn new(coordinator: &str, job: &str, secret: Secret) -> Result<Self, StoreError> {
-        let registry = Registry::open(coordinator, job, &secret)?;
+        let registry = Registry::open(coordinator, job, &secret, orders::launch())?;
         let me = Peer {
             name: "an observer".to_owned(),
             rack: String::new(),
@@ -98,7 +98,7 @@ impl Observer {
 
     /// The same from the host, which is all that a live ring puts back in a store that is empty.
     pub async fn set_up_log_of_host(&self) -> Result<Option<SetUpLog>, StoreError> {
-        let (_, Some(host)) = self.registry.host().await? else { return Ok(None) };
+        let (_, Some((host, _))) = self.registry.host().await? else { return Ok(None) };
         let request = Request::Collective(CollectiveRequest::SetUpLog(orders::launch()));
         Ok(match self.rpc.call(&host, &request).await {
             Ok(Response::SetUpLog(log)) => Some(log),
@@ -230,7 +230,7 @@ impl Observer {
             failed.address == host.address && (is_member || !failed.gone)
         };
         if status.metrics.is_none()
-            && let (_, Some(host)) = self.registry.host().await?
+            && let (_, Some((host, _))) = self.registry.host().await?
             && !status.unanswered.iter().any(|failed| is_known(&host, failed))
         {
             self.request(vec![&host], &mut status).await;

@@ -13,7 +13,11 @@ fn variable(name: &str) -> Option<String> {
 
 pub fn launch() -> Launch {
     let number = |name| variable(name).and_then(|value| value.parse().ok()).unwrap_or(0);
-    Launch { job: number("SLURM_JOB_ID"), requeues: number("SLURM_RESTART_COUNT") }
+    Launch {
+        id: number("SLURM_JOB_ID"),
+        generation: number("SLURM_RESTART_COUNT") * 10_u64.pow(12),
+        restarts: 0,
+    }
 }
 
 pub fn from_env() -> Result<Orders, Error> {

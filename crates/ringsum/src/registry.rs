@@ -23,8 +23,6 @@ use ringsum_store::{Entry, Guarded, Reading, Store, StoreError};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use crate::orders;
-
 const KNOCKS_AT_ONCE: usize = 64;
 /// A worker that has just begun to listen reads its residual's files before it answers.
 const KNOCK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -60,12 +58,12 @@ impl Keys {
 }
 
 impl Registry {
-    pub fn open(url: &str, job: &str, secret: &Secret) -> Result<Self, StoreError> {
+    pub fn open(url: &str, job: &str, secret: &Secret, launch: Launch) -> Result<Self, StoreError> {
         Ok(Self {
             store: Store::open(url, secret)?,
             job: job.to_owned(),
             secret: secret.clone(),
-            launch: orders::launch(),
+            launch,
             keys: Keys::of(job),
             followed: Mutex::new(None),
             must_resume: AtomicBool::new(false),
@@ -97,9 +95,9 @@ impl Registry {
         Ok(found.and_then(|(version, view)| Some((version, postcard::from_bytes(&view?).ok()?))))
     }
 
-    /// Whether a requeue of `launch` has begun a run with another secret.
-    pub async fn is_requeued_under_another_secret(&self, launch: Launch) -> bool {
-        matches!(self.unverified_view().await, Ok(Some((_, view))) if view.launch.follows(launch))
+    /// Whether a later start of our launch has begun a run with another secret.
+    pub async fn is_requeued_under_another_secret(&self) -> bool {
+        matches!(self.unverified_view().await, Ok(Some((_, view))) if view.launch.follows(self.launch))
     }
 
     /// The version of the view, if that is of a run which had another secret, and has ended.
@@ -192,7 +190,7 @@ impl Registry {
         };
         // In this order, since a run of ours may replace the ended one at any moment.
         // The launch before a requeue may have got no further than its rendezvous.
-        if self.launch.requeues == 0
+        if self.launch.generation == 0
             && self.ended_under_another_secret().await?.is_none()
             && !self.is_written_by_us(&keys.ring).await?
         {
@@ -203,13 +201,13 @@ impl Registry {
         self.store.read(&key).await.map(|entry| (key, entry))
     }
 
-    pub async fn host(&self) -> Result<(u64, Option<Peer>), StoreError> {
+    pub async fn host(&self) -> Result<(u64, Option<(Peer, Launch)>), StoreError> {
         let (key, entry) = self.rendezvous().await?;
         Ok((entry.version, decode(&key, entry.value)?))
     }
 
     pub async fn swap_host(&self, version: u64, host: &Peer) -> Result<bool, StoreError> {
-        self.store.swap(&self.rendezvous().await?.0, version, &encode(host)).await
+        self.store.swap(&self.rendezvous().await?.0, version, &encode(&(host, self.launch))).await
     }
 
     /// It may be of any run.

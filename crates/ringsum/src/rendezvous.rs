@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use ringsum_protocol::rendezvous::{Action, Event, Query, Refusal, Rendezvous, Reply, enrol_every};
+use ringsum_protocol::rendezvous::{
+    Action, Event, Orders, Query, Refusal, Rendezvous, Reply, enrol_every,
+};
 use ringsum_protocol::{Founder, Peer, View};
 use ringsum_secure::{random, socket_of};
 use ringsum_store::{StoreError, route_to};
@@ -46,8 +48,9 @@ pub async fn find_job(
     let (me, job_config) = (Founder { worker, leftover }, JobConfig::of(config).encoded());
     // Participants that gave up on a busy host and dialled again would only make it busier.
     let dial_timeout = config.dial_timeout().max(enrol_every(config.quorum.workers));
+    let (launch, is_lockstep) = (config.launch, config.lockstep.is_some());
     let rendezvous = Rendezvous::new(me, config.quorum, job_config, random())
-        .after(orders::from_env()?, last_closed(config));
+        .after(Orders { launch, is_lockstep, ..orders::from_env()? }, last_closed(config));
     let rendezvous = if was_gone { rendezvous.again() } else { rendezvous };
     let rendezvous = if has_missed_store { rendezvous.after_an_outage() } else { rendezvous };
     let driver = Driver {
@@ -191,8 +194,11 @@ impl Driver<'_> {
                 outcome => Some(outcome),
             }
         });
-        let unanswered =
-            || if gone.load(Relaxed) == peers.len() { Event::Gone } else { Event::Silent };
+        let unanswered = || match gone.load(Relaxed) {
+            all if all == peers.len() => Event::Gone,
+            0 => Event::Silent,
+            _ => Event::SomeGone,
+        };
         first.await.unwrap_or_else(|| Ok(unanswered()))
     }
 
@@ -256,6 +262,11 @@ impl Driver<'_> {
             Refusal::OtherConfig(other, theirs) => {
                 self.refused(JobConfig::of(self.config).differences(&theirs, &other.name))
             }
+            Refusal::Outdated(other, theirs) => self.refused(format!(
+                "it is of generation {}, and the job has since been started again: {} is of \
+                 generation {}. End this worker, or give it that RINGSUM_GENERATION if it is new",
+                self.config.launch.generation, other.name, theirs.generation
+            )),
             Refusal::Conflict(why) => self.refused(why),
         }
     }

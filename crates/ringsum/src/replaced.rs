@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ringsum_protocol::{Launch, Stored};
+use ringsum_protocol::Stored;
 use ringsum_store::StoreError;
 use tokio::time::timeout;
 
@@ -13,9 +13,10 @@ use crate::registry::Registry;
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// `None` if the store has not answered, or cannot vouch for another run that it holds.
-pub fn is_replaced(config: &Config, run: u64, launch: Launch) -> Option<bool> {
+pub fn is_replaced(config: &Config, run: u64) -> Option<bool> {
     let asking = async {
-        let registry = Registry::open(&config.coordinator, &config.job, &config.secret).ok()?;
+        let registry =
+            Registry::open(&config.coordinator, &config.job, &config.secret, config.launch).ok()?;
         registry.note_joined();
         match registry.inspect_view().await {
             // A store that has come back old may hold an earlier run.
@@ -24,7 +25,7 @@ pub fn is_replaced(config: &Config, run: u64, launch: Launch) -> Option<bool> {
                 (!(is_another && may_be_rolled_back)).then_some(is_another)
             }
             Err(StoreError::Denied(_)) => {
-                registry.is_requeued_under_another_secret(launch).await.then_some(true)
+                registry.is_requeued_under_another_secret().await.then_some(true)
             }
             Err(_) => None,
         }

@@ -11,7 +11,7 @@ use ringsum_protocol::{
 
 use crate::checker::promise;
 use crate::packet::Packet;
-use crate::process::{CollectiveCall, StateCall};
+use crate::process::{CollectiveCall, LockstepInput, StateCall};
 use crate::store::Call;
 
 const MOST_PENDING: usize = 1 << 20;
@@ -43,6 +43,7 @@ pub enum Input {
     StateRequest(Box<StateCall>),
     StateResponse(Box<(StateCall, Result<Response, Unreachable>)>),
     Collective(Box<CollectiveCall>),
+    Lockstep(Box<LockstepInput>),
     /// The trainer's time outside a call, which has this id, is over.
     Computed(u64),
     /// The work that was put off under this id is due.

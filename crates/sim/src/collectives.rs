@@ -88,6 +88,7 @@ fn view(number: usize, round: usize, members: Vec<Peer>, absent: Vec<Peer>) -> A
     let absentee = |worker| Absentee { worker, version, ended, reason: Reason::Silent, norm: 0.0 };
     Arc::new(View {
         launch: Default::default(),
+        is_lockstep: false,
         must_resume: false,
         run: 0,
         ring: RingId { number: number as u32, nonce: 0 },

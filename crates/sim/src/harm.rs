@@ -79,8 +79,62 @@ impl Harm {
         Self::Flush, Self::Rollback, Self::WriteOff, Self::Newcomer, Self::JobRestart,
     ];
 
+    /// Whether, while it lasts, some worker cannot reach another or the store.
+    pub(crate) fn keeps_apart(self) -> bool {
+        let of_store = [Self::StoreOutage, Self::StoreUnheard, Self::StoreForgets, Self::OldStore];
+        let of_links = [Self::Storm, Self::PairPartition, Self::Split, Self::Flap];
+        of_store.contains(&self)
+            || of_links.contains(&self)
+            || matches!(self, Self::Pause | Self::PowerLoss)
+    }
+
     /// Whether it can neither kill a worker, nor silence a leaver's last words.
     pub(crate) fn is_gentle(&self) -> bool {
         matches!(self, Self::Leave | Self::StoreForgets)
+    }
+}
+
+/// The last fault of a schedule in lockstep, which strikes a ring that is calm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ordeal {
+    /// Before that: what the random faults have left.
+    Aftermath,
+    /// These four must be waited out.
+    ShortPause,
+    ShortCut,
+    Resets,
+    Busy,
+    /// All close after one step. One goes on for long before it does, and another pauses.
+    End,
+    Death,
+    /// The worker that dies takes the store with it.
+    DeathWithStore,
+    Vanishing,
+    LongPause,
+    LongCut,
+    /// Every chunk that one worker is sent breaks its link.
+    BadCard,
+    Hang,
+    EarlyClose,
+}
+
+impl Ordeal {
+    #[rustfmt::skip]
+    pub const ALL: [Self; 13] = [
+        Self::ShortPause, Self::ShortCut, Self::Resets, Self::Busy, Self::End, Self::Death,
+        Self::DeathWithStore, Self::Vanishing, Self::LongPause, Self::LongCut, Self::BadCard,
+        Self::Hang, Self::EarlyClose,
+    ];
+
+    pub(crate) fn is_a_cut(self) -> bool {
+        matches!(self, Self::LongCut | Self::Vanishing)
+    }
+
+    pub(crate) fn strikes_one(self) -> bool {
+        matches!(self, Self::DeathWithStore | Self::BadCard | Self::EarlyClose)
+    }
+
+    pub(crate) fn outlasts_patience(self) -> bool {
+        self.is_a_cut() || matches!(self, Self::LongPause | Self::BadCard)
     }
 }

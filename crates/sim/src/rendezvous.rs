@@ -75,6 +75,7 @@ enum Happening {
 struct Process {
     me: Peer,
     config: JobConfig,
+    launch: Launch,
     rendezvous: Rendezvous,
     actions: u64,
     is_waiting: bool,
@@ -92,7 +93,7 @@ struct World {
     /// By name.
     processes: BTreeMap<usize, Process>,
     view: (u64, Option<Arc<View>>),
-    host: (u64, Option<Peer>),
+    host: (u64, Option<(Peer, Launch)>),
     earlier: Option<(Earlier, Arc<View>)>,
     note: RunNote,
     store_down_until: Duration,
@@ -190,7 +191,7 @@ impl World {
     fn leave_an_earlier_run(&mut self) {
         let size = self.quorum.workers + if self.rng.percent(20) { 40 } else { 0 };
         let members = Vec::from_iter((0..size).map(|name| self.new_peer(name)));
-        self.host.1 = Some(members[0].clone());
+        self.host.1 = Some((members[0].clone(), Launch::default()));
         let founders = Vec::from_iter(members.into_iter().map(Founder::from));
         let view = Arc::new(bootstrap(&founders, self.quorum, EARLIER_RUN));
         let until = self.rng.any_scale_up_to(SILENT_FOR / 2);
@@ -245,11 +246,16 @@ impl World {
     }
 
     /// What comes of calling `to`, if it is a member of the earlier run.
-    fn call_earlier(&self, to: &Peer, query: &Query) -> Option<Event> {
+    fn call_earlier(&self, from: &Peer, to: &Peer, query: &Query) -> Option<Event> {
         let (earlier, view) = self.earlier.as_ref()?;
         let is_last = view.rank_of(to.incarnation)? + 1 == view.members.len();
         let answer = || {
-            let reply = query.answer_as_member(&JobConfig([0].into()), view, ROUNDS);
+            let reply = query.answer_as_member(
+                from.incarnation,
+                (&JobConfig([0].into()), view.launch),
+                view,
+                ROUNDS,
+            );
             Event::Reply(to.clone(), reply)
         };
         Some(match *earlier {
@@ -269,15 +275,17 @@ impl World {
         let (me, config) = (self.new_peer(name), [u8::from(self.misfit == Some(name))]);
         let (who, config) = (me.incarnation, JobConfig(config.into()));
         let earlier = self.earlier.as_ref().map(|(earlier, _)| *earlier);
-        let requeues = u64::from(earlier == Some(Earlier::Lost { is_requeued: true }));
-        let orders = Orders { launch: Launch { job: 0, requeues }, ..Orders::default() };
+        let generation = u64::from(earlier == Some(Earlier::Lost { is_requeued: true }));
+        let launch = Launch { generation, ..Launch::default() };
+        let orders = Orders { launch, ..Orders::default() };
         let closed = matches!(earlier, Some(Earlier::Closing { .. }))
             .then_some(Closed { run: EARLIER_RUN, round: ROUNDS });
         let rendezvous =
             Rendezvous::new(me.clone().into(), self.quorum, config.clone(), self.rng.bits())
                 .after(orders, closed);
         let (actions, is_waiting, paused_until, found) = Default::default();
-        let process = Process { me, config, rendezvous, actions, is_waiting, paused_until, found };
+        let process =
+            Process { me, config, launch, rendezvous, actions, is_waiting, paused_until, found };
         self.processes.insert(name, process);
         self.advance(who, 0, Event::Waited);
     }
@@ -286,7 +294,7 @@ impl World {
         let lasts = self.rng.any_scale_up_to(LONGEST_FAULT).max(self.rng.up_to(LONGEST_FAULT) / 2);
         let until = self.now + lasts;
         self.calm_from = self.calm_from.max(until + CALL_TIMEOUT);
-        let host = self.host.1.as_ref().map(|host| usize::from(host.address.port()));
+        let host = self.host.1.as_ref().map(|(host, _)| usize::from(host.address.port()));
         let anyone = self.rng.within(0..=self.quorum.workers - 1);
         let victim = host.filter(|_| self.rng.percent(60)).unwrap_or(anyone);
         // Once a worker has its view, what becomes of it is for the other simulations.
@@ -354,14 +362,19 @@ impl World {
 
     fn call(&mut self, from: &Peer, to: Peer, query: Query) -> Event {
         let (now, is_lost, reply_is_lost) = (self.now, self.is_lost(), self.is_lost());
-        if let Some(event) = self.call_earlier(&to, &query) {
+        if let Some(event) = self.call_earlier(from, &to, &query) {
             return event;
         }
         let Some(process) = self.process(to.incarnation) else { return Event::Gone };
         let reply = match &process.found {
             _ if is_lost || now < process.paused_until => return Event::Silent,
             Some(Err(_)) => return Event::Gone,
-            Some(Ok(view)) => query.answer_as_member(&process.config, view, ROUNDS),
+            Some(Ok(view)) => query.answer_as_member(
+                from.incarnation,
+                (&process.config, process.launch),
+                view,
+                ROUNDS,
+            ),
             None => process.rendezvous.answer(from, query, now),
         };
         if process.is_waiting && process.rendezvous.is_due() {
@@ -410,7 +423,8 @@ impl World {
                 Event::Swapped(true)
             }
             Action::SwapHost { version } if version == host_version => {
-                self.host = (self.rng.bits(), Some(me));
+                let launch = self.process(me.incarnation).expect("it is calling").launch;
+                self.host = (self.rng.bits(), Some((me, launch)));
                 self.figures.hosts += 1;
                 Event::Swapped(true)
             }

@@ -14,6 +14,8 @@ pub const FIRST_WIDE_SEED: u64 = 1 << 32;
 /// From this one on, work may also be late or never end, a launcher's rank 0 is spared, absent
 /// workers are written off in time, and newcomers come in crowds.
 pub const FIRST_ROUGH_SEED: u64 = 2 << 32;
+/// From this one on, the job is in lockstep.
+pub const FIRST_LOCKSTEP_SEED: u64 = 3 << 32;
 pub const NEVER: Duration = Duration::from_secs(1 << 30);
 /// Documented: a thread is taken for stuck after `step_timeout`, and at least this long.
 const LEAST_STUCK_AFTER: Duration = Duration::from_secs(6);
@@ -42,6 +44,8 @@ pub struct Scenario {
     pub fault_count: usize,
     /// Until the faults are over, a dial across a cut is refused, as if its callee were dead.
     pub refuses: bool,
+    /// The same, for a job in lockstep, which may name the dead after the faults are over.
+    pub ever_refuses: bool,
     /// Until then, callers make a collective before some rounds.
     pub gathers: bool,
     /// Until then, so much of all work ends late.
@@ -51,6 +55,8 @@ pub struct Scenario {
     pub has_launcher: bool,
     pub join_timeout: Duration,
     pub write_off_after: Duration,
+    /// If the job is in lockstep.
+    pub patience: Option<Duration>,
 }
 
 impl Scenario {
@@ -97,12 +103,14 @@ impl Scenario {
             harms,
             fault_count: rng.within(1..=10),
             refuses: false,
+            ever_refuses: false,
             gathers: false,
             late_percent: 0,
             widens: false,
             has_launcher: false,
             join_timeout: NEVER,
             write_off_after: NEVER,
+            patience: None,
         }
     }
 
@@ -131,6 +139,29 @@ impl Scenario {
         scenario.widens = rng.percent(30);
         scenario.harms.extend(rng.percent(20).then_some(Harm::Rot));
         scenario
+    }
+
+    /// Nobody joins, leaves or is doubled, so only the harms that can strike such a job are drawn.
+    pub fn draw_lockstep(rng: &mut Rng) -> Self {
+        let mut scenario = Self::draw(rng);
+        let of_one_worker = [
+            Harm::Crash,
+            Harm::FalseSuspicion,
+            Harm::BadGradient,
+            Harm::Diverge,
+            Harm::Hang,
+            Harm::Withdraw,
+            Harm::Close,
+            Harm::Flush,
+            Harm::Rollback,
+        ];
+        scenario.harms.retain(|harm| harm.keeps_apart() || of_one_worker.contains(harm));
+        scenario.harms.push(rng.one_of([Harm::Pause, Harm::Split, Harm::Crash]));
+        scenario.quorum.min_workers = scenario.quorum.workers;
+        (scenario.timing.straggler_wait, scenario.straggler) = (StragglerWait::Forever, None);
+        let (heartbeat, refuses) = (scenario.timing.heartbeat_timeout, rng.percent(20));
+        let patience = Some(2 * heartbeat + rng.up_to(4 * heartbeat));
+        Self { patience, refuses, ever_refuses: refuses, ..scenario }
     }
 
     /// How long a worker may take to give up on a thread.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::harm::{Cause, Harm, Stuck};
+use crate::harm::{Cause, Harm, Ordeal, Stuck};
 
 /// What one worker has sent besides its steps, and how often its timer has woken it.
 /// A call or its reply is a message, but its bytes are left out.
@@ -35,6 +35,9 @@ pub struct Stats {
     /// Work that never ended, and work that ended late.
     pub stuck: BTreeMap<Stuck, u64>,
     pub late_work: u64,
+    pub ordeals: BTreeMap<Ordeal, u64>,
+    /// Of a job in lockstep, once all its workers had ended.
+    pub relaunches: u64,
     /// Counted once for each worker that enters the ring.
     pub rings_beyond_workers: u64,
     pub rounds: u64,
@@ -98,6 +101,8 @@ impl Stats {
         add_counts(&mut self.missed_marks, other.missed_marks);
         add_counts(&mut self.failures, other.failures);
         add_counts(&mut self.stuck, other.stuck);
+        add_counts(&mut self.ordeals, other.ordeals);
+        self.relaunches += other.relaunches;
         self.late_work += other.late_work;
         self.rings_beyond_workers += other.rings_beyond_workers;
         self.rounds += other.rounds;

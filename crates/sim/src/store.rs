@@ -38,6 +38,13 @@ pub struct Backup {
 }
 
 impl Store {
+    pub fn note_of(&mut self, run: u64) -> &mut RunNote {
+        if self.note.run != run {
+            self.note = RunNote { run, ..RunNote::default() };
+        }
+        &mut self.note
+    }
+
     pub fn come_back_with(&mut self, Backup { version, view }: Backup, now: Duration) {
         self.emptied = view.is_none().then_some(now);
         (self.version, self.view, self.signpost) = (version, view, None);

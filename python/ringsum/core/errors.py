@@ -1,6 +1,6 @@
 """The errors that ringsum raises. None of them comes with a partial result."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 BROKEN = 70
 """The exit code of a worker whose restart would fail in the same way."""
@@ -89,8 +89,19 @@ class WorkerMissing(_NamesWorkers):
     """A collective needs the values of `workers`, which are gone. Every caller raises it."""
 
 
-class CollectiveTimeout(_NamesWorkers):
-    """`workers` are alive, and did not come to a collective in time. Every caller raises it."""
+class WorkerLost(Error):
+    """A job in lockstep is over. Every worker raises the same, and exits with `LOST`."""
+
+    def __init__(self, message: str, workers: Iterable[str] = (), cause: str = "") -> None:
+        super().__init__(message)
+        self.workers = tuple(workers)
+        """Those that are to blame. There are none if the run was replaced, or has no store."""
+        self.cause = cause
+        """A word such as "died" or "silent". docs/lockstep.md lists them."""
+
+
+class CollectiveTimeout(WorkerLost):
+    """`workers` are alive, and did not come to a collective in time."""
 
 
 class SaveFailed(_NamesWorkers):

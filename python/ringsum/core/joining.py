@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ringsum import _core
+from ringsum.core import launchers
 from ringsum.core.errors import JoinError
 from ringsum.core.options import Options
 from ringsum.core.ring import Ring
@@ -65,6 +66,8 @@ def join(
     """
     if unknown := options.keys() - Options.__optional_keys__:
         raise TypeError(f"join() got an unexpected keyword argument {min(unknown)!r}")
+    if options.get("lockstep"):
+        launchers.report_lockstep()
     access = _access(state, options.get("save_state"), options.get("load_state"))
     if is_compression_off():
         logger.warning("RINGSUM_UNCOMPRESSED is set, so every tensor travels as float32")

@@ -14,6 +14,8 @@ from ringsum.core.errors import JoinError
 REPORTS = "_RINGSUM_REPORTS"
 """Names the folder in which `ringsum run` looks for the two files below."""
 LOCKSTEP, FINISHED = "lockstep", "finished-"
+GENERATIONS = 10**12
+"""A requeue counts for so many. A generation may be a Unix time, in seconds."""
 
 # The variables that hold a rank and a size, innermost launcher first.
 _VARIABLES = (
@@ -34,6 +36,17 @@ class Place(NamedTuple):
     name: str | None
     rank: int | None
     workers: int | None
+
+
+class Start(NamedTuple):
+    """Which start of its job a worker belongs to. A later one replaces an earlier one's run."""
+
+    launch: int
+    """The counts of different launches are not compared."""
+    generation: int
+    """The same on all its workers, so one of an earlier generation is refused."""
+    restarts: int
+    """Each machine's torchrun counts only the restarts that its own workers caused."""
 
 
 class _Launcher(NamedTuple):
@@ -104,6 +117,15 @@ def is_restart() -> bool:
     """Whether a launcher says that it has started this worker before."""
     counts = ("RINGSUM_RESTART_COUNT", "TORCHELASTIC_RESTART_COUNT", "SLURM_RESTART_COUNT")
     return any(map(_number, counts))
+
+
+def start(generation: int, *, lockstep: bool) -> Start:
+    """`generation` is the script's or `RINGSUM_GENERATION`, which a requeue sets back to 0."""
+    launch = int(re.sub(r"\D", "", _get("SLURM_JOB_ID") or "")[:18] or 0)
+    requeues = _number("SLURM_RESTART_COUNT") or 0
+    # Any other job goes on while one machine's torchrun restarts its workers.
+    restarts = _number("TORCHELASTIC_RESTART_COUNT") if lockstep else None
+    return Start(launch, requeues * GENERATIONS + generation, restarts or 0)
 
 
 def report_lockstep() -> None:

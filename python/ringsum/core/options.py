@@ -24,6 +24,8 @@ class Compression(TypedDict, total=False):
 
 
 class Network(TypedDict, total=False):
+    rank: int | None
+    """This worker's number, from which its default name is made. By default the launcher's."""
     job: str | None
     """Tells apart jobs that share a coordinator."""
     secret: str | None
@@ -42,7 +44,7 @@ class Timeouts(TypedDict, total=False):
     heartbeat_timeout: float | None
     """Of silence, before a worker is evicted. By default 3."""
     patience: float | None
-    """The former name of `heartbeat_timeout`."""
+    """In lockstep, how long a pause, a cut or a slow link is waited out. By default 60."""
     straggler_wait: float | str | None
     """How long a step waits for its latest workers once the rest have begun, before it skips them.
     `inf` always waits, and makes runs reproducible. The default, `auto`, skips at most 3% of the
@@ -56,6 +58,12 @@ class Timeouts(TypedDict, total=False):
 
 
 class Recovery(TypedDict, total=False):
+    lockstep: bool
+    """Every step has all `workers`, and the loss of one ends them all with `WorkerLost`."""
+    exit_on_loss: bool | None
+    """False lets the process outlive that, as workers that are threads need."""
+    generation: int | None
+    """How often the launcher has started the whole job again. A larger one replaces a run."""
     min_workers: int | None
     """Fewer than this refuse to go on. By default a majority of `workers`."""
     state_dir: str | os.PathLike[str] | None

@@ -70,6 +70,8 @@ class Ring:
         self.tensor_bits = {name: own_bits.get(name, self.bits) for name in shapes}
         """The width of each tensor's sum, whether it was given or chosen."""
         self.shapes = shapes
+        self.lockstep = settings.lockstep
+        """Every step and collective has all the workers. See docs/lockstep.md."""
         self.last_outcome: Step | BadInput | None = None
         """The last step that a call returned, or refusal that it raised."""
         self.joined_late = core.rounds_seen() > 0
@@ -178,6 +180,20 @@ class Ring:
             self._begin()
             self._pending = token = object()
         return Pending(self, token)
+
+    def all_gather(
+        self, part: bytes, timeout: float, fold: tuple[str, str] | None = None, values: bytes = b""
+    ) -> tuple[list[tuple[list[str], bytes]], bytes | None]:
+        """The one call under `Collectives`. Gives each distinct `part`, with all who gave it.
+
+        With a `fold` such as `("sum", "float64")`, it also gives the `values` of all, combined.
+        """
+        with self._call(self._pending):
+            return self._core.all_gather(part, timeout, fold, values)
+
+    def is_replaced(self) -> bool | None:
+        """Whether another run has taken this one's place. None if the coordinator is silent."""
+        return self._core.is_replaced()
 
     def request_flush(self, step: int | None = None) -> None:
         """Asks that step number `step` be sent as float32, and so deliver every residual.

@@ -1,5 +1,6 @@
 """Fills in `join`'s arguments from the environment and the defaults, and checks them."""
 
+import math
 import os
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -49,6 +50,10 @@ class Settings:
     tuning: list[tuple[str, str]]
     shares_model: bool
     same_start: bool
+    lockstep: bool
+    patience: float
+    exit_on_loss: bool
+    start: launchers.Start
 
     def __post_init__(self) -> None:
         if not 1 <= self.min_workers <= self.workers:
@@ -58,6 +63,7 @@ class Settings:
         if self.bits not in WIDTHS:
             raise SettingError(f"bits is {self.bits}, and must be from 1 to 8, or 32")
         for key in (
+            "patience",
             "heartbeat_timeout",
             "step_timeout",
             "join_timeout",
@@ -114,6 +120,18 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
     coordinator = required("coordinator", str)
     workers = required("workers", _whole, place.workers)
     bits, compression = resolve_width(given)
+    lockstep = bool(given.get("lockstep"))  # Only the script knows whether it applies every step.
+    patience = setting("patience", float, 60.0)
+    if lockstep:
+        min_workers, straggler_wait, heartbeat = workers, math.inf, min(3.0, patience / 2)
+    elif given.get("patience") is not None:
+        raise SettingError(
+            "patience is for a job in lockstep. This one evicts a silent worker instead: give "
+            "that time as heartbeat_timeout"
+        )
+    else:
+        min_workers = setting("min_workers", _whole, workers // 2 + 1)
+        straggler_wait, heartbeat = setting("straggler_wait", _wait), 3.0
     return Settings(
         coordinator=coordinator,
         job=setting("job", str, launchers.job_name(workers)),
@@ -124,9 +142,9 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         bits=bits,
         compression=compression,
         schedule=setting("schedule", str, "auto"),
-        min_workers=setting("min_workers", _whole, workers // 2 + 1),
-        heartbeat_timeout=setting("heartbeat_timeout", float, setting("patience", float, 3.0)),
-        straggler_wait=setting("straggler_wait", _wait),
+        min_workers=min_workers,
+        heartbeat_timeout=setting("heartbeat_timeout", float, heartbeat),
+        straggler_wait=straggler_wait,
         step_timeout=setting("step_timeout", float, 600.0),
         state_dir=setting("state_dir", _folder),
         threads=setting("threads", _whole),
@@ -139,6 +157,10 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         tuning=[(key, str(v).lower()) for key, v in (given.get("tuning") or {}).items()],
         shares_model=shares_model,
         same_start=given.get("same_start", False),
+        lockstep=lockstep,
+        patience=patience,
+        exit_on_loss=setting("exit_on_loss", _switch, True),
+        start=launchers.start(setting("generation", _count, 0), lockstep=lockstep),
     )
 
 
@@ -172,6 +194,19 @@ def _whole(value: str | float) -> int:
     if not float(value).is_integer():
         raise ValueError("it must be a whole number")
     return int(float(value))
+
+
+def _count(value: str | float) -> int:
+    if not 0 <= _whole(value) < launchers.GENERATIONS:
+        raise ValueError("it must be from 0 up, and have at most 12 digits")
+    return _whole(value)
+
+
+def _switch(value: object) -> bool:
+    word = str(value).strip().lower()
+    if word not in ("1", "true", "yes", "on", "0", "false", "no", "off"):
+        raise ValueError("it must be 1 or 0")
+    return word in ("1", "true", "yes", "on")
 
 
 def _folder(path: str | os.PathLike[str]) -> str:

@@ -26,7 +26,11 @@ impl Consensus {
         let (Some(suspect), observer) = (self.view.rank_of(peer), self.rank) else { return };
         let is_neighbour = self.neighbours.contains(&suspect);
         let has_spoilt_attempt = fault == Fault::Broken && is_neighbour && self.handed_in.is_some();
-        if has_spoilt_attempt && self.breaks.note(peer, self.view.ring, now) {
+        if self.view.is_lockstep {
+            if is_neighbour && fault != Fault::Gone && self.handed_in.is_some() {
+                self.note_spoilt_attempt(peer, now);
+            }
+        } else if has_spoilt_attempt && self.breaks.note(peer, self.view.ring, now) {
             match self.breaks.are_ours() {
                 true => self.excuse(Reason::Partitioned, now),
                 false => self.accuse(peer, now),
@@ -164,7 +168,7 @@ impl Consensus {
 
     pub(super) fn is_current(&self, proposal: &Proposal) -> bool {
         match *proposal {
-            Proposal::Admit { ring, .. } => ring == self.view.ring,
+            Proposal::Admit { ring, .. } => ring == self.view.ring && !self.view.is_lockstep,
             Proposal::Damaged { ref worker, ring } => {
                 !self.view.write_offs.iter().any(|lost| lost.worker == *worker && lost.ring > ring)
             }
@@ -234,6 +238,9 @@ impl Consensus {
             // A restarted worker is new too, though its earlier life was in the last sum.
             self.has_stale_copy =
                 self.view.is_new(self.rank, self.position) || !self.skipping.pace.has_committed();
+        }
+        if reports.has_closed(self.rank) {
+            self.lockstep.informed.insert(sender);
         }
         let stranger = !self.neighbours.contains(&sender);
         let theirs = Suspicion { suspect: self.rank, observer: sender };
@@ -337,8 +344,10 @@ impl Consensus {
 
         let active = !change.is_winding_down() && !change.is_spreading(now);
         let mut told = change.gossip.recipients(&self.neighbours, &change.reports, now);
-        told.extend(change.probe(now).filter(|_| active));
-        if active {
+        // Only its neighbours are sure to know that a member has closed. Others would find it dead.
+        let searches = active && change.reports.answered.is_none();
+        told.extend(change.probe(now).filter(|_| searches));
+        if searches {
             told.extend(change.call_the_missing());
         }
         let try_store = active && self.store_call.is_none() && change.try_store(now);
@@ -458,6 +467,10 @@ impl Consensus {
             self.outputs.push_back(Output::StaleCopy);
         }
 
+        let closures = self.closures();
+        if view.is_lockstep {
+            self.enter_in_lockstep();
+        }
         let proposals = std::mem::take(&mut self.proposals);
         let Some(rank) = rank else {
             (self.phase, self.kept_waiting) = (Phase::Outside, Duration::ZERO);
@@ -482,6 +495,7 @@ impl Consensus {
         for proposal in proposals {
             self.propose(proposal);
         }
+        self.recall_closures(closures, now);
         // A short ring waits for more workers.
         if view.is_short() {
             self.stop(now);

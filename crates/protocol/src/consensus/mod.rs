@@ -13,6 +13,7 @@ mod changing;
 mod detecting;
 mod lease;
 mod leaving;
+mod losing;
 mod stepping;
 mod storing;
 #[cfg(test)]
@@ -33,6 +34,7 @@ use crate::commit_tree::{self, Summary, Votes};
 use crate::decide::{Candidate, Proposal};
 use crate::detector::Detector;
 use crate::lateness::Lateness;
+use crate::lockstep::{DEFAULT_PATIENCE, Lockstep, Loss};
 use crate::message::{Body, Message};
 use crate::non_finite::NonFinite;
 use crate::norms::{Norm, Norms};
@@ -110,6 +112,10 @@ pub enum Output {
     /// The members loaded a checkpoint just as we were admitted. Take back the caller's gradient,
     /// and call [`CatchUp::missed_rollback`](crate::CatchUp::missed_rollback).
     StaleCopy,
+    /// Leave this in the run's note, unless that has one. Answer with [`Consensus::loss_noted`].
+    NoteLoss(Loss),
+    /// The run is over, and our neighbours have been told. This worker must end.
+    Lost(Loss),
 }
 
 #[derive(Clone, Debug)]
@@ -174,6 +180,7 @@ pub struct Consensus {
     /// The steps that our caller wants to be flushes.
     flushes: BTreeSet<u64>,
     leaving: Leaving,
+    lockstep: Lockstep,
     farewell: Option<Farewell>,
     /// [`Output::StaleCopy`] is due, once this ring has ended.
     has_stale_copy: bool,
@@ -220,6 +227,7 @@ impl Consensus {
             proposals: Vec::new(),
             flushes: BTreeSet::new(),
             leaving: Leaving::No,
+            lockstep: Lockstep { patience: DEFAULT_PATIENCE, ..Lockstep::default() },
             farewell: None,
             has_stale_copy: false,
             norms: Norms::default(),
@@ -400,6 +408,7 @@ impl Consensus {
                     self.reply(from, Body::Announce);
                 }
             }
+            (Body::Lost(loss), _) => self.hear_loss(from, loss, now),
             (Body::Norm(norm), _) => self.norms.set(from, norm),
             (Body::WantView, _) if theirs < ours => {
                 self.reply(from, Body::View(self.view.clone()));
@@ -448,6 +457,9 @@ impl Consensus {
             Phase::Stepping(_) => self.tick_stepping(now),
             Phase::Stopped(_) => self.tick_stopped(now),
             Phase::Outside => {}
+        }
+        if self.view.is_lockstep {
+            self.tick_lockstep(now);
         }
     }
 

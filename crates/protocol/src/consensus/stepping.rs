@@ -268,7 +268,7 @@ impl Consensus {
     }
 
     pub(super) fn tick_stepping(&mut self, now: Duration) {
-        if self.non_finite.take_eviction() {
+        if self.non_finite.take_eviction() && !self.view.is_lockstep {
             return self.excuse(Reason::NonFinite, now);
         }
         if self.progress == Progress::Partial {

@@ -37,7 +37,8 @@ impl Consensus {
         if pause > (2 * self.timing.heartbeat_timeout).clamp(REFUSED_FOR, SILENT_FOR / 2) {
             self.stop(now);
         }
-        if self.lapsed_lease(now).is_some() {
+        self.lockstep.has_overslept |= self.lockstep_patience().is_some_and(|it| pause >= it);
+        if self.lapsed_lease(now).is_some() || self.lockstep.has_overslept {
             self.stop(now);
         }
     }
@@ -52,7 +53,7 @@ impl Consensus {
         (self.rank() == Some(0) && self.lease.is_over(now)).then_some(self.lease.replace_after)
     }
 
-    pub(super) fn dead(&self) -> MemberSet {
+    pub(crate) fn dead(&self) -> MemberSet {
         match &self.phase {
             Phase::Stopped(change) => change.reports.dead(),
             _ => MemberSet::default(),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::lockstep::Loss;
 use crate::names::some_of;
 use crate::view::{Incarnation, Launch, Peer, Position, RingId, View, fingerprint};
 
@@ -38,6 +39,8 @@ pub struct RunNote {
     pub checkpoint: Option<u64>,
     /// The furthest that a member had come when it closed. Others may have missed that commit.
     pub last_commit: Option<LastCommit>,
+    /// What has ended it, if it was in lockstep.
+    pub loss: Option<Loss>,
 }
 
 /// Where a member of `ring` stood when it closed.
@@ -48,6 +51,11 @@ pub struct LastCommit {
 }
 
 impl RunNote {
+    /// Returns the loss that stands, which is the first.
+    pub fn lose(&mut self, loss: &Loss) -> &Loss {
+        self.loss.get_or_insert_with(|| loss.clone())
+    }
+
     pub fn add_commit(&mut self, commit: LastCommit) {
         if self.last_commit.is_none_or(|last| last.position.round < commit.position.round) {
             self.last_commit = Some(commit);
@@ -115,6 +123,8 @@ impl RunNote {
 #[derive(Clone, Copy, Debug)]
 pub struct Orders {
     pub launch: Launch,
+    /// A run that this worker begins is in lockstep.
+    pub is_lockstep: bool,
     /// Of silence, before a run is taken for ended.
     pub replace_after: Duration,
     pub starts_over: StartsOver,
@@ -133,6 +143,7 @@ impl Default for Orders {
     fn default() -> Self {
         Self {
             launch: Launch::default(),
+            is_lockstep: false,
             replace_after: SILENT_FOR,
             starts_over: StartsOver::Never,
         }
@@ -142,7 +153,7 @@ impl Default for Orders {
 /// What came of one round of calls to the members.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Heard {
-    /// From one that lives, in a run that we have closed.
+    /// From one that lives, in a run that we have closed, or that is in lockstep.
     Closing,
     Refusals,
     /// That they have ended for certain.
@@ -238,11 +249,17 @@ impl LastRun {
         matches!(self.last_round, Some((_, Heard::Closing)))
     }
 
+    /// Whether it has ended, whatever its members may say.
+    pub fn is_over(&self, orders: &Orders) -> bool {
+        orders.launch.follows(self.view.launch) || self.note.loss.is_some()
+    }
+
     /// Whether it has ended, with no need to wait.
     pub fn has_ended(&self, orders: &Orders) -> bool {
         let open = self.note.open(&self.view).count();
-        let is_closed = open < self.view.members.len();
-        orders.launch.follows(self.view.launch)
+        let is_closed = open < self.view.members.len()
+            || (self.view.is_lockstep && !self.note.failed.is_empty());
+        self.is_over(orders)
             || open == 0
             || self.refused_for.is_some() && (is_closed || self.has_ended_here())
     }
@@ -282,6 +299,10 @@ impl LastRun {
         let (names, left) = (some_of(&names), orders.replace_after.saturating_sub(self.silent_for));
         let left = left.max(self.challenge_lacks(orders.replace_after));
         match self.last_round {
+            Some((_, Heard::Closing)) if self.view.is_lockstep => format!(
+                "the job's last run ({names}) is alive and in lockstep, and so admits nobody; start \
+                 all its workers again, or give a job that is to run beside it a name of its own"
+            ),
             Some((_, Heard::Closing)) => format!(
                 "this process has closed the job's last run, which some of {names} have yet to; \
                  give a job that is to run beside it a name of its own"

@@ -45,17 +45,25 @@ pub enum Query {
 }
 
 impl Query {
-    /// Whether the scheduler has given up on a worker of `ours`, and started the caller in its place.
-    /// Such a worker must not answer. It says nothing of members that belong to other Slurm jobs.
-    pub fn supersedes(&self, ours: Launch) -> bool {
-        let (Self::Join { launch, .. } | Self::Enrol { launch, .. }) = self;
-        launch.follows(ours)
-    }
-
-    /// What a worker says that has found its job, and has made or begun so many `rounds`.
-    pub fn answer_as_member(&self, ours: &JobConfig, view: &Arc<View>, rounds: u64) -> Reply {
-        let (Self::Join { config, closed, .. } | Self::Enrol { config, closed, .. }) = *self;
-        if closed.is_some_and(|closed| closed.run == view.run && rounds <= closed.round) {
+    /// What a worker of `our_launch` says that has found its job, and has made or begun so many
+    /// `rounds`.
+    pub fn answer_as_member(
+        &self,
+        caller: Incarnation,
+        (ours, our_launch): (&JobConfig, Launch),
+        view: &Arc<View>,
+        rounds: u64,
+    ) -> Reply {
+        let (Self::Join { config, closed, launch } | Self::Enrol { config, closed, launch, .. }) =
+            *self;
+        let is_closed =
+            closed.is_some_and(|closed| closed.run == view.run && rounds <= closed.round);
+        if our_launch.outdates(launch) {
+            Reply::Outdated(our_launch)
+        } else if launch.outdates(our_launch) {
+            // It has been started in our place. Members of other launches may yet answer.
+            Reply::Later
+        } else if is_closed || (view.is_lockstep && view.rank_of(caller).is_none()) {
             Reply::Closing
         } else if config == ours.digest() {
             Reply::View(view.clone())
@@ -75,8 +83,10 @@ pub enum Reply {
         given_up: bool,
         last_run: Option<Doubt>,
     },
-    /// The caller has closed this worker's run.
+    /// The caller has closed this worker's run, or that is in lockstep.
     Closing,
+    /// The launcher has since started the job again, and this worker is of that start.
+    Outdated(Launch),
     NameTaken(Peer),
     OtherConfig(JobConfig),
     /// This worker is neither a member nor the host.
@@ -135,13 +145,15 @@ pub enum Event {
     Swapped(bool),
     Host {
         version: u64,
-        host: Option<Peer>,
+        host: Option<(Peer, Launch)>,
     },
     StoreUnreachable(String),
     Reply(Peer, Reply),
     Gone,
     /// In place of `Gone`, if those that were called are known to have ended, firewall or not.
     Ended,
+    /// In place of `Silent`, if some of those that were called are gone.
+    SomeGone,
     Silent,
     Waited,
 }
@@ -151,6 +163,7 @@ pub enum Event {
 pub enum Refusal {
     NameTaken(Peer),
     OtherConfig(Peer, JobConfig),
+    Outdated(Peer, Launch),
     /// Another worker was refused, and the job will stay short of it.
     Conflict(String),
 }

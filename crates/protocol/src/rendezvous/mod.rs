@@ -63,6 +63,8 @@ pub struct Rendezvous {
 enum State {
     Starting,
     ReadingView,
+    /// Has the last run, which was in lockstep, noted its loss?
+    CheckingForLoss,
     AskingMembers,
     ReadingHost,
     Enrolling(Enrolment),
@@ -165,13 +167,18 @@ impl Rendezvous {
 
     pub fn answer(&mut self, from: &Peer, query: Query, now: Duration) -> Reply {
         match query {
+            Query::Enrol { launch, .. } if self.orders.launch.outdates(launch) => {
+                Reply::Outdated(self.orders.launch)
+            }
+            Query::Enrol { launch, .. } if launch.outdates(self.orders.launch) => Reply::Later,
             Query::Enrol { config, .. } if self.is_hosting && config != self.config.digest() => {
                 let why =
                     "was refused, since its tensors or settings differ; its own error says how";
                 self.roster.refuse(&from.name, format!("{} {why}", from.name), now);
                 Reply::OtherConfig(self.config.clone())
             }
-            Query::Enrol { leftover, replaces, .. } if self.is_hosting => {
+            Query::Enrol { leftover, replaces, launch, .. } if self.is_hosting => {
+                self.roster.restarts = self.roster.restarts.max(launch.restarts);
                 self.roster.enrol(Founder { worker: from.clone(), leftover }, replaces, now)
             }
             _ => Reply::Later,
@@ -213,9 +220,19 @@ impl Rendezvous {
             }
             (State::AskingMembers, Event::Gone) => self.hear(Heard::Refusals, now),
             (State::AskingMembers, Event::Ended) => self.hear(Heard::Ended, now),
+            // A run in lockstep outlives none of its members.
+            (State::AskingMembers, Event::SomeGone) if self.follows_lockstep() => {
+                self.hear(Heard::Refusals, now)
+            }
             (State::AskingMembers, _) => self.hear(Heard::Nothing, now),
+            (State::CheckingForLoss, Event::Note(note)) => {
+                self.read_note(note);
+                self.ask_members(now)
+            }
             (State::ReadingNote, Event::Note(note)) => self.judge_last_run(note, now),
             (State::ReadingHost, Event::Host { version, host }) => {
+                let is_current = |(_, its): &_| !self.orders.launch.outdates(*its);
+                let host = host.filter(is_current).map(|(host, _)| host);
                 self.is_hosting = host.as_ref() == Some(&self.me.worker);
                 match host {
                     Some(_) if self.is_hosting => self.host(now),
@@ -269,7 +286,7 @@ impl Rendezvous {
     fn propose_view(&mut self, founders: &[Founder], version: u64) -> Action {
         // A swap that seems to have failed may yet take effect, so no two share a run.
         self.run = self.run.wrapping_add(1);
-        let Orders { launch, starts_over, .. } = self.orders;
+        let Orders { launch, starts_over, is_lockstep, .. } = self.orders;
         let (is_unfinished, is_requeue) = match &self.last_run {
             Some(last) => (last.must_be_resumed(launch), launch.follows(last.view.launch)),
             None => (self.follows_unreadable_run, true),
@@ -280,7 +297,7 @@ impl Rendezvous {
             StartsOver::Always => false,
         };
         let first = bootstrap(founders, self.quorum, self.run);
-        let view = Arc::new(View { launch, must_resume, ..first });
+        let view = Arc::new(View { launch, is_lockstep, must_resume, ..first });
         self.then(State::ProposingView(view.clone()), Action::SwapView { version, view })
     }
 
@@ -298,12 +315,37 @@ impl Rendezvous {
             (self.last_run, self.roster.last_run) = (view.map(LastRun::new), None);
         }
         let me = self.me.worker.incarnation;
+        match &self.last_run {
+            Some(last) if last.view.rank_of(me).is_some() => Action::Finish(Ok(last.view.clone())),
+            _ if self.follows_lockstep() && self.written_off().is_none() => {
+                self.then(State::CheckingForLoss, Action::ReadNote)
+            }
+            _ => self.ask_members(now),
+        }
+    }
+
+    fn follows_lockstep(&self) -> bool {
+        self.last_run.as_ref().is_some_and(|last| last.view.is_lockstep)
+    }
+
+    fn read_note(&mut self, note: RunNote) {
+        if let Some(last) = self.last_run.as_mut().filter(|last| last.view.run == note.run) {
+            last.note = note;
+        }
+    }
+
+    fn ask_members(&mut self, now: Duration) -> Action {
+        let me = self.me.worker.incarnation;
+        // No answer could change that.
+        if self.last_run.as_ref().is_some_and(|it| it.view.is_lockstep && it.is_over(&self.orders))
+        {
+            return self.read_host();
+        }
         // Each round of calls to silent machines takes a whole timeout.
         if self.written_off().is_some_and(|last| last.was_silent_within(HOST_LOOKS_EVERY, now)) {
             return self.read_host();
         }
         match &mut self.last_run {
-            Some(last) if last.view.rank_of(me).is_some() => Action::Finish(Ok(last.view.clone())),
             Some(last) => {
                 let members = last.next_round(me, self.is_hosting);
                 self.then(State::AskingMembers, Action::Hedge(members, self.join_query()))
@@ -312,11 +354,10 @@ impl Rendezvous {
         }
     }
 
-    /// The last run, if the scheduler or the operator has said that its silence is its end.
+    /// The last run, if the launcher, the operator or the run itself has said that its silence is its end.
     fn written_off(&self) -> Option<&LastRun> {
-        let Orders { launch, replace_after, .. } = self.orders;
         let last = self.last_run.as_ref()?;
-        (launch.follows(last.view.launch) || replace_after.is_zero()).then_some(last)
+        (last.is_over(&self.orders) || self.orders.replace_after.is_zero()).then_some(last)
     }
 
     fn hear(&mut self, heard: Heard, now: Duration) -> Action {
@@ -326,9 +367,8 @@ impl Rendezvous {
 
     /// Bootstraps the job if the roster is full, and the last run has ended.
     fn judge_last_run(&mut self, note: RunNote, now: Duration) -> Action {
-        if let Some(last) = self.last_run.as_mut().filter(|last| last.view.run == note.run) {
-            last.note = note;
-        }
+        self.read_note(note);
+        self.orders.launch.restarts = self.orders.launch.restarts.max(self.roster.restarts);
         if self.roster.len() < self.quorum.workers {
             return self.wait_for_more(now);
         }
@@ -357,6 +397,7 @@ impl Rendezvous {
     fn conclusion(&self, from: Peer, reply: Reply) -> Option<Action> {
         match reply {
             Reply::View(view) => Some(Action::Finish(Ok(view))),
+            Reply::Outdated(launch) => Some(Action::Finish(Err(Refusal::Outdated(from, launch)))),
             Reply::OtherConfig(config) => {
                 Some(Action::Finish(Err(Refusal::OtherConfig(from, config))))
             }
@@ -485,7 +526,9 @@ mod tests {
                 Action::PeekView => Event::View(stored.view),
                 Action::ReadView => Event::Stored(stored),
                 Action::Challenge => Event::Challenged(stored, remembers.into()),
-                Action::ReadHost => Event::Host { version: 0, host: Some(me.clone()) },
+                Action::ReadHost => {
+                    Event::Host { version: 0, host: Some((me.clone(), Default::default())) }
+                }
                 Action::ReadNote if remembers => Event::Note(note.clone()),
                 Action::ReadNote => Event::Note(RunNote::default()),
                 Action::SwapView { view, .. } => return (now, view.must_resume),
@@ -503,9 +546,9 @@ mod tests {
         let quorum = Quorum { workers: 1, min_workers: 1 };
         let [first, old, me] = [0, 1, 2].map(|id| candidate("a", id, &[]).worker);
         let view = Some(Arc::new(bootstrap(&[old.clone().into()], quorum, 1)));
-        let mut host = Some(if was_host_restarted { first } else { old });
+        let mut host = Some((if was_host_restarted { first } else { old }, Default::default()));
         let mut orders = Orders::default();
-        orders.launch.requeues += 1;
+        orders.launch.generation += 1;
         let mut rendezvous =
             Rendezvous::new(me.clone().into(), quorum, JobConfig([].into()), 7).after(orders, None);
         let (mut event, mut timeouts) = (Event::Waited, 0);
@@ -513,7 +556,9 @@ mod tests {
             event = match rendezvous.advance(event, timeouts * Duration::from_secs(3)) {
                 Action::PeekView => Event::View(view.clone()),
                 Action::ReadHost => Event::Host { version: 0, host: host.clone() },
-                Action::SwapHost { .. } => Event::Swapped(host.replace(me.clone()).is_some()),
+                Action::SwapHost { .. } => {
+                    Event::Swapped(host.replace((me.clone(), orders.launch)).is_some())
+                }
                 Action::ReadNote => Event::Note(RunNote::default()),
                 Action::Wait(_) => Event::Waited,
                 Action::Call(..) | Action::Hedge(..) => {
@@ -530,10 +575,8 @@ mod tests {
         assert_eq!(timeouts_of_a_requeue(false), 1);
     }
 
-    /// Expected to fail: see journal/bugs/a-requeue-waits-for-the-old-rendezvous.md.
     #[test]
-    #[should_panic(expected = "it has waited")]
-    fn so_it_does_if_the_last_host_had_since_restarted() {
+    fn a_requeued_job_does_not_wait_for_the_host_of_an_earlier_generation() {
         assert_eq!(timeouts_of_a_requeue(true), 1, "it has waited for that host");
     }
 
@@ -570,7 +613,9 @@ mod tests {
                 }
                 _ if is_down(now) => Event::StoreUnreachable("down".into()),
                 Action::PeekView => Event::View(None),
-                Action::ReadHost => Event::Host { version: 0, host: Some(me.clone()) },
+                Action::ReadHost => {
+                    Event::Host { version: 0, host: Some((me.clone(), Default::default())) }
+                }
                 _ => return now,
             };
         }

@@ -22,6 +22,8 @@ pub struct Roster {
     /// That worker's name.
     refused: String,
     pub last_run: Option<Doubt>,
+    /// The highest [`Launch::restarts`](crate::Launch::restarts) of any that has come.
+    pub restarts: u64,
     /// When a worker last came, or was refused.
     arrival: Duration,
 }

@@ -57,7 +57,8 @@ impl Sources {
         let Source { silence, is_dismissed, .. } = self.get(peer);
         is_dismissed
             || silence.is_some_and(|(since, times)| {
-                view.rank_of(peer).is_none() || (times >= SILENCES && now >= since + SILENT_FOR)
+                let is_long = times >= SILENCES && now >= since + SILENT_FOR;
+                view.rank_of(peer).is_none() || (is_long && !view.is_lockstep)
             })
     }
 

@@ -148,6 +148,7 @@ impl Call {
         let is_told = matches!(goal, Goal::Finish | Goal::NextMissed | Goal::Leave { .. });
         let untold = worker.delivery.untold.take_if(|_| is_told);
         match goal {
+            _ if is_absence_from_lockstep(&goal, worker) => {}
             Goal::Join { .. } | Goal::NextMissed | Goal::Restore(_) => {}
             Goal::Discard => worker.catch_up.want_snapshot(worker.delivery.seen.round),
             Goal::Finish => worker.hand_in(now),
@@ -312,6 +313,10 @@ impl Call {
         let must_say_stale = self.must_say_stale(worker);
         let limit = &mut self.limit;
         let ended = match self.goal {
+            _ if is_absence_from_lockstep(&self.goal, worker) => {
+                let why = "no step of a job in lockstep goes on without one of its workers";
+                Some(Err(Error::StepAborted(why.to_owned())))
+            }
             Goal::Join { waited } => joined(worker, waited + (now - limit.began), now),
             Goal::Discard => {
                 let has_way = worker.consensus.make_way_for_snapshot(now);
@@ -378,6 +383,10 @@ impl Call {
         };
         ended.map_or_else(|| wait(worker), |result| Turn::Return(result.map(|()| None)))
     }
+}
+
+fn is_absence_from_lockstep<B: Backend>(goal: &Goal, worker: &Worker<B>) -> bool {
+    worker.consensus.view().is_lockstep && matches!(goal, Goal::Discard | Goal::Leave { .. })
 }
 
 fn wait<B: Backend>(worker: &Worker<B>) -> Turn<B> {
@@ -632,6 +641,10 @@ impl WaitLimit {
 
     fn reached<B: Backend>(&mut self, worker: &Worker<B>, now: Duration) -> Option<Error> {
         let (timing, consensus) = (worker.settings.timing, &worker.consensus);
+        // It waits for as long as the run lasts.
+        if consensus.view().is_lockstep {
+            return None;
+        }
         let refuse_after = (2 * timing.heartbeat_timeout).max(LEAST_REFUSE_AFTER);
         let (waited, attempts) = (now - self.began, worker.delivery.attempts());
         let trouble = trouble(worker);

@@ -22,7 +22,7 @@ use crate::rendezvous::RunNote;
 use crate::reports::Fault;
 use crate::skipping::Role;
 use crate::transfer::{Manifest, Request, Response, Transfer, Unreachable};
-use crate::view::{Incarnation, Peer, Position, Reason, View, WriteOff};
+use crate::view::{Incarnation, Peer, Position, View, WriteOff};
 
 /// The links and the store.
 impl<B: Backend> Worker<B> {
@@ -345,7 +345,7 @@ impl<B: Backend> Worker<B> {
                 );
             }
         }
-        self.consensus.excuse(Reason::Closed, now);
+        self.consensus.close(self.gatherer.answered(), now);
     }
 }
 

@@ -56,7 +56,11 @@ impl Inquiry {
         now: Duration,
     ) {
         if self.deadline.take_if(|at| *at <= now).is_some() {
-            match self.link.tick(consensus, is_awaited(), now) {
+            let probe = match consensus.lockstep_patience() {
+                Some(patience) => self.link.tick_in_lockstep(consensus, patience, now),
+                None => self.link.tick(consensus, is_awaited(), now),
+            };
+            match probe {
                 _ if !self.link.is_slow() => {}
                 Some(probe) => outbox.push(Output::Retest(probe)),
                 None => self.deadline = Some(now + TICK_EVERY),

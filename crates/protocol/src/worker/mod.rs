@@ -23,6 +23,7 @@ mod courier;
 mod delivery;
 mod events;
 mod exchange;
+mod gathering;
 mod inquiry;
 mod job;
 mod output;
@@ -64,6 +65,7 @@ use crate::decide::Proposal;
 use crate::detector::LinkSample;
 use crate::error::Error;
 use crate::frame::Frame;
+use crate::gather::Gatherer;
 use crate::history::History;
 use crate::history::shard::Shard;
 use crate::notes::Notes;
@@ -126,6 +128,7 @@ pub struct Worker<B: Backend> {
     settling: Settling,
     snapshots: Snapshots,
     courier: Courier,
+    gatherer: Gatherer,
     inquiry: Inquiry,
     watch: Watch,
     watchdog: Watchdog,
@@ -168,6 +171,7 @@ impl<B: Backend> Worker<B> {
             consensus.caught_up(view.start);
         }
         consensus.set_spared(settings.is_spared(&me.name, None));
+        let gatherer = Gatherer::new(consensus.rank().unwrap_or(0), view.members.len());
         let mut catch_up = CatchUp::new(&consensus, settings.shares_model, history);
         let founder = consensus.rank().filter(|_| settings.same_start && view.members.len() > 1);
         let mut transfer = founder.map_or_else(Transfer::default, |rank| {
@@ -188,6 +192,7 @@ impl<B: Backend> Worker<B> {
             settling: Settling::default(),
             snapshots: Snapshots::new(transfer),
             courier: Courier::new(Collectives::new(me, view, limits)),
+            gatherer,
             inquiry: Inquiry::default(),
             watch: Watch::default(),
             watchdog: Watchdog::default(),
@@ -211,10 +216,17 @@ impl<B: Backend> Worker<B> {
     pub fn deadline(&self) -> Duration {
         let usual = self.consensus.next_look().min(self.ticked + self.consensus.tick_interval());
         let (ours, catch_up) = (self.consensus.deadline(), self.catch_up.deadline());
-        [ours, catch_up, self.snapshots.deadline, self.courier.deadline, self.inquiry.deadline]
-            .into_iter()
-            .flatten()
-            .fold(usual, Duration::min)
+        [
+            ours,
+            catch_up,
+            self.snapshots.deadline,
+            self.courier.deadline,
+            self.inquiry.deadline,
+            self.gatherer.deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .fold(usual, Duration::min)
     }
 
     /// The event of time. `sample` is told whether a flush is under way, and gives one sample for
@@ -277,6 +289,7 @@ impl<B: Backend> Worker<B> {
         let is_awaited = || self.catch_up.trouble().is_some();
         self.inquiry.advance(&mut self.consensus, is_awaited, &mut self.outbox, now);
         self.report_on_caller(now);
+        self.advance_gatherer(now);
         if self.consensus.is_stopped() && self.courier.machine.needs_every_member(now) {
             self.consensus.hold_up_a_collective(now);
         }
@@ -342,6 +355,11 @@ impl<B: Backend> Worker<B> {
                     self.catch_up.missed_rollback(&self.consensus);
                 }
                 Asked::MissedCheckpoint => return Err(Error::missed_checkpoint()),
+                Asked::NoteLoss(loss) => self.outbox.push(Output::NoteLoss(loss)),
+                Asked::Lost(loss) => return Err(Error::Lost(loss)),
+                Asked::Replaced if self.consensus.view().is_lockstep => {
+                    self.consensus.lose_place(now);
+                }
                 Asked::Replaced => return Err(Error::replaced(&self.settings.job)),
             }
         }
@@ -417,6 +435,10 @@ impl<B: Backend> Worker<B> {
         self.courier.stir().enter(view.clone());
         let was_listed = self.catch_up.enter_view(&self.consensus, &view);
         let me = self.consensus.me();
+        // All are about to name the members that such a view leaves out, and so are those.
+        if view.is_lockstep && view.is_short() {
+            return Ok(());
+        }
         check_listing(me, &view, was_listed)?;
 
         let Settings { schedule, shape, .. } = &self.settings;

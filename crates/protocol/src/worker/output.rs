@@ -8,6 +8,8 @@ use crate::catch_up::{CallId, Query};
 use crate::collective::{self, Key, Wait};
 use crate::commit_tree::Summary;
 use crate::frame::Frame;
+use crate::gather;
+use crate::lockstep::Loss;
 use crate::message::Message;
 use crate::slow_link::Probe;
 use crate::transfer::{Request, Response};
@@ -52,6 +54,8 @@ pub enum Output {
     LookUp,
     /// The store has lost the view. Tell it where newcomers can find us.
     Advertise,
+    /// Leave this in the run's note, unless that has one, for `loss_noted`.
+    NoteLoss(Loss),
 
     /// `replied`.
     Query {
@@ -90,6 +94,12 @@ pub enum Output {
     },
     /// Ask any member for the answer to each, for `collectives_queried`.
     QueryCollectives(Vec<(Key, Wait)>),
+    /// `gather_sent`.
+    Gather {
+        to: Peer,
+        id: u64,
+        message: gather::Message,
+    },
     /// Measure our link and another member's at once, for `inquired`.
     Inquire,
     /// `retested`.

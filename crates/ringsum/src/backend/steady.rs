@@ -46,6 +46,8 @@ fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> Member {
         rack: String::new(),
         listen: None,
         advertise: None,
+        lockstep: None,
+        launch: Default::default(),
         timing: Timing {
             heartbeat_timeout: never,
             step_timeout: never,

@@ -81,7 +81,7 @@ impl Node {
             Output::ReadStore => self.spawn(|node| async move {
                 let stored = node.registry.view_as_member(node.me().incarnation).await;
                 if matches!(stored, Err(StoreError::Denied(_)))
-                    && node.registry.is_requeued_under_another_secret(node.launch).await
+                    && node.registry.is_requeued_under_another_secret().await
                 {
                     node.fail(Error::RingDead(format!(
                         "job '{}' has been requeued with another secret, and another run has \
@@ -124,6 +124,10 @@ impl Node {
                 let challenges = state.worker.catch_up().is_challenge_due(consensus, self.now());
                 self.spawn(|node| async move { node.look_up(challenges).await });
             }
+            Output::NoteLoss(loss) => {
+                let run = consensus.view().run;
+                self.spawn(|node| async move { node.note_loss(run, loss).await });
+            }
             Output::Advertise => self.spawn(|node| async move {
                 if let Ok((version, _)) = node.registry.host().await {
                     _ = node.registry.swap_host(version, node.me()).await;
@@ -160,6 +164,9 @@ impl Node {
             Output::QueryCollectives(keys) => {
                 self.spawn(|node| async move { node.query_collectives(keys).await });
             }
+            Output::Gather { to, id, message } => {
+                self.spawn(|node| async move { node.send_gather(to, id, message).await });
+            }
             Output::Inquire => self.spawn(|node| async move {
                 let rates = tokio::join!(node.probe(), node.usual_rate());
                 node.update(|state, now| state.worker.inquired(rates, now));
@@ -193,6 +200,7 @@ impl Node {
             }
             Output::Failed => {
                 links.sever();
+                self.exit_if_lost(state.worker.failure());
                 self.stop(state);
             }
         }

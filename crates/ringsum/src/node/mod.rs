@@ -8,6 +8,7 @@ mod collectives;
 mod compute;
 mod drive;
 mod inbox;
+mod lockstep;
 mod metrics;
 mod probe;
 mod run_note;
@@ -20,7 +21,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use ringsum_codec::Layout;
-use ringsum_protocol::{History, Launch, Peer, Pool, Retention, Settings, Sharding, View, Worker};
+use ringsum_protocol::{History, Peer, Pool, Retention, Settings, Sharding, View, Worker};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
@@ -48,7 +49,6 @@ pub struct Node {
     pub rpc: RpcClient,
     pub registry: Registry,
     noted: Noted,
-    pub launch: Launch,
     pub bytes_sent: AtomicU64,
     /// Background traffic: responses to requests, and probes.
     pub background_bytes_sent: AtomicU64,
@@ -129,6 +129,7 @@ pub fn new_worker(
     let history = History::new(Sharding::new(result_bytes), retention);
     let mut worker = Worker::new(me, view, settings, workspace.clone(), history, Duration::ZERO);
     worker.set_replace_after(crate::orders::from_env().unwrap_or_default().replace_after);
+    config.lockstep.inspect(|lockstep| worker.set_lockstep_patience(lockstep.patience));
     worker
 }
 
@@ -168,7 +169,6 @@ impl Node {
                 rpc,
                 registry,
                 noted: Noted::default(),
-                launch: crate::orders::launch(),
                 bytes_sent: AtomicU64::new(0),
                 background_bytes_sent: AtomicU64::new(0),
                 bytes_received: AtomicU64::new(0),

@@ -38,7 +38,7 @@ impl Node {
                     continue;
                 }
                 Request::Collective(CollectiveRequest::SetUpLog(theirs))
-                    if theirs.follows(self.launch) =>
+                    if theirs.follows(self.config.launch) =>
                 {
                     Response::Later
                 }
@@ -46,18 +46,28 @@ impl Node {
                     self.update(|state, now| state.serve_collective(peer.incarnation, request, now))
                 }
                 Request::Probe => self.probe().await.map_or(Response::Later, Response::Rate),
-                request => self.update(|state, now| self.reply(state, request, now)),
+                request => self.update(|state, now| self.reply(state, &peer, request, now)),
             };
             answer(&mut line, &reply).await?;
         }
     }
 
-    fn reply(&self, state: &mut State, request: Request, now: Duration) -> Response {
+    fn reply(&self, state: &mut State, caller: &Peer, request: Request, now: Duration) -> Response {
         let view = state.worker.consensus().view().clone();
         match request {
-            Request::Rendezvous(query) if !query.supersedes(self.launch) => {
+            Request::Rendezvous(query) => {
                 let rounds = state.worker.consensus().rounds_begun();
-                Response::Rendezvous(query.answer_as_member(&self.job_config, &view, rounds))
+                let ours = (&self.job_config, self.config.launch);
+                Response::Rendezvous(query.answer_as_member(
+                    caller.incarnation,
+                    ours,
+                    &view,
+                    rounds,
+                ))
+            }
+            Request::Gather(message) => {
+                state.worker.receive_gather(caller.incarnation, message, now);
+                Response::Done
             }
             Request::View => Response::View(view),
             Request::Transfers => Response::Transfers(self.transfers(state)),

@@ -34,7 +34,7 @@ impl Ring {
 
     /// Whether another run has taken this one's place, if the store answers within a moment.
     pub fn is_replaced(&self) -> Option<bool> {
-        crate::replaced::is_replaced(&self.node.config, self.run(), self.node.launch)
+        crate::replaced::is_replaced(&self.node.config, self.run())
     }
 
     /// Whether this run has taken the place of an unfinished one that had a checkpoint.

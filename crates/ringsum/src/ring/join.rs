@@ -63,7 +63,11 @@ impl Ring {
                     }
                     is_half_loaded |= ring.node.state.lock().worker.transfer().is_half_loaded();
                 }
-                outcome => return outcome.map(|_| ring),
+                Err(error) => {
+                    ring.detach();
+                    return Err(error);
+                }
+                Ok(_) => return Ok(ring),
             }
         }
     }
@@ -142,7 +146,7 @@ async fn open(
     deadline: Instant,
 ) -> Result<(Parts, bool), Error> {
     let refused = |error: &dyn std::fmt::Display| Error::Join(error.to_string());
-    let registry = Registry::open(&config.coordinator, &config.job, &config.secret)
+    let registry = Registry::open(&config.coordinator, &config.job, &config.secret, config.launch)
         .map_err(|e| refused(&e))?;
     // The coordinator's name may not resolve until it has started.
     let has_missed_store = Cell::new(false);

@@ -3,6 +3,7 @@
 mod checkpoint;
 mod collective;
 mod join;
+mod lockstep;
 mod outputs;
 mod snapshot;
 mod step;
@@ -159,12 +160,14 @@ impl Ring {
 
     /// A script that closes on its way to a crash has not `finished`.
     pub fn close_as(&self, finished: bool) {
+        self.await_verdict();
         self.pass_on_decisions();
         self.node.note_closing(finished);
         let healthy = self.node.update(|state, now| {
             state.worker.close(now);
             state.worker.failure().is_none()
         });
+        self.await_goodbyes();
         self.end(|residual| {
             if healthy {
                 residual.remove_files();
@@ -174,6 +177,7 @@ impl Ring {
 
     /// Ends this worker as a crash would: the residual waits for the next worker of this name.
     pub fn detach(&self) {
+        self.await_verdict();
         self.end(|_| {});
     }
 
@@ -335,7 +339,12 @@ fn digest_gradient(state: &mut MutexGuard<'_, State>) {
 }
 
 impl Drop for Ring {
+    /// A script whose `main` has returned has not died, and must not take the others with it.
     fn drop(&mut self) {
-        self.detach();
+        let is_open = self.runtime.lock().is_some();
+        match self.node.config.lockstep.is_some() && is_open {
+            true => self.close(),
+            false => self.detach(),
+        }
     }
 }

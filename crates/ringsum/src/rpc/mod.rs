@@ -7,7 +7,7 @@ mod hedge;
 use std::sync::Arc;
 
 use ringsum_protocol::collective::{Answer, Contribution, Key};
-use ringsum_protocol::{Query, Reply, View, WireShard, rendezvous};
+use ringsum_protocol::{Query, Reply, View, WireShard, gather, rendezvous};
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{RpcClient, answer, next_request};
@@ -26,6 +26,7 @@ pub enum Request {
     /// To measure its own link, so that the caller can compare.
     Probe,
     CatchUp(Query),
+    Gather(gather::Message),
     Collective(CollectiveRequest),
 }
 

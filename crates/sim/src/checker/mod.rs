@@ -3,6 +3,7 @@
 
 mod ledger;
 mod lineage;
+mod losses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -16,6 +17,7 @@ use ringsum_protocol::{Attempt, Founder, Incarnation, Position, RingId, View, Wr
 use crate::tokens::{Contribution, Gradient, Name, Outcome, Token};
 use ledger::Ledger;
 use lineage::Lineage;
+use losses::Losses;
 
 /// Ends the run, if a promise is broken. The promise's name comes first.
 macro_rules! promise {
@@ -57,6 +59,7 @@ pub struct Checker {
     /// Those that ever handed in a part without theirs.
     damaged: BTreeSet<Name>,
     pub lineage: Lineage,
+    pub losses: Losses,
 }
 
 impl Checker {
@@ -77,6 +80,11 @@ impl Checker {
     pub fn gathered(&mut self, run: u64, key: Key, all: Arc<Vec<collective::Contribution>>) {
         let first = self.answers.entry((run, key)).or_insert_with(|| all.clone());
         promise!("one answer", *first == all, "{key:?} gave {first:?}, and now {all:?}");
+    }
+
+    pub fn founders(&self) -> impl Iterator<Item = Incarnation> {
+        let first = self.views.values().take(1);
+        first.flat_map(|view| &view.members).map(|member| member.worker.incarnation)
     }
 
     pub fn round_count(&self) -> u64 {
@@ -211,6 +219,8 @@ impl Checker {
         let members = BTreeSet::from_iter(view.members.iter().map(|s| Name::parse(&s.worker.name)));
         let enough = members.len() >= view.quorum.min_workers;
         promise!("one side", enough, "only {members:?} committed {attempt:?}");
+        let is_whole = skipped.is_empty() && self.founders().all(|it| view.rank_of(it).is_some());
+        promise!("lockstep", is_whole || !view.is_lockstep, "{attempt:?} lacks a worker");
         let all = members.len() == view.members.len() && given.keys().eq(&members);
         promise!("exactly once", all, "{attempt:?} sums {:?} for {members:?}", given.keys());
 

@@ -17,7 +17,7 @@ use crate::network::{Fate, Network};
 use crate::packet::Packet;
 use crate::residual::ResidualFile;
 use crate::rng::Rng;
-use crate::scenario::{FIRST_ROUGH_SEED, FIRST_WIDE_SEED, Scenario};
+use crate::scenario::{FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_WIDE_SEED, Scenario};
 use crate::script::Script;
 use crate::stats::{Spent, Stats};
 use crate::store::Store;
@@ -92,6 +92,10 @@ pub struct Env {
     /// Whether the script makes a collective before each round, as the first to come there drew.
     pub gatherings: BTreeMap<u64, bool>,
     pub has_collectives: bool,
+    /// How many collectives the script makes before each round, as the first to come there drew.
+    pub calls: BTreeMap<u64, usize>,
+    /// The round before which it ends, and the host that then saves the result for so long.
+    pub ending: Option<(u64, usize, Duration)>,
     gradients: u64,
     pub messages: Messages,
     pub pool: Arc<Pool>,
@@ -102,6 +106,7 @@ impl Env {
         let mut rng = Rng::new(seed);
         let scenario = match script {
             Some(script) => Scenario::draw_for(script, &mut rng),
+            None if seed >= FIRST_LOCKSTEP_SEED => Scenario::draw_lockstep(&mut rng),
             None if seed >= FIRST_ROUGH_SEED => Scenario::draw_rough(&mut rng),
             None if seed >= FIRST_WIDE_SEED => Scenario::draw_wide(&mut rng),
             None => Scenario::draw(&mut rng),
@@ -129,6 +134,8 @@ impl Env {
             last_round_seen: Duration::ZERO,
             loads: BTreeSet::new(),
             gatherings: BTreeMap::new(),
+            calls: BTreeMap::new(),
+            ending: None,
             gradients: 0,
             messages: Messages::default(),
             pool: Arc::new(Pool::new(1 << 20)),

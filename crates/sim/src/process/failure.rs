@@ -12,6 +12,10 @@ const ENOUGH_SILENCES: usize = 8;
 
 impl Process {
     pub(super) fn fail(&mut self, error: &Error, env: &mut Env) {
+        if let Error::Lost(loss) = error {
+            env.checker.losses.tell(self.name, loss, &env.scenario);
+            return self.exit();
+        }
         let cause = Cause::of(error);
         let is_true = cause.is_some_and(|cause| self.has_had(cause, env));
         promise!("no needless failure", is_true, "{:?} ended: {error}", self.name);

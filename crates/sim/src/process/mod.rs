@@ -3,6 +3,7 @@
 mod calls;
 mod collectives;
 mod failure;
+mod lockstep;
 mod trainer;
 mod work;
 
@@ -21,6 +22,8 @@ use self::calls::OpenCalls;
 pub use self::calls::StateCall;
 pub use self::collectives::CollectiveCall;
 use self::collectives::Gatherer;
+use self::lockstep::Caller;
+pub use self::lockstep::LockstepInput;
 use self::trainer::Trainer;
 use self::work::Threads;
 use crate::agenda::{Event, Input};
@@ -49,6 +52,7 @@ pub struct Process {
     started: Duration,
     trainer: Trainer,
     calls: OpenCalls,
+    caller: Caller,
     gatherer: Gatherer,
     /// The last that it has acted on.
     ring: RingId,
@@ -95,6 +99,7 @@ impl Process {
             started: now,
             trainer: Trainer::default(),
             calls: OpenCalls::default(),
+            caller: Caller::default(),
             gatherer: Gatherer::default(),
             ring,
             voted_in: ring,
@@ -103,6 +108,7 @@ impl Process {
             last_counted: None,
             next_tick: Duration::MAX,
         };
+        env.scenario.patience.inspect(|&patience| process.worker.set_lockstep_patience(patience));
         process.note(env, format_args!("starts"));
         process.join(env);
         env.agenda.after(Duration::ZERO, Event::Process(process.id(), Input::Chores));
@@ -182,6 +188,7 @@ impl Process {
             Input::StateRequest(call) => self.take_state_request(*call, env),
             Input::StateResponse(response) => self.take_state_response(*response, env),
             Input::Collective(call) => self.take_collective_call(*call, env),
+            Input::Lockstep(input) => self.take_lockstep_input(*input, env),
             Input::Computed(id) => self.computed(id, env),
             Input::Worked(id) => self.take_up(id, env),
             Input::Order(order) => self.obey(order, env),
@@ -197,6 +204,7 @@ impl Process {
         self.worker.advance(now);
         self.follow_up(env);
         self.attend(env);
+        self.attend_lockstep(env);
         self.attend_collective(env);
 
         let due = self.worker.deadline().min(self.trainer.deadline()).max(now);
@@ -296,6 +304,8 @@ impl Process {
                 self.call_absentee(&to, keys, env);
             }
             Output::QueryCollectives(keys) => self.query_collectives(keys, env),
+            Output::Gather { to, id, message } => self.send_gather(&to, id, message, env),
+            Output::NoteLoss(loss) => self.note_loss(&loss, env),
             // Links have no queues here.
             _ => {}
         }

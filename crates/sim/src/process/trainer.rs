@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ringsum_protocol::rendezvous::RunNote;
 use ringsum_protocol::transfer::{self, Chunk, Outline};
 use ringsum_protocol::{
     Backend, Call, Checkpoint, Error, Goal, NON_FINITE_LIMIT, Performed, Position, Task, Turn,
@@ -87,6 +86,7 @@ enum Move {
     Finish(Gradient),
     /// Makes an interrupted call again.
     Repeat(Gradient),
+    Close,
 }
 
 impl Trainer {
@@ -334,10 +334,25 @@ impl Process {
         self.attend(env);
     }
 
+    fn end_if_finished(&mut self, env: &mut Env) -> bool {
+        let ending = env.ending.filter(|&(round, ..)| round == self.worker.seen().round);
+        if let Some((_, saver, saves_for)) = ending {
+            self.make_at(env.now() + saves_for * u32::from(saver == self.host()), Move::Close, env);
+        }
+        ending.is_some()
+    }
+
     fn make(&mut self, next: Move, env: &mut Env) {
         if matches!(next, Move::GoOn { .. })
             && env.now() >= self.trainer.hung_until
             && self.gather(env)
+        {
+            return;
+        }
+        if matches!(next, Move::GoOn { .. })
+            && env.now() >= self.trainer.hung_until
+            && env.scenario.patience.is_some()
+            && (self.all_gather(env) || self.end_if_finished(env))
         {
             return;
         }
@@ -361,6 +376,7 @@ impl Process {
                     false => self.make_later(Move::Restore, env),
                 }
             }
+            Move::Close => self.close(env),
             Move::Restore => {
                 let checkpoint = Checkpoint { codec: vec![7; 8], exact: false };
                 self.call(Goal::Restore(checkpoint), Purpose::Restore, env);
@@ -404,6 +420,7 @@ impl Process {
     }
 
     pub(super) fn perform(&mut self, task: Task<Toy>, env: &mut Env) -> Performed<Toy> {
+        promise!("lockstep", env.scenario.patience.is_none(), "{:?} replays or copies", self.name);
         match task {
             Task::Transfer { task, seen, codec } => match (&task, codec) {
                 (transfer::Task::Describe, None) => {
@@ -495,7 +512,10 @@ impl Process {
                 self.trainer.bad_gradients = if is_faulty { NON_FINITE_LIMIT + 1 } else { 1 };
             }
             Order::Poison => self.trainer.bad_gradients = NON_FINITE_LIMIT + 1,
-            Order::Diverge => self.toy.read().will_diverge.set(true),
+            Order::Diverge => {
+                env.checker.losses.diverged.insert(self.name);
+                self.toy.read().will_diverge.set(true);
+            }
             Order::Rot(overflows) => self.toy.write().damage = Some(overflows),
             Order::Withdraw => self.trainer.gives_up = self.trainer.gradient().is_some(),
             Order::Interrupt => {
@@ -554,16 +574,17 @@ impl Process {
             env.checker.forfeits(self.name);
         }
         if self.consensus().rank().is_some() && env.reaches_store(self.host()) {
-            let (note, run) = (&mut env.store.note, self.consensus().view().run);
-            if note.run != run {
-                *note = RunNote { run, ..RunNote::default() };
-            }
-            note.add_commit(self.consensus().last_commit());
+            env.store
+                .note_of(self.consensus().view().run)
+                .add_commit(self.consensus().last_commit());
         }
         self.worker.close(env.now());
         self.worker.advance(env.now());
         self.carry_out(env);
         self.save_file(ResidualFile::default(), env);
+        if let Some(patience) = env.scenario.patience {
+            return self.linger(patience, env);
+        }
         env.hosts[self.host()].retired = true;
         self.exit();
     }

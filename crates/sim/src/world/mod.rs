@@ -2,6 +2,7 @@
 
 mod bound;
 mod director;
+mod lockstep;
 mod nemesis;
 mod recovery;
 
@@ -105,6 +106,7 @@ impl World {
         for neighbour in process.consensus().neighbours() {
             self.notice_death(neighbour.incarnation, process.id(), Fault::Broken);
         }
+        self.env.checker.losses.ended(self.env.hosts[host].name);
         self.after_death(host);
     }
 
@@ -138,7 +140,8 @@ impl World {
     }
 
     fn start(&mut self, host: usize) {
-        if self.processes.contains_key(&host) || self.env.hosts[host].retired {
+        let is_lockstep = self.env.scenario.patience.is_some();
+        if self.processes.contains_key(&host) || self.env.hosts[host].retired || is_lockstep {
             return;
         }
         // The store says whom to ask. Its view may never take effect.
@@ -167,14 +170,17 @@ impl World {
             worker: self.new_worker(host),
         }));
 
-        let env = &mut self.env;
-        let view = Arc::new(bootstrap(&founders, env.scenario.quorum, env.rng.bits()));
+        let (disturbed_for, env) = (self.disturbance_left(), &mut self.env);
+        let first = bootstrap(&founders, env.scenario.quorum, env.rng.bits());
+        let view = Arc::new(View { is_lockstep: env.scenario.patience.is_some(), ..first });
         let resumes = env.stats.faults.contains_key(&Harm::JobRestart) && env.rng.percent(50);
         env.loads = resumes.then_some(0).into_iter().collect();
         env.gatherings.clear();
+        env.calls.clear();
         env.store.backups.clear();
         env.write_view(view.clone());
         env.checker.bootstrapped(&view, &founders);
+        env.checker.losses.disturb(disturbed_for);
         for Founder { worker, .. } in founders {
             let process = Process::start(worker, view.clone(), env);
             self.processes.insert(host_of(process.id()), Box::new(process));

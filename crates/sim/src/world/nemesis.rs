@@ -72,6 +72,10 @@ impl World {
         self.count(harm);
         self.disturb_until(during.end);
         let env = &mut self.env;
+        if harm.keeps_apart() {
+            let lag = Network::LONGEST_DELAY * u32::from(harm == Harm::Storm);
+            env.checker.losses.disturb(during.end - during.start + lag);
+        }
         let (name, other) = (env.hosts[victim].name, env.rng.within(0..=env.hosts.len() - 1));
         let one_way = env.rng.percent(40);
         match harm {
@@ -152,7 +156,7 @@ impl World {
             Harm::Hang => {
                 let until = during.end + env.rng.up_to(env.scenario.timing.step_timeout);
                 self.disturb_until(until);
-                self.tell(victim, Input::Order(Order::Hang(until)));
+                self.hang(victim, until);
             }
             Harm::Withdraw => {
                 let order = env.rng.one_of([Order::Withdraw, Order::Interrupt]);
@@ -227,6 +231,15 @@ impl World {
 
     pub(super) fn disturb_until(&mut self, time: Duration) {
         self.nemesis.calm_from = self.nemesis.calm_from.max(time);
+    }
+
+    pub(super) fn disturbance_left(&self) -> Duration {
+        self.nemesis.calm_from.saturating_sub(self.env.now())
+    }
+
+    pub(super) fn hang(&mut self, host: usize, until: Duration) {
+        self.env.checker.losses.hung.insert(self.env.hosts[host].name);
+        self.tell(host, Input::Order(Order::Hang(until)));
     }
 
     fn hire(&mut self, name: Name) {

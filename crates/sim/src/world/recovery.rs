@@ -9,6 +9,7 @@ use ringsum_protocol::{Consensus, Member, RingId, StragglerWait, View};
 
 use super::World;
 use super::bound::{Lasting, recovery_bound, stalled_step_bound, step_bound};
+use super::lockstep::Trial;
 use crate::agenda::{Event, Input, Order};
 use crate::checker::promise;
 use crate::env::host_of;
@@ -31,6 +32,7 @@ pub enum Act {
     /// This host will freeze at this time.
     Calming(usize, Duration),
     LastingFault(Lasting, Watch, Duration),
+    Lockstep(Trial),
     Over,
 }
 
@@ -55,6 +57,12 @@ impl World {
     pub(super) fn judge(&mut self) {
         match self.act {
             Act::Faults if self.faults_are_over() => self.begin_healing(),
+            Act::Faults if self.env.scenario.patience.is_some() && !self.director.is_at_work() => {
+                self.launch_again_if_over();
+            }
+            Act::Lockstep(ref trial) => {
+                self.act = self.inspect_trial(trial.clone()).map_or(Act::Over, Act::Lockstep);
+            }
             Act::Healing(watch) => self.inspect_healing(watch),
             Act::LastingFault(fault, watch, bound) => self.inspect_recovery(fault, watch, bound),
             Act::Calming(victim, until) if self.env.now() >= until => {
@@ -95,7 +103,10 @@ impl World {
         Vec::from_iter(hung.map(|(&host, _)| host)).into_iter().for_each(|host| self.kill(host));
         self.staff();
         (self.env.scenario.refuses, self.env.scenario.gathers) = (false, false);
-        self.act = Act::Healing(self.watch());
+        self.act = match self.env.scenario.patience {
+            Some(patience) => Act::Lockstep(self.begin_healing_in_lockstep(patience)),
+            None => Act::Healing(self.watch()),
+        };
     }
 
     fn inspect_healing(&mut self, watch: Watch) {

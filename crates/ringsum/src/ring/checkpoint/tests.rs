@@ -53,6 +53,8 @@ fn with_two_workers(test: impl FnOnce(&Ring, &dyn Fn() -> bool)) {
             rack: String::new(),
             listen: None,
             advertise: None,
+            lockstep: None,
+            launch: Default::default(),
             timing: Timing {
                 heartbeat_timeout: STUCK_AFTER,
                 step_timeout: STUCK_AFTER,

@@ -41,6 +41,7 @@ class Crew:
             "RINGSUM_STATE_DIR": str(residuals),
             **environment,
         }
+        (folder / "released").unlink(missing_ok=True)
         self.processes = {}
         for rank in range(workers):
             self.start(f"w{rank}")

@@ -1,0 +1,160 @@
+"""Pauses, second launches, and workers that come when the job is over."""
+
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+
+import psutil
+import pytest
+import torch
+from crews import launch  # noqa: F401
+from job_scripts import (
+    ITEMS,
+    Script,
+    check_against_plain_pytorch,
+    check_each_item_once,
+    counts,
+    history,
+    variant,
+)
+from ringsum.checkpoints import Folder
+from ringsum.core.errors import BROKEN, LOST
+from ringsum.torch import Batches
+from support import until
+
+
+class Loading(Script):
+    epochs = None
+
+    def data(self):
+        return Batches(range(ITEMS), 4, num_workers=2)
+
+
+def files(crew):
+    found = (crew.folder / "exp").rglob("*")
+    return {path: path.read_bytes() for path in found if path.is_file()}
+
+
+def test_sigterm_to_all_processes_saves_and_pauses_and_no_step_is_made_twice(launch):
+    crew = launch(Loading)
+    crew.reach(3)
+    for name in crew.processes:
+        crew.signal(name, SIGTERM)
+    crew.ends(LOST, LOST, LOST)
+    last = history(crew)[-1]
+    assert Folder(crew.folder / "exp").newest().step == last["step"] + 1
+    assert "has failed" not in crew.output()
+    crew = launch(variant(Loading, epochs=last["epoch"] + 2), 2).ends()
+    check_against_plain_pytorch(crew)
+    check_each_item_once(crew, last["epoch"] + 2)
+
+
+def test_a_pause_under_compression_flushes_first_so_that_no_residual_is_lost(launch):
+    class Pausing(Script):
+        options = {"bits": 2}
+
+        def at(self, place):
+            if self.name == "w1" and self.job.step == 4 and self.once("pause"):
+                self.job.request("pause")
+
+    launch(Pausing).ends(LOST, LOST, LOST)
+    crew = launch(Pausing).ends()
+    assert "written off" not in crew.output()
+    check_each_item_once(crew, epochs=3)
+    assert "written off" in launch(variant(Pausing, epochs=4)).ends().output()
+
+
+def test_sigterm_to_one_worker_of_several_lets_it_go_and_the_rest_go_on(launch):
+    crew = launch(Loading)
+    crew.reach(3)
+    crew.signal("w0", SIGTERM)
+    assert crew.code("w0") == 128 + SIGTERM
+    crew.wait_until_it_counts("w1")
+    crew.release()
+    check_against_plain_pytorch(crew.ends(128 + SIGTERM, 0, 0))
+    check_each_item_once(crew)
+
+
+def test_loader_processes_end_with_a_worker_that_is_killed(launch):
+    crew = launch(Loading, 1)
+    crew.reach(3)
+    loaders = psutil.Process(crew.processes["w0"].pid).children()
+    assert len(loaders) == 2
+    crew.processes["w0"].kill()
+
+    def has_ended(process):
+        try:
+            return process.status() == psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return True
+
+    until(lambda: all(map(has_ended, loaders)))
+
+
+def test_a_worker_restarted_after_the_end_exits_with_the_result_and_changes_nothing(launch):
+    crew = launch(variant(Script, faults=[("w0", "loss", 20, SIGKILL)])).ends(-SIGKILL, 0, 0)
+    before = files(crew)
+    crew.start("w0")
+    check_against_plain_pytorch(crew.ends())
+    assert files(crew) == before
+
+
+def test_a_worker_that_wakes_after_the_end_exits_with_the_result(launch):
+    crew = launch(variant(Script, faults=[("w2", "loss", 15, SIGSTOP)]))
+    assert crew.code("w0") == crew.code("w1") == 0
+    final = Folder(crew.folder / "exp").newest()
+    crew.signal("w2", SIGCONT)
+    check_against_plain_pytorch(crew.ends())
+    assert Folder(crew.folder / "exp").newest() == final
+
+
+def test_a_second_launch_on_a_live_jobs_folder_is_refused_and_harms_nothing(launch):
+    crew = launch(script := variant(Script, epochs=None))
+    crew.reach(12)
+    launch(script, 1).ends(BROKEN)
+    crew.wait_until_it_counts("w0")
+    crew.release()
+    check_against_plain_pytorch(crew.ends())
+
+
+def faster(script):
+    return torch.optim.AdamW(script.model.parameters(), 0.03)
+
+
+@pytest.mark.parametrize(
+    ("change", "name"),
+    [
+        ({"make_optimizer": faster}, "hyperparameters.optimizer.0.lr"),
+        ({"data": lambda _: Batches(range(200, 200 + ITEMS), 4)}, "data.values"),
+        ({"options": {"config": {"layers": 3}}}, "config.layers"),
+        ({"make_model": lambda s: Script.make_model(s).eval()}, "hyperparameters.model.training"),
+    ],
+    ids=["rate", "data", "config", "mode"],
+)
+def test_a_changed_job_on_a_finished_folder_is_refused_by_name(launch, change, name):
+    launch(variant(Script, epochs=1), 1).ends()
+    crew = launch(variant(Script, epochs=1, **change), 1).ends(BROKEN)
+    assert f"RINGSUM_ACCEPT={name}." in crew.output()
+
+
+def test_a_new_rate_that_is_accepted_is_used_and_keeps_its_place_in_the_schedule(launch):
+    class Scheduled(Script):
+        def make_state(self):
+            schedule = torch.optim.lr_scheduler.LambdaLR(self.optimizer, lambda step: step / 100)
+            return super().make_state() | {"scheduler": schedule}
+
+        def update(self):
+            self.record("rate", rate=self.optimizer.param_groups[0]["lr"])
+            super().update()
+
+    launch(variant(Scheduled, steps=5), 1).ends()
+    accept = {"RINGSUM_ACCEPT": "hyperparameters.optimizer.0.lr"}
+    launch(variant(Scheduled, steps=7, make_optimizer=faster), 1, **accept).ends()
+    crew = launch(variant(Scheduled, steps=9, make_optimizer=faster), 1).ends()
+    expected = [step / 100 * (0.01 if step < 5 else 0.03) for step in range(9)]
+    assert [event["rate"] for event in crew.events("rate")] == pytest.approx(expected)
+
+
+def test_new_data_that_is_accepted_starts_the_epoch_again(launch):
+    launch(variant(Script, steps=10)).ends()
+    other = variant(Script, epochs=2, data=lambda _: Batches(range(300, 350), 4))
+    counted = counts(launch(other, 2, RINGSUM_ACCEPT="data").ends())
+    assert {key for key in counted if key[1] >= 300} == {(1, item) for item in range(300, 350)}

@@ -1,0 +1,239 @@
+"""The two checks, bad batches, and the errors of a script."""
+
+import os
+from collections import defaultdict
+from signal import SIGKILL
+
+import pytest
+import torch
+from crews import launch  # noqa: F401
+from job_scripts import ITEMS, Script, check_against_plain_pytorch, check_each_item_once, variant
+from ringsum.checkpoints import Folder
+from ringsum.core.errors import BROKEN
+from ringsum.torch import Batches, Job, JobError
+from torch import nn
+
+
+def is_broken(crew, *words):
+    crew.ends(*[BROKEN] * len(crew.processes))
+    for each in words:
+        assert each in crew.output("w0")
+    return not Folder(crew.folder / "exp").newest("final")
+
+
+def with_a_line_in_the_loss(line):
+    def loss(self, items):
+        line(self, items)
+        return Script.loss(self, items)
+
+    def make_state(self):
+        return Script.make_state(self) | {"tally": {"frames": 0}}
+
+    return variant(Script, loss=loss, make_state=make_state)
+
+
+@pytest.mark.parametrize(
+    ("line", "advice"),
+    [
+        (lambda s, items: s.model[4].bias.data.add_(items.sum() / 1e4), "changed model.4.bias"),
+        (lambda s, items: s.state["tally"].update(frames=len(items)), "changed tally"),
+        (lambda s, _: s.job.step == 5 and s.state["scheduler"].step(), "changed scheduler"),
+        (lambda s, _: s.job.step == 5 and s.model[0].weight.data.mul_(2), "changed model"),
+        (lambda s, _: s.job.step == 5 and s.model[0].requires_grad_(False), "requires_grad"),
+        (lambda s, _: s.job.save("best"), "job.save() is for update() and tasks"),
+        (lambda s, items: s.job.add(items=items[: s.job.step + 1]), "Sum over the batch"),
+    ],
+    ids=["data", "dict", "scheduler", "later data", "freezing", "save", "shapes"],
+)
+def test_a_loss_that_breaks_a_rule_ends_the_job_and_says_what_to_change(launch, line, advice):
+    assert is_broken(launch(with_a_line_in_the_loss(line), 2), advice)
+
+
+def test_a_buffer_that_the_loss_moves_through_data_is_averaged(launch):
+    class Normalizing(Script):
+        def make_model(self):
+            (model := super().make_model()).register_buffer("mean", torch.zeros(8))
+            model.register_buffer("rebound", torch.zeros(8))
+            return model
+
+        def loss(self, items):
+            self.model.mean.data.lerp_(self.x[items].mean(0), 0.1)
+            self.model.rebound = self.model.rebound * 0.9 + self.x[items].std(0)
+            return super().loss(items)
+
+    check_against_plain_pytorch(launch(Normalizing).ends())
+
+
+class Flipping(Script):
+    """One worker's weights go wrong after some updates."""
+
+    flips = (4,)
+
+    def update(self):
+        super().update()
+        if self.name == "w0" and self.job.step in self.flips and not self.is_replay:
+            self.model[0].weight.data.view(torch.int32)[3, 3] ^= 1 << 22
+
+
+def test_a_worker_with_a_flipped_bit_is_named_and_takes_a_copy_and_spoils_no_step(launch):
+    crew = launch(Flipping).ends()
+    assert [e["differs"] for e in crew.events("log") if "differs" in e][:1] == ["w0"]
+    assert "w0 takes a copy of the state: model differs" in crew.output()
+    check_against_plain_pytorch(crew)
+    check_each_item_once(crew, epochs=3)
+
+
+def test_a_flipped_bit_far_into_a_large_state_reaches_no_checkpoint(launch):
+    class Large(Script):
+        def make_state(self):
+            return super().make_state() | {"table": torch.zeros(12 << 20)}
+
+        def update(self):
+            super().update()
+            if self.name == "w0" and self.job.step == 4 and not self.is_replay:
+                self.state["table"][-1] = 1.0
+
+    check_against_plain_pytorch(crew := launch(Large).ends())
+    assert "w0 takes a copy of the state" in crew.output()
+    assert not launch(Large, 1).ends().result()["table"].any()
+
+
+def test_a_worker_that_keeps_computing_differently_leaves_and_the_rest_finish(launch):
+    crew = launch(variant(Flipping, flips=range(1000))).ends(BROKEN, 0, 0)
+    assert "w0 leaves the job, as its state keeps going wrong" in crew.output("w0")
+    check_against_plain_pytorch(crew)
+    check_each_item_once(crew, epochs=3)
+
+
+def test_an_update_that_reads_what_only_its_worker_knows_ends_the_job(launch):
+    def update(self):
+        Script.update(self)
+        self.optimizer.param_groups[0]["lr"] = 1 / os.getpid()
+
+    crew = launch(variant(Script, update=update))
+    assert is_broken(crew, "no majority", "optimizer differs", "outside the state")
+
+
+def test_an_order_that_depends_on_the_worker_is_blamed_on_the_data(launch):
+    def data(self):
+        return Batches(range(ITEMS), lambda _, epoch: [[epoch * int(self.name[1:])]] * 30)
+
+    assert is_broken(launch(variant(Script, data=data)), "must depend only on its seed and epoch")
+
+
+def test_a_worker_with_other_settings_is_turned_away_and_harms_nobody(launch):
+    crew = launch(script := variant(Script, epochs=None), 2)
+    crew.reach(3)
+    crew.start("w2", variant(script, micro_batches=3))
+    assert crew.code("w2") == BROKEN
+    assert "the running job has micro_batches=2" in crew.output("w2")
+    crew.release()
+    check_against_plain_pytorch(crew.ends(0, 0, BROKEN))
+
+
+@pytest.mark.parametrize(("place", "step"), [("loss", 0), ("loss", 12), ("update", 12)])
+def test_a_scripts_own_error_is_shown_with_its_line_and_not_restarted(launch, place, step):
+    def at(self, here):
+        if here == place and self.job.step == step:
+            self.model.misspelt()
+
+    assert is_broken(launch(variant(Script, at=at)), "AttributeError", "self.model.misspelt()")
+
+
+def test_a_job_whose_few_batches_all_fail_does_not_succeed_untrained(launch):
+    script = variant(Script, loss=lambda *_: 1 / 0, data=lambda _: Batches(range(4), 4), epochs=1)
+    assert is_broken(launch(script, 2), "ZeroDivisionError")
+
+
+def test_weights_that_are_not_finite_are_never_the_final_checkpoint(launch):
+    def update(self):
+        Script.update(self)
+        if self.job.step == 23:
+            self.model[0].weight.data[0, 0] = torch.nan
+
+    assert is_broken(launch(variant(Script, update=update)), "0.weight")
+
+
+class Files:
+    """A dataset in which item 41 is bad."""
+
+    def __init__(self, harm):
+        self.harm = harm
+
+    def __len__(self):
+        return ITEMS
+
+    def __getitem__(self, item):
+        if item == 41:
+            self.harm()
+        return item
+
+
+def corrupt():
+    raise OSError("41.flac is truncated")
+
+
+@pytest.mark.parametrize(
+    ("harm", "factor", "why"),
+    [
+        (corrupt, 1.0, "41.flac is truncated"),
+        (lambda: os.kill(os.getpid(), SIGKILL), 1.0, "the loader process died"),
+        (lambda: None, torch.nan, "is not finite"),
+    ],
+    ids=["unreadable", "crash", "nan"],
+)
+def test_a_bad_batch_is_named_and_dropped_and_no_other_is(launch, harm, factor, why):
+    class Spotty(Script):
+        epochs = 2
+
+        def data(self):
+            return Batches(Files(harm), 4, shuffle=False, num_workers=1)
+
+        def loss(self, items):
+            loss, weight = super().loss(items)
+            loss.register_hook(lambda gradient: gradient * (factor if 41 in items else 1))
+            return loss, weight
+
+    crew = launch(Spotty).ends()
+    assert "dropped the batch of train with the items [40, 41, 42, 43]" in crew.output()
+    assert why in crew.output()
+    check_each_item_once(crew, epochs=2, items=set(range(ITEMS)) - {40, 41, 42, 43})
+    check_against_plain_pytorch(crew)
+
+
+def test_more_bad_batches_than_the_budget_end_the_job(launch):
+    def loss(self, items):
+        return Script.loss(self, items)[0] * (torch.inf if self.job.batch.unit % 10 == 0 else 1)
+
+    crew = launch(variant(Script, loss=loss, options={"max_dropped": 3}))
+    assert is_broken(crew, "max_dropped is 3")
+
+
+def test_a_worker_that_fails_where_others_succeed_leaves_and_no_batch_is_lost(launch):
+    def at(self, place):
+        if place == "loss" and self.name == "w1" and self.job.step >= 2:
+            raise RuntimeError("uncorrectable ECC error")
+
+    crew = launch(variant(Script, at=at)).ends(0, 1, 0)
+    assert "Check its machine" in crew.output("w1")
+    check_each_item_once(crew, epochs=3)
+    check_against_plain_pytorch(crew)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "advice"),
+    [
+        ({"state": {"best": 3.0}}, "Keep it in a dict"),
+        ({"state": {"seen": {"by speaker": defaultdict(int)}}}, "seen/by speaker is a defaultdict"),
+        ({"state": {"scaler": torch.amp.GradScaler("cpu")}}, "loss_scale="),
+        ({"state": {"model": {}}}, "rename"),
+        ({"save_evry": 10}, "no argument 'save_evry'"),
+        ({"save_every": 0.5}, "whole number"),
+        ({"log": 3}, "a folder for TensorBoard"),
+    ],
+)
+def test_bad_arguments_are_refused_at_once_with_advice(tmp_path, arguments, advice):
+    optimizer = torch.optim.SGD((model := nn.Linear(2, 2)).parameters(), 0.1)
+    with pytest.raises(JobError, match=advice) as raised:
+        Job(model, optimizer, checkpoints=tmp_path, **arguments)
+    assert raised.value.code == BROKEN

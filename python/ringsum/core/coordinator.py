@@ -4,7 +4,7 @@ import os
 
 from ringsum import _core
 from ringsum.core.addresses import socket_address
-from ringsum.core.settings import SettingError
+from ringsum.core.errors import SettingError
 
 
 class Coordinator:

@@ -16,6 +16,10 @@ class JoinError(Error):
     """This worker was refused, or the job did not form in time."""
 
 
+class SettingError(JoinError, ValueError):
+    """A setting is missing or makes no sense."""
+
+
 class RingDead(Error):
     """This ring can never commit again. Unless the job has finished, start it from a checkpoint."""
 

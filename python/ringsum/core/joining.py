@@ -66,6 +66,7 @@ def join(
     """
     if unknown := options.keys() - Options.__optional_keys__:
         raise TypeError(f"join() got an unexpected keyword argument {min(unknown)!r}")
+    launchers.report_joining()
     if options.get("lockstep"):
         launchers.report_lockstep()
     access = _access(state, options.get("save_state"), options.get("load_state"))
@@ -95,9 +96,11 @@ def join(
     before = watched.digest() if watched and _half_written else None
     try:
         core = _core.Ring(config, access, cancel)
-    except BaseException:
+    except BaseException as error:
         if watched and watched.is_half_written and (digest := watched.digest()) is not None:
             _half_written.add(digest)
+        if type(error) is JoinError and "workers have arrived" in str(error):
+            error.args = (f"{error}{launchers.origin_of(settings.job, settings.workers)}",)
         raise
     try:
         if before in _half_written and core.has_copy():

@@ -9,11 +9,11 @@ import re
 from pathlib import Path
 from typing import NamedTuple
 
-from ringsum.core.errors import JoinError
+from ringsum.core.errors import SettingError
 
 REPORTS = "_RINGSUM_REPORTS"
-"""Names the folder in which `ringsum run` looks for the two files below."""
-LOCKSTEP, FINISHED = "lockstep", "finished-"
+"""Names the folder in which `ringsum run` looks for the files below."""
+LOCKSTEP, FINISHED, JOINED = "lockstep", "finished-", "joined-"
 GENERATIONS = 10**12
 """A requeue counts for so many. A generation may be a Unix time, in seconds."""
 
@@ -24,10 +24,6 @@ _VARIABLES = (
     ("PMI_RANK", "PMI_SIZE"),
     ("SLURM_PROCID", "SLURM_NTASKS"),
 )
-
-
-class SettingError(JoinError, ValueError):
-    """An argument of `join` is missing or makes no sense."""
 
 
 class Place(NamedTuple):
@@ -92,10 +88,20 @@ def place(name: str | None = None, rank: int | None = None, workers: int | None 
 
 def job_name(workers: int | None = None) -> str:
     """The name of a job that was given none."""
-    return ".".join(naming_variables(workers).values()) or "default"
+    return ".".join(_naming_variables(workers).values()) or "default"
 
 
-def naming_variables(workers: int | None = None) -> dict[str, str]:
+def origin_of(job: str, workers: int) -> str:
+    """For an error's end. Workers that different launches have started wait in different jobs."""
+    if job != job_name(workers) or not (variables := _naming_variables(workers)):
+        return ""
+    return (
+        f". The job's name comes from {' and '.join(variables)}. If several launches start its "
+        "workers, give them all one RINGSUM_JOB"
+    )
+
+
+def _naming_variables(workers: int | None) -> dict[str, str]:
     """Slurm's allocation, and within it the launch that started all of this job's workers."""
     names = ["SLURM_JOB_ID"]
     for launcher in reversed(_launchers()):
@@ -128,6 +134,11 @@ def start(generation: int, *, lockstep: bool) -> Start:
     return Start(launch, requeues * GENERATIONS + generation, restarts or 0)
 
 
+def report_joining() -> None:
+    """Tells `ringsum run` which of a worker's processes is the script."""
+    _report(f"{JOINED}{os.getpgrp()}/{os.getpid()}")
+
+
 def report_lockstep() -> None:
     """Tells `ringsum run` that no worker of this job can be restarted alone."""
     _report(LOCKSTEP)
@@ -145,6 +156,7 @@ def rank_in(name: str) -> int | None:
 
 def _report(word: str) -> None:
     if folder := _get(REPORTS):
+        Path(folder, word).parent.mkdir(exist_ok=True)
         Path(folder, word).touch()
 
 

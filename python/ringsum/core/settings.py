@@ -8,7 +8,7 @@ from typing import Any
 
 from ringsum.core import launchers
 from ringsum.core.addresses import socket_address
-from ringsum.core.launchers import SettingError as SettingError
+from ringsum.core.errors import SettingError as SettingError
 from ringsum.core.launchers import rank_in as rank_in
 from ringsum.core.widths import (
     DEFAULT_COMPRESSION,

@@ -9,8 +9,7 @@ from typing import Any
 import torch
 
 from ringsum.checkpoints import Refused
-from ringsum.core.errors import BROKEN, Error
-from ringsum.core.launchers import SettingError
+from ringsum.core.errors import BROKEN, Error, SettingError
 from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")

@@ -69,7 +69,6 @@ class Process:
     def ask_to_stop(self) -> None:
         """Sends SIGTERM. From now on it runs for as long as any of its children does."""
         if self._child:
-            self._child.may_linger = True
             self._child.ask_to_stop()
         self.resume()
 

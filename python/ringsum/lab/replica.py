@@ -38,8 +38,10 @@ def main(processes: int, command: list[str]) -> int:
                 deadline = min(deadline, time.monotonic() + _GRACE_SECONDS)
             elif not pid:
                 time.sleep(0.01)
+    for pid in running:
+        os.kill(pid, signal.SIGKILL)
     if codes and min(codes) < 0:
-        # Those that followed it may have been reaped first. The supervisor kills any that are left.
+        # Those that followed it may have been reaped first.
         with suppress(OSError):
             signal.signal(-min(codes), signal.SIG_DFL)
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))

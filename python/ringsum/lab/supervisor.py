@@ -17,6 +17,7 @@ from pathlib import Path
 from queue import SimpleQueue
 from typing import IO
 
+from ringsum.core.launchers import JOINED
 from ringsum.lab import janitor
 from ringsum.lab.errors import LabError
 
@@ -24,9 +25,6 @@ OnLine = Callable[[str, bool], None]
 """Takes a line without its ending, and whether it came from standard error."""
 
 _GRACE_SECONDS = 3.0
-_SIGNAL_SPREAD_SECONDS = 5.0
-"""A scheduler signals every process, so a shell may die of that before the launcher has heard."""
-_POLL_SECONDS = 0.25
 _LOADER = "pt_data_worker"
 """What PyTorch names a DataLoader's process."""
 _LONGEST_LINE_BYTES = 1 << 20
@@ -35,22 +33,18 @@ _LEAST_SHARED_BYTES = 1 << 30
 
 
 class Child:
-    """One run of a command, in a process group of its own."""
+    """One run of a command, in a process group of its own.
 
-    def __init__(self, popen: "subprocess.Popen[bytes]") -> None:
+    A scheduler signals every process, and a shell in front of the script dies of that while the
+    script saves. So a run lasts as long as its command, or any process that has joined a job.
+    """
+
+    def __init__(self, popen: "subprocess.Popen[bytes]", reports: Path) -> None:
         self.popen = popen
         self.ended = threading.Event()
         """Set once the process is gone and all that it wrote has been relayed."""
-        self.may_linger = False
-        """It lasts until its whole group has ended. A shell may die while its script saves."""
-        self.warnings: set[int] = set()
-        """The signals that `warn` has passed on. The process itself may have had them too."""
-        self.inner_warnings: set[int] = set()
-        """Those that it has sent to a bash behind that process."""
-        self.warned: set[int] = set()
-        """The other programs that it has warned, without their forks."""
-        self.died_at: float | None = None
-        """When the process itself was seen to have ended."""
+        self._reports = reports
+        self._is_stopping = False
 
     def signal(self, number: int) -> None:
         if self.popen.returncode is None:
@@ -58,75 +52,56 @@ class Child:
                 os.killpg(self.popen.pid, number)
 
     def ask_to_stop(self) -> None:
-        """A DataLoader raises if its processes die, so they are left to end with their script."""
-        names = _names_in_group(self.popen.pid) if self.popen.returncode is None else {}
-        if _LOADER not in names.values():
-            return self.signal(signal.SIGTERM)
-        for pid in (pid for pid, name in names.items() if name != _LOADER):
-            with suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGTERM)
+        """Sends SIGTERM. From now on the run lasts as long as any of its processes."""
+        self._is_stopping = True
+        if _LOADER in self._names().values():
+            _send(signal.SIGTERM, self._members())
+        else:
+            self.signal(signal.SIGTERM)
 
     def warn(self, number: int) -> None:
-        """Any other process would die of it, such as a shell in front of the script."""
-        names = _names_in_group(self.popen.pid) if self.popen.returncode is None else {}
-        others = (pid for pid, name in names.items() if name != _LOADER)
-        parents = {}
-        for pid in others:
+        """Goes to those that have joined the job, or before then to all, if they handle it."""
+        _send(number, [pid for pid in self._joined() or self._members() if _handles(pid, number)])
+
+    def watch_a_survivor(self) -> int | None:
+        """Once the command has ended: a descriptor for the end of a process that prolongs it."""
+        end = os.waitid(os.P_PID, self.popen.pid, os.WEXITED | os.WNOWAIT)
+        is_killed = end and (end.si_code, end.si_status) == (os.CLD_KILLED, signal.SIGKILL)
+        for pid in self._members() if self._is_stopping else [] if is_killed else self._joined():
             with suppress(OSError):
-                status = Path(f"/proc/{pid}/status").read_bytes()
-                if int(status.rpartition(b"SigCgt:")[2].split()[0], 16) >> (number - 1) & 1:
-                    parents[pid] = int(status.rpartition(b"PPid:")[2].split()[0])
-        # All is noted first, since the first process may die of it, and is then reaped at once.
-        for pid, parent in parents.items():
-            if pid == self.popen.pid:
-                continue
-            if _is_bash(pid):
-                self.inner_warnings.add(number)
-            if not (parent in parents and _is_a_fork(pid, parent)):
-                self.warned.add(pid)
-        self.warnings.add(number)
-        for pid in parents:
-            with suppress(OSError):
-                os.kill(pid, number)
+                if not Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].startswith(b"Z"):
+                    return os.pidfd_open(pid)
+        return None
 
-    def has_died_of_a_warning(self) -> bool:
-        """As bash does if it has an EXIT trap, for which it catches every fatal signal.
+    def _joined(self) -> list[int]:
+        folder = self._reports / f"{JOINED}{self.popen.pid}"
+        pids = (int(path.name) for path in folder.glob("*"))
+        return [pid for pid in pids if _is_in_group(pid, self.popen.pid)]
 
-        A shell in front of that one tells of it by its exit code.
-        """
-        if (code := self._status(os.CLD_EXITED)) is not None:
-            return code - 128 in self.inner_warnings
-        return self._status(os.CLD_KILLED) in self.warnings
+    def _members(self) -> list[int]:
+        """A DataLoader raises if its processes die, and without their script they never end."""
+        return [pid for pid, name in self._names().items() if name != _LOADER]
 
-    def may_yet_be_asked_to_stop(self) -> bool:
-        """Whether it has just died of a scheduler's signal, and left others that may be saving."""
-        self.died_at = self.died_at or time.monotonic()
-        is_recent = time.monotonic() < self.died_at + _SIGNAL_SPREAD_SECONDS
-        unheard = {signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2} - self.warnings
-        if self.may_linger or not is_recent or self._status(os.CLD_KILLED) not in unheard:
-            return False
-        if (watch := _watch_a_member(self.popen.pid, None)) is not None:
-            os.close(watch)
-        return watch is not None
-
-    def _status(self, how: int) -> int | None:
-        """Its exit code or its fatal signal, if it has ended in that way."""
-        end = None
-        with suppress(ChildProcessError):
-            end = os.waitid(os.P_PID, self.popen.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-        return end.si_status if end is not None and end.si_code == how else None
+    def _names(self) -> dict[int, str]:
+        return _names_in_group(self.popen.pid) if self.popen.returncode is None else {}
 
 
-def _is_bash(pid: int) -> bool:
+def _send(number: int, pids: Sequence[int]) -> None:
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def _handles(pid: int, number: int) -> bool:
     with suppress(OSError):
-        return os.path.basename(os.readlink(f"/proc/{pid}/exe")) == "bash"
+        caught = Path(f"/proc/{pid}/status").read_bytes().rpartition(b"SigCgt:")[2].split()[0]
+        return bool(int(caught, 16) >> (number - 1) & 1)
     return False
 
 
-def _is_a_fork(pid: int, parent: int) -> bool:
-    """Or another run of its parent's program. Such a helper may never end by itself."""
-    with suppress(OSError):
-        return os.path.samefile(f"/proc/{pid}/exe", f"/proc/{parent}/exe")
+def _is_in_group(pid: int, group: int) -> bool:
+    with suppress(ProcessLookupError):
+        return os.getpgid(pid) == group
     return False
 
 
@@ -161,8 +136,6 @@ class Supervisor:
             start_new_session=True,
         )
         self._children: list[Child] = []
-        self._undecided: list[tuple[Child, list[_Pipe]]] = []
-        """Those that `may_yet_be_asked_to_stop`."""
         self._selector = selectors.EpollSelector()
         self._closing = os.eventfd(0)
         self._selector.register(self._closing, selectors.EVENT_READ)
@@ -182,7 +155,7 @@ class Supervisor:
         except OSError as error:
             raise LabError(f"cannot start `{command[0]}`: {error.strerror}") from None
         assert popen.stdout and popen.stderr
-        child = Child(popen)
+        child = Child(popen, self.directory)
         self._tell_janitor(f"+{popen.pid}")
         pipes = [_Pipe(popen.stdout, on_line, False), _Pipe(popen.stderr, on_line, True)]
         exit_watch = os.pidfd_open(popen.pid)
@@ -212,17 +185,11 @@ class Supervisor:
         shutil.rmtree(self.directory, ignore_errors=True)  # The janitor may have been killed.
 
     def _serve(self) -> None:
-        looked_at = 0.0
         while True:
-            for key, _ in self._selector.select(_POLL_SECONDS if self._undecided else None):
+            for key, _ in self._selector.select():
                 if key.fd == self._closing:
                     return
                 key.data()
-            if self._undecided and time.monotonic() > looked_at + _POLL_SECONDS:
-                undecided, self._undecided = self._undecided, []
-                for child, pipes in undecided:
-                    self._end_or_linger(child, pipes)
-                looked_at = time.monotonic()
 
     def _relay(self, pipe: "_Pipe") -> None:
         if not pipe.file.closed and pipe.read() == b"":
@@ -236,14 +203,7 @@ class Supervisor:
     def _reap(self, child: Child, exit_watch: int, pipes: list["_Pipe"]) -> None:
         self._selector.unregister(exit_watch)
         os.close(exit_watch)
-        self._end_or_linger(child, pipes)
-
-    def _end_or_linger(self, child: Child, pipes: list["_Pipe"]) -> None:
-        if child.may_yet_be_asked_to_stop():
-            return self._undecided.append((child, pipes))
-        may_linger = child.may_linger or child.has_died_of_a_warning()
-        among = None if child.may_linger else child.warned
-        if may_linger and (watch := _watch_a_member(child.popen.pid, among)) is not None:
+        if (watch := child.watch_a_survivor()) is not None:
             reap = partial(self._reap, child, watch, pipes)
             self._selector.register(watch, selectors.EVENT_READ, reap)
             return

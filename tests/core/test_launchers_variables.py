@@ -98,3 +98,11 @@ def test_a_state_dir_may_begin_with_a_tilde_and_is_no_url(settings):
     assert settings(f"{BATCH} RINGSUM_STATE_DIR=~/state").state_dir == "/home/lark/state"
     with pytest.raises(ringsum.JoinError, match="not a URL"):
         settings(BATCH, state_dir="s3://bucket/state")
+
+
+def test_a_worker_that_waits_alone_says_what_named_its_job(monkeypatch):
+    for pair in SRUN.split():
+        monkeypatch.setenv(*pair.split("="))
+    words = "name comes from SLURM_JOB_ID and SLURM_STEP_ID.* RINGSUM_JOB"
+    with ringsum.Coordinator() as store, pytest.raises(ringsum.JoinError, match=words):
+        ringsum.join({"w": (4,)}, store.url, join_timeout=1)

@@ -151,7 +151,7 @@ class Fleet:
     def has_succeeded(self) -> bool:
         """Whether some workers found that the job has its result, and then all exited with 0."""
         codes = {name: worker.returncode for name, worker in self.workers.items()}
-        return BROKEN not in codes.values() and {*map(codes.get, self._finishers())} == {0}
+        return {*map(codes.get, self._finishers())} == {0}
 
     def look(self) -> dict[str, Any] | None:
         """The job's status as the native observer gives it, or None if the store is down."""

@@ -1,0 +1,37 @@
+"""A coordinator with a disk comes back with all that it knew."""
+
+import sys
+
+from ringsum.lab import Fleet
+from support import until
+
+WORKER = """
+import time, numpy as np, ringsum
+with ringsum.join({"w": (4,)}, bits=32) as ring:
+    while True:
+        step = ring.allreduce({"w": np.ones(4, np.float32)})
+        print(ring.run_id, step.number, len(step.members), step.sums["w"][0])
+        list(ring.catch_up())
+        time.sleep(0.05)
+"""
+
+
+def test_a_run_outlives_its_coordinator_and_most_of_its_workers_at_once():
+    steps = []
+
+    def hear(name, line, is_error):
+        if not is_error:
+            steps.append((name, *line.split()))
+
+    with Fleet([sys.executable, "-c", WORKER], 5, has_disk=True, output=hear) as fleet:
+        fleet.start()
+        until(lambda: len({step[0] for step in steps}) == 5)
+        lost = [*fleet.store.members.values(), *list(fleet.workers.values())[:3]]
+        for process in lost:
+            process.kill()
+        before = len(steps)
+        for process in lost:
+            process.start()
+        until(lambda: len({step[0] for step in steps[before:] if step[3] == "5"}) == 5)
+    assert len({step[1] for step in steps}) == 1
+    assert len({step[2] for step in steps}) == len({step[2:] for step in steps})

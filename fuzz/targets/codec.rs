@@ -43,10 +43,12 @@ fuzz_target!(|input: (u8, i8, &[u8], &[u8])| {
         extra_bits: 0,
         message: &mut message,
     });
-    if encoded.is_ok() {
-        codec.decode(0, blocks.clone(), &message, &mut sums);
+    if let Ok(encoded) = encoded {
+        codec.decode(0, blocks.clone(), &encoded.sparse.unwrap_or(message), &mut sums);
         assert!(sums.iter().chain(&staged).all(|value| value.is_finite()));
     }
+    codec.begin();
+    codec.decode(0, blocks.clone(), bytes, &mut sums);
     codec.begin();
     codec.decode(0, blocks, &result, &mut sums);
     codec.commit(false);

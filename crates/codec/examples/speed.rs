@@ -18,7 +18,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 use ringsum_codec::{
-    Codec, Dtype, Encode, Holdback, Message, Settings, Sink, Source, TensorSpec, simd_level,
+    Codec, Dtype, Encode, Holdback, Message, Place, Settings, Sink, Source, TensorSpec, simd_level,
 };
 
 const TENSOR_LEN: usize = 4 << 20;
@@ -153,10 +153,16 @@ impl Worker {
         for [blocks, values, bytes] in self.places(&stripe.chunks) {
             let (dtype, size) = (self.dtype, self.dtype.size());
             let mut sums = &mut stripe.staged[values.start * size..];
-            self.codec.decode_into(step, blocks, &stripe.result[bytes], |_, values| {
-                let bytes = sums.split_off_mut(..values.len() * size).expect("room for the chunk");
-                Sink { dtype, bytes, factor: 1.0 }
-            });
+            self.codec.decode_into(
+                step,
+                blocks,
+                &stripe.result[bytes],
+                |Place { values, .. }| {
+                    let bytes =
+                        sums.split_off_mut(..values.len() * size).expect("room for the chunk");
+                    Sink { dtype, bytes, factor: 1.0 }
+                },
+            );
         }
     }
 }

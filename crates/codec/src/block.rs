@@ -18,7 +18,7 @@ const NEGLIGIBLE_ENERGY: f32 = power_of_two(-110) as f32;
 pub struct BlockCodec<'a, const N: usize> {
     key: Key,
     rotation: Rotation<'a, N>,
-    weights: Weights<'a, N>,
+    pub weights: Weights<'a, N>,
 }
 
 /// What is the same for all blocks of `N` vectors that a hop compresses.

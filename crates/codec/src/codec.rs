@@ -5,17 +5,19 @@ use std::sync::{Arc, OnceLock};
 
 use crate::checksum;
 use crate::context::Context;
-use crate::decode::{self, Decode};
-use crate::encode::{self, BadValue, Encode};
+use crate::decode::{self, Decode, Place};
+use crate::encode::{self, BadValue, Encode, Encoded, Fate};
 use crate::feedback::Load;
 use crate::layout::{Layout, TensorSpec};
 use crate::matrix::Dimensions;
 use crate::measure::{Measure, Measures};
+use crate::message::Message;
 use crate::random::Key;
 use crate::rotation::Tables;
 use crate::settings::{PLAIN_BITS, Settings};
 use crate::simd::{self, Level, with_standard_floats};
 use crate::sink::Sink;
+use crate::sparse::Reader;
 use crate::state::{SharedState, StateError};
 use crate::tally::Tallies;
 
@@ -31,6 +33,12 @@ pub struct Codec {
     level: Level,
     key: Key,
     measures: Measures,
+    /// Of our own residuals in this attempt, by tensor.
+    fates: Vec<Fate>,
+    /// Whether each of our own tensors is all zeros, once a step that drains has had to know.
+    are_zero: Vec<OnceLock<bool>>,
+    /// See [`Context::delivers_all`].
+    delivers_all: bool,
     /// The tensor by which the caller divides sums, and this attempt's sums of its two values.
     divisor: Option<(usize, OnceLock<[f32; 2]>)>,
 }
@@ -56,6 +64,9 @@ impl Codec {
             level,
             key: Key(seed).child(1),
             measures: Measures::new(dimensions.len()),
+            fates: vec![Fate::Counts; dimensions.len()],
+            are_zero: vec![OnceLock::new(); dimensions.len()],
+            delivers_all: false,
             divisor: None,
             early: settings.early(),
             layout,
@@ -97,55 +108,89 @@ impl Codec {
 
     /// Starts an attempt, and forgets whatever the last one measured.
     pub fn begin(&mut self) {
-        self.tallies.clear();
-        self.measures.clear();
-        self.divisor.iter_mut().for_each(|(_, sum)| _ = sum.take());
-        self.layout.set_flushes(self.state.flushes());
+        self.begin_as(false);
     }
 
     /// As [`Codec::begin`], for a step that sends all as float32, and so leaves no residual.
     pub fn begin_flush(&mut self) {
-        self.begin();
-        let tensors = self.layout.tensors().len();
-        self.layout.set_flushes(std::iter::repeat_n(Some(PLAIN_BITS), tensors));
+        self.begin_as(true);
     }
 
-    /// Writes `job.message` and `job.staged`, and returns the checksum of the latter. A message
-    /// that this accepts decodes to finite values.
-    pub fn encode(&self, job: Encode<'_>) -> Result<u64, BadValue> {
+    fn begin_as(&mut self, delivers_all: bool) {
+        self.tallies.clear();
+        self.measures.clear();
+        self.fates.fill(Fate::Counts);
+        self.divisor.iter_mut().for_each(|(_, sum)| _ = sum.take());
+        self.delivers_all = delivers_all;
+        self.are_zero.fill_with(OnceLock::new);
+        let (flushes, is_plain) = (self.state.flushes(), delivers_all || self.state.is_draining());
+        self.layout.set_flushes(flushes.map(|bits| is_plain.then_some(PLAIN_BITS).or(bits)));
+    }
+
+    /// Whether this attempt delivers the residuals even of members that have no gradient.
+    pub fn delivers_all(&self) -> bool {
+        self.delivers_all
+    }
+
+    /// Of our own residuals, by tensor. They are set after `begin`, for that attempt.
+    pub fn fates_mut(&mut self) -> &mut [Fate] {
+        &mut self.fates
+    }
+
+    pub fn fates(&self) -> &[Fate] {
+        &self.fates
+    }
+
+    /// The steps that have committed since the last whose sum of this tensor was thrown away.
+    pub fn steps_since_discard(&self, tensor: usize) -> Option<u64> {
+        Some(self.state.recent(tensor).since_discard).filter(|&steps| steps > 0)
+    }
+
+    /// The tensors that no member added to this attempt, once all of it has been decoded. One that
+    /// has no values is absent if all the others are.
+    pub fn absent(&self) -> Vec<usize> {
+        let tensors = || 0..self.layout.tensors().len();
+        let is_absent = |&tensor: &usize| self.measures.marks(tensor).is_absent;
+        let are_all = tensors().all(|t| is_absent(&t) || self.layout.tensor_blocks(t).is_empty());
+        tensors().filter(|tensor| are_all || is_absent(tensor)).collect()
+    }
+
+    /// Writes `job.message` and `job.staged`. A message that this accepts decodes to finite values.
+    pub fn encode(&self, job: Encode<'_>) -> Result<Encoded, BadValue> {
         let blocks = || job.blocks.clone();
         let tensors = self.layout.tensors_in(blocks());
         assert_eq!(job.gradients.len(), tensors.len());
         for (gradient, tensor) in job.gradients.iter().zip(&self.layout.tensors()[tensors]) {
             assert!(gradient.is_none_or(|gradient| gradient.value_count() == tensor.value_count()));
         }
-        for child in job.children {
-            assert_eq!(child.bytes.len(), self.layout.partial_sum_len(blocks(), child.extra_bits));
-        }
         assert_eq!(job.message.len(), self.layout.partial_sum_len(blocks(), job.extra_bits));
         assert_eq!(job.residual.len(), self.layout.values(blocks()).len());
         assert_eq!(job.staged.len(), job.residual.len());
         let context = self.context(job.step);
-        with_standard_floats(|| encode::encode(self.level, context, &self.measures, job))
+        with_standard_floats(|| {
+            encode::encode(self.level, context, (&self.measures, &self.fates, &self.are_zero), job)
+        })
     }
 
     /// Decodes part of a step's result. Each block must be decoded once an attempt, in any order.
-    /// Any bytes of the right length are accepted.
+    /// Any bytes are accepted.
     ///
-    /// `sinks` is given a tensor and a range of its values, in order, and says where those go.
+    /// `sinks` is given each place in order, and says where its sums go.
     pub fn decode_into<'a>(
         &self,
         step: u64,
         blocks: Range<usize>,
         message: &[u8],
-        sinks: impl FnMut(usize, Range<usize>) -> Sink<'a>,
+        sinks: impl FnMut(Place) -> Sink<'a>,
     ) {
-        assert_eq!(message.len(), self.layout.result_len(blocks.clone()));
         if let Some((tensor, sums)) = &self.divisor
             && self.layout.tensor_blocks(*tensor).start == blocks.start
+            && let Some(run) = self.layout.runs(blocks.clone()).next()
         {
             let mut values = [0.0_f32; 2];
-            let len = size_of::<f32>() * self.layout.tensors()[*tensor].value_count().min(2);
+            let whole = Message { extra_bits: 0, bytes: message };
+            let message = Reader::new(&self.layout, blocks.clone(), whole).part(&run).bytes;
+            let len = message.len().min(size_of_val(&values));
             bytemuck::cast_slice_mut(&mut values)[..len].copy_from_slice(&message[..len]);
             _ = sums.set(values);
         }
@@ -160,7 +205,7 @@ impl Codec {
     pub fn decode(&self, step: u64, blocks: Range<usize>, message: &[u8], mut sums: &mut [f32]) {
         let Range { start, end } = self.layout.values(blocks.clone());
         assert_eq!(sums.len(), end - start);
-        self.decode_into(step, blocks, message, |tensor, values| {
+        self.decode_into(step, blocks, message, |Place { tensor, values, .. }| {
             let start = self.layout.tensor_values(tensor).start + values.start;
             let (padding, rest) = {
                 let sums = std::mem::take(&mut sums);
@@ -187,17 +232,12 @@ impl Codec {
     /// A step `is_partial` if some member added no gradient.
     pub fn commit(&mut self, is_partial: bool) {
         let (load, settings) = (self.load(), &self.current_settings().clone());
-        let Self { state, tallies, measures, layout, .. } = self;
+        let Self { state, tallies, measures, layout, delivers_all, .. } = self;
         with_standard_floats(|| {
-            state.follow(tallies, measures, layout, settings, load, is_partial)
+            state.follow(tallies, measures, layout, settings, load, (is_partial, *delivers_all))
         });
         tallies.clear();
         layout.set_flushes(state.flushes());
-    }
-
-    /// Whether this step flushes the tensor unasked.
-    pub fn follows_spike(&self, tensor: usize) -> bool {
-        self.state.flushes().nth(tensor).flatten().is_some()
     }
 
     /// Members with the same digest decode the same bytes to the same sums.
@@ -239,6 +279,11 @@ impl Codec {
     fn context(&self, step: u64) -> Context<'_> {
         let (Self { layout, tables, state, .. }, settings) = (self, self.current_settings());
         let share = with_standard_floats(|| self.load().share());
-        Context { layout, settings, tables, state, share, key: self.key.child(step) }
+        let (weight, delivers_all, key) = (
+            self.load().weight.max(state.residual_weight),
+            self.delivers_all,
+            self.key.child(step),
+        );
+        Context { layout, settings, tables, state, share, weight, delivers_all, key }
     }
 }

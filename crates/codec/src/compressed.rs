@@ -6,11 +6,14 @@ use crate::header::{Content, Header};
 use crate::holdback::{Holdback, Pacing};
 use crate::hop::{Hop, Outcome};
 use crate::input::Input;
+use crate::mask::Mask;
+use crate::masked::Masked;
 use crate::message;
 use crate::simd::{Kernel, LANES, PREFETCH_BLOCKS, Vector, inlined, rarely};
 use crate::stage::{Ledger, Stage};
 use crate::vectors::{
-    Aligned, ORDINARY_ENERGY, blocks, blocks_mut, energy, prefetch_ahead, stream, zeros,
+    Aligned, ORDINARY_ENERGY, blocks, blocks_mut, energy, load, prefetch_ahead, store, stream,
+    zeros,
 };
 use crate::weights::Weigher;
 
@@ -31,11 +34,12 @@ impl<const N: usize> Kernel for Sum<'_, N> {
             run,
             gradient,
             children,
-            offset,
+            mut sieve,
             residual,
             staged,
             extra_bits,
             message,
+            extras,
             ..
         } = self.0;
         let bits = run.hop_bits(extra_bits);
@@ -43,11 +47,12 @@ impl<const N: usize> Kernel for Sum<'_, N> {
             true => (Feedback::ALL, 1.0),
             false => (Feedback::at_width(context.settings, bits), context.share),
         };
-        let is_absent = (gradient.is_absent() || share == 0.0) && !run.is_flush;
         let compressor = Compressor::new(context, bits);
         let mut weigher = Weigher::new(context.state.matrix(run.tensor), run);
         let mut ledger = Ledger::<V>::new();
         let (mut scratch, mut sum) = (zeros::<V, N>(), Aligned([[0.0; LANES]; N]));
+        let (mut converted, mut live) =
+            (Aligned([[0.0; LANES]; N]), Aligned([[[0.0; LANES]; N]; 2]));
 
         let pacing = Pacing::new(context.settings, bits);
         let mut holdback = self.0.holdback.map(|Holdback { held, staged }| {
@@ -63,14 +68,21 @@ impl<const N: usize> Kernel for Sum<'_, N> {
             let coder = BlockCodec::new(context.tables, context.key.child(number as u64), weights);
 
             prefetch_ahead(residual);
+            let mut own = gradient.block::<V, N>(index, &mut converted.0);
+            let mut own_energy = energy::<V, N>(own);
+            ledger.count_gradient(own_energy);
+            if own_energy > sieve.limit() {
+                rarely();
+                converted.0 = *own;
+                let block = (index, converted.0.as_flattened_mut());
+                sieve.take::<V>(block, own_energy, &mut extras.outliers);
+                (own, own_energy) = (&converted.0, energy::<V, N>(&converted.0));
+            }
             let input = if children.is_empty() {
-                let input = Input::alone::<V>(gradient.block::<V, N>(index, &mut sum.0));
-                ledger.count_gradient(input.energy);
-                input
+                Input { values: own, energy: own_energy, fresh_energy: own_energy }
             } else {
-                gradient.read::<V, N>(index, &mut sum.0);
-                ledger.count_gradient(energy::<V, N>(&sum.0));
-                Input::sum(&mut sum.0, children, (&run, &offset), index, coder, &mut scratch)
+                sum.0 = store(&load::<V, N>(own));
+                Input::sum(&mut sum.0, children, (&context, &run), index, coder, &mut scratch)
             };
             let residual_energy = energy::<V, N>(residual);
             // Loading the block again is cheaper than the copy that the compiler would keep.
@@ -78,26 +90,36 @@ impl<const N: usize> Kernel for Sum<'_, N> {
 
             let (mut sent, mut fed) = ((input.values, input.energy), (residual, residual_energy));
             if let Some((held, staged, Aligned(parts))) = &mut holdback {
-                let share = if is_absent && input.energy == 0.0 { 0.0 } else { share };
+                let share = if input.energy == 0.0 { 0.0 } else { share };
                 let holdback = (&held[index], &mut staged[index]);
                 [sent, fed] = V::call(inlined!(move || {
                     pacing.apply::<V, N>(share, input, residual, holdback, parts)
                 }));
             }
 
-            if input.energy + residual_energy == 0.0 {
+            let stage = Stage { input: input.values, residual, staged, number };
+            // The sum may be zero on all members, and must then stay so. The residual waits.
+            if input.energy == 0.0 {
                 gradient.prefetch::<N>(index + PREFETCH_BLOCKS);
                 message.fill(0);
-                stream(&zeros::<V, N>(), staged);
+                extras.masks.push(index, Mask::first(run.block_len));
+                match residual_energy {
+                    0.0 => stream(&zeros::<V, N>(), stage.staged),
+                    _ => ledger.stage_extreme(stage, &zeros()),
+                }
                 continue;
             }
-
-            let stage = Stage { input: input.values, residual, staged, number };
-            // Nobody may have a gradient here, and then the caller has no place for a sum.
-            if is_absent && input.energy == 0.0 {
-                message.fill(0);
-                ledger.stage_extreme(stage, &zeros());
-                continue;
+            let mask = Mask::of::<V, N>(input.values, run.block_len);
+            if let Some(mask) = &mask {
+                rarely();
+                extras.masks.push(index, *mask);
+                let [live_sent, live_fed] = &mut live.0;
+                for i in 0..N {
+                    live_sent[i] = mask.clear(i, V::load(&sent.0[i])).to_array();
+                    live_fed[i] = mask.clear(i, V::load(&fed.0[i])).to_array();
+                }
+                sent = (live_sent, energy::<V, N>(live_sent));
+                fed = (live_fed, energy::<V, N>(live_fed));
             }
 
             let fraction = feedback.fraction(share, input.fresh_energy, fed.1);
@@ -109,6 +131,14 @@ impl<const N: usize> Kernel for Sum<'_, N> {
             };
             let outgoing =
                 Outgoing { input: sent.0, residual: fed.0, fraction, rough_energy, content };
+            if let Some(mask) = &mask {
+                rarely();
+                let masked = Masked { context: &context, run: &run, index, mask, bits };
+                masked.compress::<V, N>(weights, outgoing, message);
+                gradient.prefetch::<N>(index + PREFETCH_BLOCKS);
+                ledger.stage_extreme(stage, &masked.values(weights, message));
+                continue;
+            }
             coder.compress(&compressor, outgoing, message, &mut scratch);
 
             gradient.prefetch::<N>(index + PREFETCH_BLOCKS);

@@ -15,6 +15,10 @@ pub struct Context<'a> {
     pub state: &'a SharedState,
     /// See [`Load::share`](crate::feedback::Load::share).
     pub share: f32,
+    /// By which the sums will be divided, or that of recent steps if it was more.
+    pub weight: f32,
+    /// It is a flush on request, which delivers residuals even where gradients are zero or absent.
+    pub delivers_all: bool,
     /// Its children are the keys of the blocks, by their numbers.
     pub key: Key,
 }

@@ -5,19 +5,30 @@ use std::ops::Range;
 use crate::block::BlockCodec;
 use crate::context::Context;
 use crate::header::Header;
-use crate::layout::{Form, Offset, Run};
+use crate::layout::{BLOCK_LEN, Form, Run};
+use crate::masked::Masked;
 use crate::measure::{Measure, Measures};
+use crate::message::Message;
 use crate::simd::{self, Kernel, LANES, Level, Vector, inlined, rarely};
 use crate::sink::Sink;
+use crate::sparse::{Extras, Part, Reader};
 use crate::spikes::Energies;
 use crate::tally::{MatrixTally, Shape, Sheet};
-use crate::vectors::{Aligned, store, zeros};
+use crate::vectors::{self, Aligned, store, zeros};
 use crate::weights::Weigher;
 use crate::{message, plain};
 
 pub struct Decode<'a> {
     pub blocks: Range<usize>,
     pub message: &'a [u8],
+}
+
+/// Some values of a tensor, whose sums are about to be decoded.
+pub struct Place {
+    pub tensor: usize,
+    pub values: Range<usize>,
+    /// No member added the tensor, and it is not flushed, so the sums are zero.
+    pub is_absent: bool,
 }
 
 /// See [`crate::Codec::decode_into`] for `sinks`.
@@ -27,30 +38,43 @@ pub fn decode<'a>(
     measures: &Measures,
     sheet: &mut Sheet,
     job: Decode<'_>,
-    mut sinks: impl FnMut(usize, Range<usize>) -> Sink<'a>,
+    mut sinks: impl FnMut(Place) -> Sink<'a>,
 ) {
-    let mut offset = Offset::default();
+    let message = Message { extra_bits: 0, bytes: job.message };
+    let mut reader = Reader::new(context.layout, job.blocks.clone(), message);
     for run in context.layout.runs(job.blocks) {
-        let message = &job.message[offset.bytes_of(&run, 0)];
-        let sink = sinks(run.tensor, run.values());
+        let Part { bytes: message, extras, .. } = &reader.part(&run);
+        let is_absent = extras.marks.is_absent && !context.delivers_all;
+        let sink = sinks(Place { tensor: run.tensor, values: run.values(), is_absent });
         assert!([0, run.values().len() * sink.dtype.size()].contains(&sink.bytes.len()));
-        let tally = sheet[run.tensor].as_mut();
+        let (tally, energies) = (sheet[run.tensor].as_mut(), &mut Energies::marked(extras.marks));
         let sum_energy = match run.form {
+            _ if extras.marks.is_empty => {
+                sink.bytes.fill(0);
+                0.0
+            }
             Form::Plain => simd::run(level, plain::Deliver { run, message, sink }),
             Form::Compressed { vectors } => {
-                let energies = &mut Energies::default();
-                let delivery = Delivery { context, run, tally, energies, message, sink };
-                let sum_energy = match vectors {
-                    4 => simd::run(level, Compressed::<4>(delivery)),
-                    8 => simd::run(level, Compressed::<8>(delivery)),
-                    _ => simd::run(level, Compressed::<16>(delivery)),
-                };
-                measures.add_energies(run.tensor, energies);
-                sum_energy
+                let outliers =
+                    extras.outliers.0.chunk_by(|a, b| a.0 / BLOCK_LEN == b.0 / BLOCK_LEN);
+                energies.outliers = extras.outliers.0.len();
+                let mut outlier_energy = 0.0;
+                for block in outliers {
+                    let energy = block.iter().map(|&(_, value)| f64::from(value).powi(2)).sum();
+                    energies.outlier_peak = energies.outlier_peak.max(energy);
+                    outlier_energy += energy;
+                }
+                let delivery = Delivery { context, run, tally, energies, message, extras, sink };
+                outlier_energy
+                    + match vectors {
+                        4 => simd::run(level, Compressed::<4>(delivery)),
+                        8 => simd::run(level, Compressed::<8>(delivery)),
+                        _ => simd::run(level, Compressed::<16>(delivery)),
+                    }
             }
         };
+        measures.add_energies(run.tensor, energies);
         measures.add(run.tensor, Measure { sum_energy, ..Measure::default() });
-        offset = offset.after(run);
     }
 }
 
@@ -61,6 +85,7 @@ struct Delivery<'a, 'b> {
     tally: Option<&'a mut MatrixTally>,
     energies: &'a mut Energies,
     message: &'a [u8],
+    extras: &'a Extras,
     sink: Sink<'b>,
 }
 
@@ -72,7 +97,8 @@ impl<const N: usize> Kernel for Compressed<'_, '_, N> {
 
     #[inline(always)]
     fn run<V: Vector>(self) -> f64 {
-        let Delivery { context, run, mut tally, energies, message, mut sink } = self.0;
+        let Delivery { context, run, mut tally, energies, message, extras, mut sink } = self.0;
+        let mut later_outliers = &extras.outliers.0[..];
         let bits = run.bits;
         let matrix = context.state.matrix(run.tensor);
         let mut weigher = Weigher::new(matrix, run);
@@ -86,7 +112,11 @@ impl<const N: usize> Kernel for Compressed<'_, '_, N> {
             let (segments, weights) = weigher.next_block::<V, N>(false);
             let coder = BlockCodec::new(context.tables, key, weights);
             let header = Header::read(message);
-            if header.is_zero() {
+            let is_here = |(place, _): &&(usize, f32)| place / BLOCK_LEN == index;
+            let outliers;
+            (outliers, later_outliers) =
+                later_outliers.split_at(later_outliers.iter().take_while(is_here).count());
+            if header.is_zero() && outliers.is_empty() {
                 sink.write::<V, N>(index, inlined!(|_| V::splat(0.0)));
                 continue;
             }
@@ -100,20 +130,37 @@ impl<const N: usize> Kernel for Compressed<'_, '_, N> {
                 energy = energy.add(square);
                 shape.mul(signs).mul(factor)
             });
-            if let Some(lines) = scale.and(sink.float32_lines::<N>(index)) {
+            let mask = extras.masks.get(index);
+            let is_usual = scale.is_some() && mask.is_none() && outliers.is_empty();
+            if let Some(lines) = sink.float32_lines::<N>(index).filter(|_| is_usual) {
                 let write = inlined!(|i: usize, shape, signs| decode(i, shape, signs)
                     .mul(after)
                     .stream(&mut lines[i]));
                 coder.expand(message, bits, &mut scratch, write);
             } else {
-                let keep = inlined!(
-                    |i: usize, shape, signs| sums.0[i] = decode(i, shape, signs).to_array()
-                );
-                coder.expand(message, bits, &mut scratch, keep);
-                // A block of extreme scale has come out as zeros, and is decoded again.
-                if scale.is_none() {
+                if header.is_zero() {
+                    sums.0 = [[0.0; LANES]; N];
+                } else if let Some(mask) = mask {
                     rarely();
-                    sums.0 = store(&coder.values::<V>(message, bits));
+                    let masked = Masked { context: &context, run: &run, index, mask, bits };
+                    let shape = masked.shape::<V, N>(weights, message);
+                    for i in 0..N {
+                        decode(i, shape[i], factor);
+                    }
+                    sums.0 = store(&vectors::scale(shape, header.scale()));
+                } else {
+                    let keep = inlined!(
+                        |i: usize, shape, signs| sums.0[i] = decode(i, shape, signs).to_array()
+                    );
+                    coder.expand(message, bits, &mut scratch, keep);
+                    // A block of extreme scale has come out as zeros, and is decoded again.
+                    if scale.is_none() {
+                        rarely();
+                        sums.0 = store(&coder.values::<V>(message, bits));
+                    }
+                }
+                for (place, value) in outliers {
+                    sums.0.as_flattened_mut()[place % BLOCK_LEN] += value;
                 }
                 sink.write::<V, N>(index, inlined!(|i| V::load(&sums.0[i])));
             }

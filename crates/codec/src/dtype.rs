@@ -180,10 +180,15 @@ mod tests {
                 let mut lines = vec![Line([0.0; _]); len / 8 + 2];
                 let room = &mut bytemuck::cast_slice_mut(&mut lines)[skew..];
                 let mut rest = &mut room[..];
-                codec.decode_into(0, blocks.clone(), &message, |_, values| {
-                    let bytes = rest.split_off_mut(..values.len() * dtype.size()).unwrap();
-                    Sink { dtype, bytes, factor }
-                });
+                codec.decode_into(
+                    0,
+                    blocks.clone(),
+                    &message,
+                    |crate::Place { values, .. }| {
+                        let bytes = rest.split_off_mut(..values.len() * dtype.size()).unwrap();
+                        Sink { dtype, bytes, factor }
+                    },
+                );
                 let (found, beyond) = room.split_at(expected.len());
                 assert!(found == expected, "{len} values of {dtype:?} times {factor}");
                 assert!(beyond.iter().all(|&byte| byte == 0));

@@ -1,23 +1,37 @@
 //! What a worker hands in to encode a range of blocks, and how that is split into runs.
 
 use std::ops::Range;
+use std::sync::OnceLock;
+
+use smallvec::SmallVec;
 
 use crate::context::Context;
+use crate::header::Header;
 use crate::holdback::Holdback;
-use crate::hop::Hop;
-use crate::layout::{Form, Offset};
+use crate::hop::{Hop, Outcome};
+use crate::layout::{BLOCK_LEN, Form, Offset, Run};
 use crate::measure::Measures;
 use crate::message::Message;
+use crate::outliers::{Outliers, Sieve};
+use crate::plain::Sends;
 use crate::simd::{self, Level};
-use crate::source::{IsFinite, Source};
-use crate::{compressed, plain};
+use crate::source::{All, Source};
+use crate::sparse::{self, Extras, Marks, Part, Reader};
+use crate::vectors::power_of_two;
+use crate::{compressed, plain, waiting};
+
+/// No value of a block is so many times its header's scale.
+const LARGEST_SHAPE: f64 = power_of_two(32);
+
+/// By child. A usual hop has too few to allocate.
+type Children<T> = SmallVec<[T; 16]>;
 
 #[derive(Debug)]
 pub struct Encode<'a> {
     pub step: u64,
     pub blocks: Range<usize>,
-    /// One whole tensor for each of `tensors_in(blocks)`. `None` adds nothing, as zeros would, but
-    /// does not make the residual drain.
+    /// One whole tensor for each of `tensors_in(blocks)`. `None` adds nothing, as zeros would, and
+    /// makes the tensor absent if it is so for all members.
     pub gradients: &'a [Option<Source<'a>>],
     /// The same children in the same order give the same bits.
     pub children: &'a [Message<'a>],
@@ -31,6 +45,27 @@ pub struct Encode<'a> {
     pub extra_bits: i8,
     /// `partial_sum_len(blocks, extra_bits)` long.
     pub message: &'a mut [u8],
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Encoded {
+    /// Of the staged residual.
+    pub checksum: u64,
+    pub residual_energy: f64,
+    /// What to send in place of the job's `message`, if that has zeros, outliers or absent tensors.
+    /// It is of another length, and is empty if all its tensors are absent.
+    pub sparse: Option<Vec<u8>>,
+}
+
+/// What becomes of a member's residual of one tensor in an attempt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Fate {
+    #[default]
+    Counts,
+    /// It is taken for zero.
+    Void,
+    /// So it is, since the last step's sum was thrown away, and the result is to tell all members.
+    Discarded,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,53 +85,110 @@ pub enum Cause {
 pub(crate) fn encode(
     level: Level,
     context: Context<'_>,
-    measures: &Measures,
+    (measures, fates, are_zero): (&Measures, &[Fate], &[OnceLock<bool>]),
     mut job: Encode<'_>,
-) -> Result<u64, BadValue> {
-    let first_tensor = context.layout.tensors_in(job.blocks.clone()).start;
-    let holds_back = context.settings.shrink > 0.0 && !context.settings.feedback_is_fixed();
-    let mut offset = Offset::default();
-    let mut checksum = 0_u64;
-    for run in context.layout.runs(job.blocks) {
-        let gradient = job.gradients[run.tensor - first_tensor];
-        let gradient = gradient.map_or(Source::ABSENT, |tensor| tensor.part(run.values()));
+) -> Result<Encoded, BadValue> {
+    let Context { layout, settings, .. } = context;
+    let first_tensor = layout.tensors_in(job.blocks.clone()).start;
+    let holds_back = settings.shrink > 0.0 && !settings.feedback_is_fixed();
+    let read = |&child| Reader::new(layout, job.blocks.clone(), child);
+    let mut readers = Children::from_iter(job.children.iter().map(read));
+    let (mut offset, mut encoded, mut all_extras) =
+        (Offset::default(), Encoded::default(), Vec::new());
+
+    for (index, run) in layout.runs(job.blocks.clone()).enumerate() {
+        let tensor = job.gradients[run.tensor - first_tensor];
+        let gradient = tensor.map_or(Source::ABSENT, |tensor| tensor.part(run.values()));
+        let mut children = Children::from_iter(readers.iter_mut().map(|child| child.part(&run)));
+        let marks = combine(tensor.is_none(), fates[run.tensor], &mut children);
         let values = offset.values_of(&run);
-        let holdback = match job.holdback.as_mut().filter(|_| holds_back) {
-            Some(Holdback { staged, .. }) if run.is_flush => {
-                staged[values.clone()].fill(0.0);
-                None
+        let is_void = marks.is_discarded || fates[run.tensor] == Fate::Void;
+        let zeros = is_void.then(|| vec![0.0; values.len()]);
+        let waits = marks.is_absent && !context.delivers_all;
+
+        let holdback = job.holdback.as_mut().filter(|_| holds_back).and_then(|holdback| {
+            let held = zeros.as_deref().unwrap_or(&holdback.held[values.clone()]);
+            let staged = &mut holdback.staged[values.clone()];
+            match (waits, run.is_flush) {
+                (true, _) => staged.copy_from_slice(held),
+                (_, true) => staged.fill(0.0),
+                _ => return Some(Holdback { held, staged }),
             }
-            Some(Holdback { held, staged }) => {
-                Some(Holdback { held: &held[values.clone()], staged: &mut staged[values.clone()] })
-            }
-            None => None,
+            None
+        });
+        let (mut extras, bytes) = (Extras::default(), offset.bytes_of(&run, job.extra_bits));
+        let peak = context.state.recent(run.tensor).peak * f64::from(context.weight).powi(2);
+        let is_zero = |tensor| {
+            *are_zero[run.tensor]
+                .get_or_init(|| simd::run(level, All(tensor, |value| value == 0.0)))
         };
+        let drains = context.state.is_draining() && tensor.is_some_and(is_zero);
+        let sends_all = run.is_always_plain || context.delivers_all || drains;
+        let sends = if sends_all { Sends::All } else { Sends::Live };
         let hop = Hop {
             context,
             run,
             gradient,
-            children: job.children,
-            offset,
-            residual: &job.residual[values.clone()],
+            sieve: Sieve::new(tensor.unwrap_or(Source::ABSENT), peak),
+            children: &children,
+            residual: zeros.as_deref().unwrap_or(&job.residual[values.clone()]),
             staged: &mut job.staged[values],
             holdback,
             extra_bits: job.extra_bits,
-            message: &mut job.message[offset.bytes_of(&run, job.extra_bits)],
+            message: &mut job.message[bytes.clone()],
+            extras: &mut extras,
         };
-        let outcome = match run.form {
-            Form::Plain => simd::run(level, plain::Sum(hop)),
-            Form::Compressed { vectors: 4 } => simd::run(level, compressed::Sum::<4>(hop)),
-            Form::Compressed { vectors: 8 } => simd::run(level, compressed::Sum::<8>(hop)),
-            Form::Compressed { .. } => simd::run(level, compressed::Sum::<16>(hop)),
-        };
+        let outcome = perform(level, hop, waits, sends).filter(|_| {
+            extras.outliers.0.extend(children.iter().flat_map(|child| &child.extras.outliers.0));
+            extras.outliers.merge();
+            fit_together(&run, &extras.outliers, &job.message[bytes])
+        });
         let Some(outcome) = outcome else {
-            let finite = simd::run(level, IsFinite(gradient));
+            let finite = simd::run(level, All(gradient, f32::is_finite));
             let cause = if finite { Cause::Overflow } else { Cause::NotFinite };
             return Err(BadValue { tensor: run.tensor, cause });
         };
+
+        extras.marks = Marks { is_empty: marks.is_absent && !outcome.has_sent, ..marks };
+        if !extras.is_none() {
+            all_extras.resize_with(index, Extras::default);
+            all_extras.push(extras);
+        }
         measures.add(run.tensor, outcome.measure);
-        checksum = checksum.wrapping_add(outcome.checksum);
+        encoded.checksum = encoded.checksum.wrapping_add(outcome.checksum);
+        encoded.residual_energy += outcome.measure.residual_energy;
         offset = offset.after(run);
     }
-    Ok(checksum)
+    let full = Message { extra_bits: job.extra_bits, bytes: job.message };
+    let pack = || sparse::pack(layout, job.blocks.clone(), full, &all_extras);
+    Ok(Encoded { sparse: (!all_extras.is_empty()).then(pack), ..encoded })
+}
+
+/// What we and our children say of a tensor. Leaves only those children whose values count.
+fn combine(is_absent: bool, fate: Fate, children: &mut Children<Part<'_>>) -> Marks {
+    let theirs = || children.iter().map(|child| child.extras.marks);
+    let is_absent = is_absent && theirs().all(|marks| marks.is_absent);
+    let is_discarded = fate == Fate::Discarded || theirs().any(|marks| marks.is_discarded);
+    // Late members flush their residuals before their callers have seen the step to throw away.
+    let is_unwanted = |marks: Marks| is_discarded && marks.is_absent && !marks.is_discarded;
+    children.retain(|child| !child.extras.marks.is_empty && !is_unwanted(child.extras.marks));
+    Marks { is_absent, is_discarded, ..Marks::default() }
+}
+
+fn perform(level: Level, hop: Hop<'_>, waits: bool, sends: Sends) -> Option<Outcome> {
+    match hop.run.form {
+        _ if waits => simd::run(level, waiting::Wait(hop)),
+        Form::Plain => simd::run(level, plain::Sum(hop, sends)),
+        Form::Compressed { vectors: 4 } => simd::run(level, compressed::Sum::<4>(hop)),
+        Form::Compressed { vectors: 8 } => simd::run(level, compressed::Sum::<8>(hop)),
+        Form::Compressed { .. } => simd::run(level, compressed::Sum::<16>(hop)),
+    }
+}
+
+/// Whether each outlier is sure to stay finite when its block's value is added to it.
+fn fit_together(run: &Run, outliers: &Outliers, message: &[u8]) -> bool {
+    outliers.0.iter().all(|&(place, value)| {
+        let header = Header::read(&message[place / BLOCK_LEN * (message.len() / run.blocks)..]);
+        ((f64::from(value.abs()) + LARGEST_SHAPE * header.scale()) as f32).is_finite()
+    })
 }

@@ -5,7 +5,7 @@
 //! that the input will cause anyway:
 //!
 //! - What is fed back is capped near that error, but never falls below `LEAST_FRACTION`.
-//! - A block whose input is zero feeds back everything, so that the residual drains.
+//! - A value whose input is zero feeds back nothing: see `mask`.
 //!
 //! All of that applies only to the *share* of the residual that a step can carry, and the rest
 //! waits. A step that lacks gradients has a smaller share: see `Load`.

@@ -2,24 +2,26 @@
 
 use crate::context::Context;
 use crate::holdback::Holdback;
-use crate::layout::{Offset, Run};
+use crate::layout::Run;
 use crate::measure::Measure;
-use crate::message::Message;
+use crate::outliers::Sieve;
 use crate::source::Source;
+use crate::sparse::{Extras, Part};
 
-/// All but `children` are cut to the run.
+/// All but the `sieve` are cut to the run.
 pub struct Hop<'a> {
     pub context: Context<'a>,
     pub run: Run,
     pub gradient: Source<'a>,
-    pub children: &'a [Message<'a>],
-    /// Where the run starts in the children's messages.
-    pub offset: Offset,
+    pub sieve: Sieve<'a>,
+    pub children: &'a [Part<'a>],
     pub residual: &'a [f32],
     pub staged: &'a mut [f32],
     pub holdback: Option<Holdback<'a>>,
     pub extra_bits: i8,
     pub message: &'a mut [u8],
+    /// Takes the message's masks, and our own outliers.
+    pub extras: &'a mut Extras,
 }
 
 #[derive(Default)]
@@ -27,4 +29,6 @@ pub struct Outcome {
     pub measure: Measure,
     /// Of the staged residual.
     pub checksum: u64,
+    /// A plain message has some value other than zero.
+    pub has_sent: bool,
 }

@@ -1,10 +1,13 @@
 //! Adds the children's messages to a block of the gradient.
 
 use crate::block::BlockCodec;
+use crate::context::Context;
 use crate::header::{Content, Header};
-use crate::layout::{Offset, Run};
-use crate::message::{self, Message};
+use crate::layout::Run;
+use crate::masked::Masked;
+use crate::message;
 use crate::simd::{Vector, inlined, rarely};
+use crate::sparse::Part;
 use crate::vectors::{Values, add, energy, load, store};
 
 /// A block of the gradient plus the children's messages.
@@ -17,19 +20,13 @@ pub struct Input<'a, const N: usize> {
 }
 
 impl<'a, const N: usize> Input<'a, N> {
-    #[inline(always)]
-    pub fn alone<V: Vector>(values: &'a Values<N>) -> Self {
-        let energy = energy::<V, N>(values);
-        Self { values, energy, fresh_energy: energy }
-    }
-
     /// Adds the fresh children to `values`, and then the stale ones. A child's old residual
     /// must not pass for a large input, or its parent would hold back its own.
     #[inline(always)]
     pub fn sum<V: Vector>(
         values: &'a mut Values<N>,
-        children: &[Message<'_>],
-        (run, offset): (&Run, &Offset),
+        children: &[Part<'_>],
+        (context, run): (&Context<'_>, &Run),
         index: usize,
         coder: BlockCodec<'_, N>,
         scratch: &mut [V; N],
@@ -37,15 +34,19 @@ impl<'a, const N: usize> Input<'a, N> {
         let mut fresh_energy = None;
         loop {
             let mut any_left = false;
-            for &Message { extra_bits, bytes } in children {
-                let bits = run.hop_bits(extra_bits);
-                let bytes =
-                    &bytes[offset.bytes(extra_bits) + index * message::block_len(N, bits)..];
+            for Part { extra_bits, bytes, extras } in children {
+                let bits = run.hop_bits(*extra_bits);
+                let bytes = &bytes[index * message::block_len(N, bits)..];
                 let stale = Header::read(bytes).content() != Content::Fresh;
-                if stale == fresh_energy.is_some() {
-                    add_child(values, bytes, bits, coder, scratch);
-                } else {
+                if stale != fresh_energy.is_some() {
                     any_left |= stale;
+                } else if let Some(mask) = extras.masks.get(index) {
+                    rarely();
+                    let masked = Masked { context, run, index, mask, bits };
+                    let child = masked.values(coder.weights, bytes);
+                    *values = store(&add(load::<V, N>(values), &child));
+                } else {
+                    add_child(values, bytes, bits, coder, scratch);
                 }
             }
             let energy = energy::<V, N>(values);

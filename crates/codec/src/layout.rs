@@ -42,6 +42,12 @@ impl TensorSpec {
     }
 }
 
+/// What so many values are padded to, to be compressed.
+#[inline(always)]
+pub(crate) fn rotation_len(values: usize) -> usize {
+    values.next_power_of_two().max(SHORTEST_ROTATION)
+}
+
 /// How a block travels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Form {
@@ -63,6 +69,8 @@ pub(crate) struct Run {
     pub start: usize,
     pub block_len: usize,
     pub form: Form,
+    /// It is plain in every step, and not just in a flush.
+    pub is_always_plain: bool,
     /// The length of each block in a buffer: a whole number of cache lines.
     pub padded_block_len: usize,
     /// The width of this step's result.
@@ -227,6 +235,19 @@ impl Layout {
         self.partial_sum_len(blocks, 0)
     }
 
+    /// Where the blocks from `start` end, whose result has `len` bytes.
+    pub fn end_of_result(&self, start: usize, len: usize) -> usize {
+        let mut ends = start..self.block_count();
+        while !ends.is_empty() {
+            let middle = ends.start.midpoint(ends.end);
+            ends = match self.result_len(start..middle) < len {
+                true => middle + 1..ends.end,
+                false => ends.start..middle,
+            };
+        }
+        ends.end
+    }
+
     /// Bytes in the blocks' message on a hop towards their owner.
     pub fn partial_sum_len(&self, blocks: Range<usize>, extra_bits: i8) -> usize {
         self.offset(blocks.end).bytes(extra_bits) - self.offset(blocks.start).bytes(extra_bits)
@@ -253,7 +274,7 @@ impl Layout {
             let padded_block_len = if is_always_plain {
                 block_len.next_multiple_of(LANES)
             } else {
-                block_len.next_power_of_two().max(SHORTEST_ROTATION)
+                rotation_len(block_len)
             };
             Run {
                 tensor,
@@ -266,6 +287,7 @@ impl Layout {
                 } else {
                     Form::Compressed { vectors: padded_block_len / LANES }
                 },
+                is_always_plain,
                 padded_block_len,
                 bits,
                 least_bits: bits - u8::from(may_narrow),

@@ -20,11 +20,16 @@
 //!
 //! `feedback` says how much of the residual is fed back, and `spikes` when a step must carry more
 //! bits to deliver all of it. An owner also keeps part of each sum back for a while: see `holdback`.
+//!
+//! Zeros stay exactly zero (`mask`, `masked`), a tensor that nobody has added costs nothing
+//! (`waiting`), and a few huge values are not quantized (`outliers`). A message that has any of
+//! these travels in a form of its own: see `sparse`.
 
 // A closure or an iterator adaptor that is not inlined loses its caller's instruction set. The
 // kernels therefore walk their vectors with plain indices, and their closures are `inlined!`.
 #![allow(clippy::needless_range_loop)]
 
+mod bits;
 mod block;
 mod checksum;
 mod codec;
@@ -40,11 +45,16 @@ mod holdback;
 mod hop;
 mod input;
 mod layout;
+mod mask;
+mod mask_code;
+mod masked;
 mod matrix;
 mod measure;
 mod message;
+mod outliers;
 mod plain;
 mod random;
+mod recent;
 mod rotation;
 #[cfg(test)]
 mod same_bits;
@@ -53,16 +63,19 @@ mod settings;
 mod simd;
 mod sink;
 mod source;
+mod sparse;
 mod spikes;
 mod stage;
 mod state;
 mod tally;
 mod vectors;
+mod waiting;
 mod weights;
 
 pub use codec::Codec;
+pub use decode::Place;
 pub use dtype::Dtype;
-pub use encode::{BadValue, Cause, Encode};
+pub use encode::{BadValue, Cause, Encode, Encoded, Fate};
 pub use holdback::Holdback;
 pub use layout::{BLOCK_LEN, LEAST_EXTRA_BITS, Layout, MOST_EXTRA_BITS, TensorSpec};
 pub use measure::Measure;

@@ -2,6 +2,7 @@
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use crate::sparse::Marks;
 use crate::spikes::Energies;
 
 /// What one attempt did to one tensor. For reports only: the last bits depend on thread timing.
@@ -43,6 +44,10 @@ impl Measures {
     /// Unlike a `Measure`, these are the same on every member.
     pub fn energies(&self, tensor: usize) -> Energies {
         self.lock(tensor).1
+    }
+
+    pub fn marks(&self, tensor: usize) -> Marks {
+        self.lock(tensor).1.marks
     }
 
     pub fn clear(&mut self) {

@@ -1,12 +1,13 @@
-//! Blocks that travel as float32. They deliver their whole residual, and leave none.
+//! Blocks that travel as float32. They deliver the whole residual of each value that they send.
 
 use std::ops::Range;
 
+use crate::checksum;
 use crate::hop::{Hop, Outcome};
 use crate::layout::{BLOCK_LEN, Run};
 use crate::simd::{Kernel, LANES, Vector, inlined};
 use crate::sink::Sink;
-use crate::vectors::{self, add, blocks_mut, energy, load, store, zeros};
+use crate::vectors::{self, add, blocks_mut, energy, load, store, sub, zeros};
 
 /// Fills up with zeros if `bytes` is short.
 #[inline(always)]
@@ -49,32 +50,52 @@ fn bytes_of(run: &Run, index: usize) -> Range<usize> {
     index * len..(index + 1) * len
 }
 
+/// Which values a hop sends. What it has of the others stays in its residual.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sends {
+    All,
+    /// Those whose input is not zero.
+    Live,
+}
+
 /// A hop over plain blocks. It gives `None` if any value is not finite.
-pub struct Sum<'a>(pub Hop<'a>);
+pub struct Sum<'a>(pub Hop<'a>, pub Sends);
 
 impl Kernel for Sum<'_> {
     type Output = Option<Outcome>;
 
     #[inline(always)]
     fn run<V: Vector>(self) -> Option<Outcome> {
-        let Hop { run, gradient, children, offset, residual, staged, message, .. } = self.0;
+        let Self(Hop { run, gradient, children, residual, staged, message, .. }, sends) = self;
         let mut buffer = [[0.0; LANES]; _];
         let mut outcome = Outcome::default();
         for (index, staged) in staged.chunks_mut(BLOCK_LEN).enumerate() {
             let bytes = || bytes_of(&run, index);
-            let mut sum = load::<V, LANES>(gradient.block::<V, _>(index, &mut buffer));
-            outcome.measure.gradient_energy += energy::<V, LANES>(&store(&sum));
+            let mut input = load::<V, LANES>(gradient.block::<V, _>(index, &mut buffer));
+            outcome.measure.gradient_energy += energy::<V, LANES>(&store(&input));
             for child in children {
-                sum = add(sum, &read(&child.bytes[offset.bytes(child.extra_bits)..][bytes()]));
+                input = add(input, &read(&child.bytes[bytes()]));
             }
             let residual = read::<V, LANES>(&bytemuck::cast_slice(residual)[bytes()]);
-            sum = add(sum, &residual);
-            if !energy::<V, LANES>(&store(&sum)).is_finite() {
+            let (mut sum, mut kept) = (add(input, &residual), zeros::<V, LANES>());
+            let sum_energy = energy::<V, LANES>(&store(&sum));
+            if !sum_energy.is_finite() {
                 return None;
             }
+            if sends == Sends::Live {
+                for i in 0..LANES {
+                    let lanes = input[i].zero_lanes();
+                    (kept[i], sum[i]) = (sum[i].clear_lanes(!lanes), sum[i].clear_lanes(lanes));
+                }
+                let (kept, number) = (store(&kept), run.first_block + index);
+                let checksum = checksum::of_block::<V>(&kept[..staged.len() / LANES], number);
+                outcome.checksum = outcome.checksum.wrapping_add(checksum);
+                outcome.measure.residual_energy += energy::<V, LANES>(&kept);
+            }
             write(&sum, &mut message[bytes()]);
-            stream::<V>(&zeros(), staged);
-            outcome.measure.error_energy += energy::<V, LANES>(&store(&residual));
+            stream::<V>(&kept, staged);
+            outcome.has_sent |= sum_energy > 0.0;
+            outcome.measure.error_energy += energy::<V, LANES>(&store(&sub(residual, &kept)));
         }
         Some(outcome)
     }

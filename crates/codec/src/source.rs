@@ -95,10 +95,10 @@ impl<'a> Source<'a> {
     }
 }
 
-/// Whether every value of a source is finite.
-pub(crate) struct IsFinite<'a>(pub Source<'a>);
+/// Whether every value of a source passes a test.
+pub(crate) struct All<'a, F>(pub Source<'a>, pub F);
 
-impl Kernel for IsFinite<'_> {
+impl<F: Fn(f32) -> bool> Kernel for All<'_, F> {
     type Output = bool;
 
     #[inline(always)]
@@ -106,7 +106,7 @@ impl Kernel for IsFinite<'_> {
         let mut block = [[0.0; LANES]; BLOCK_LEN / LANES];
         for index in 0..self.0.value_count().div_ceil(BLOCK_LEN) {
             self.0.read::<V, _>(index, &mut block);
-            if !block.as_flattened().iter().all(|value| value.is_finite()) {
+            if !block.as_flattened().iter().all(|&value| self.1(value)) {
                 return false;
             }
         }

@@ -6,11 +6,13 @@
 //!
 //! No member can see the others' residuals, but each step adds to them in proportion to its sum.
 //! So all members keep the same estimate of them, and flush when that is far above the gradient.
+//! A flush waits for a step in which its tensor has a gradient.
 
 use crate::feedback::{Feedback, Load};
 use crate::grid;
 use crate::header::Content;
 use crate::settings::{PLAIN_BITS, Settings};
+use crate::sparse::Marks;
 use crate::state::{StateError, take};
 
 /// The width of a flush, unless that would leave too much behind.
@@ -67,11 +69,22 @@ pub struct Energies {
     fresh: EnergySum,
     drowned: EnergySum,
     has_idle: bool,
+    /// Of the largest block.
+    pub peak: f64,
+    /// The same of the outliers, which have no part in the other energies.
+    pub outlier_peak: f64,
+    pub outliers: usize,
+    pub marks: Marks,
 }
 
 impl Energies {
+    pub fn marked(marks: Marks) -> Self {
+        Self { marks, ..Self::default() }
+    }
+
     #[inline(always)]
     pub fn add(&mut self, content: Content, energy: f64) {
+        self.peak = self.peak.max(energy);
         match content {
             Content::Fresh => self.fresh.add(energy),
             Content::Drowned => self.drowned.add(energy),
@@ -83,6 +96,11 @@ impl Energies {
         self.fresh.absorb(&other.fresh);
         self.drowned.absorb(&other.drowned);
         self.has_idle |= other.has_idle;
+        self.peak = self.peak.max(other.peak);
+        self.outliers += other.outliers;
+        self.outlier_peak = self.outlier_peak.max(other.outlier_peak);
+        self.marks.is_absent |= other.marks.is_absent;
+        self.marks.is_discarded |= other.marks.is_discarded;
     }
 }
 
@@ -90,6 +108,8 @@ impl Energies {
 pub struct Seen {
     pub energies: Energies,
     pub flush_bits: Option<u8>,
+    /// The tensor had no gradient other than zeros, so its residuals have waited.
+    pub has_waited: bool,
     pub load: Load,
     /// Some member added no gradient.
     pub is_partial: bool,
@@ -118,7 +138,13 @@ impl SpikeWatch {
         if bits == PLAIN_BITS || settings.feedback_is_fixed() {
             return *self = Self::default();
         }
-        let Seen { energies, flush_bits, load, is_partial } = *seen;
+        let Seen { energies, flush_bits, has_waited, load, is_partial } = *seen;
+        if energies.marks.is_discarded {
+            (self.residual, self.flush_bits) = (0.0, None);
+        }
+        if has_waited {
+            return;
+        }
         let (fresh, drowned) = (energies.fresh.total(), energies.drowned.total());
         let cheap_share = grid::noise(CHEAP_FLUSH_BITS) / grid::noise(bits);
         // The gradient's energy. A rise is measured from before it, and a fall from after it.
@@ -136,6 +162,7 @@ impl SpikeWatch {
             None => {
                 let fed = Feedback::new(settings, 1.0).fraction(share, fresh, self.residual);
                 self.residual = square(1.0 - f64::from(fed)) * self.residual + fresh + drowned;
+                let is_partial = is_partial || energies.outlier_peak > 0.0;
                 let least = if is_partial { PARTIAL_FALL * self.usual } else { 0.0 };
                 let fresh = (fresh / square(load.weight.into())).max(least);
                 gradient = least_known(self.latest, fresh);

@@ -66,7 +66,7 @@ impl<V: Vector> Ledger<V> {
     /// For a block whose scale or energy float32 cannot hold, or that has sent nothing.
     #[inline(always)]
     pub fn stage_extreme<const N: usize>(&mut self, stage: Stage<'_, N>, sent: &[V; N]) {
-        let Outcome { measure, checksum } = &mut self.outcome;
+        let Outcome { measure, checksum, .. } = &mut self.outcome;
         V::call(inlined!(move || {
             let error = sub(load(stage.input), sent);
             let kept = add(error, &load(stage.residual));

@@ -8,6 +8,7 @@ use crate::feedback::Load;
 use crate::layout::Layout;
 use crate::matrix::Dimensions;
 use crate::measure::Measures;
+use crate::recent::Recent;
 use crate::scales::Matrix;
 use crate::settings::{PLAIN_BITS, Settings};
 use crate::spikes::{Seen, SpikeWatch};
@@ -24,15 +25,22 @@ pub enum StateError {
     Damaged,
 }
 
-/// Both lists are by tensor.
+/// A job whose whole gradient has been zero for this many steps in a row is draining its residuals,
+/// and in its next step each member delivers those of the tensors that it still has only zeros for.
+const DRAIN_AFTER: u8 = 8;
+
+/// The lists are by tensor.
 #[derive(Clone, Debug)]
 pub struct SharedState {
     matrices: Vec<Option<Matrix>>,
     watches: Vec<SpikeWatch>,
     /// See [`Load`].
     pub residual_weight: f32,
-    /// Steps that have been folded in.
+    /// Steps that have been folded in, but for those in which every gradient was absent.
     pub steps: u64,
+    recent: Vec<Recent>,
+    /// The steps in a row that have had gradients, and only zeros in them.
+    zero_steps: u8,
     /// All the above. Made as they change, since a large model's take milliseconds to copy.
     pub saved: Arc<Vec<u8>>,
     /// The one before, whose memory is used next unless somebody still holds it.
@@ -51,6 +59,8 @@ impl SharedState {
             watches,
             residual_weight: 0.0,
             steps: 0,
+            recent: vec![Recent::default(); dimensions.len()],
+            zero_steps: 0,
             saved: Arc::default(),
             spare: Arc::default(),
             digest: 0,
@@ -63,6 +73,14 @@ impl SharedState {
     /// A tensor's row and column scales, if it has any.
     pub fn matrix(&self, tensor: usize) -> Option<&Matrix> {
         self.matrices[tensor].as_ref()
+    }
+
+    pub fn recent(&self, tensor: usize) -> Recent {
+        self.recent[tensor]
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.zero_steps == DRAIN_AFTER
     }
 
     /// For each tensor, the width at which the next step flushes it, if it does.
@@ -78,26 +96,45 @@ impl SharedState {
         layout: &Layout,
         settings: &Settings,
         load: Load,
-        is_partial: bool,
+        (is_partial, delivers_all): (bool, bool),
     ) {
+        let (mut is_left, mut has_gradient, mut is_zero) = (false, false, true);
         for (tensor, (matrix, watch)) in self.matrices.iter_mut().zip(&mut self.watches).enumerate()
         {
             if let (Some(matrix), Some(tally)) = (matrix, tallies.merged(tensor)) {
                 matrix.follow(tally, settings.scales_rate);
             }
             let (energies, flush_bits) = (measures.energies(tensor), layout.flush_bits(tensor));
-            let seen = Seen { energies, flush_bits, load, is_partial };
+            let has_no_sum = measures.of(tensor).sum_energy == 0.0;
+            let has_waited = has_no_sum && !delivers_all;
+            let seen = Seen { energies, flush_bits, has_waited, load, is_partial };
+            let spec = &layout.tensors()[tensor];
+            self.recent[tensor].follow(&seen, spec.value_count());
             watch.follow(&seen, layout.usual_bits(tensor), settings);
+
+            is_left |= flush_bits != Some(PLAIN_BITS) || has_waited;
+            if !energies.marks.is_absent && !spec.exact && spec.value_count() > 0 {
+                has_gradient = true;
+                is_zero &= has_no_sum;
+            }
         }
-        let is_left = (0..self.watches.len()).any(|t| layout.flush_bits(t) != Some(PLAIN_BITS));
-        self.residual_weight = if is_left { load.residual_weight_after(settings) } else { 0.0 };
-        self.steps = self.steps.saturating_add(1);
+        if !is_left {
+            self.residual_weight = 0.0;
+        } else if has_gradient {
+            self.residual_weight = load.residual_weight_after(settings);
+        }
+        if has_gradient || self.is_draining() {
+            self.zero_steps = if is_zero { self.zero_steps.saturating_add(1) } else { 0 };
+        }
+        self.steps = self.steps.saturating_add(has_gradient.into());
         self.save();
     }
 
     pub fn loaded(&self, mut bytes: &[u8]) -> Result<Self, StateError> {
         let expected = self.saved.len();
-        if bytes.len() != expected {
+        // The first release's state ends before `recent`.
+        let first_release = expected - self.recent.len() * Recent::SAVED_LEN - size_of::<u8>();
+        if bytes.len() != expected && bytes.len() != first_release {
             return Err(StateError::Length { found: bytes.len(), expected });
         }
 
@@ -113,6 +150,15 @@ impl SharedState {
         if !(0.0..f32::INFINITY).contains(&loaded.residual_weight) {
             return Err(StateError::Damaged);
         }
+        if bytes.is_empty() {
+            loaded.recent.fill(Recent::default());
+            loaded.zero_steps = 0;
+        } else {
+            for recent in &mut loaded.recent {
+                *recent = Recent::read(&mut bytes)?;
+            }
+            loaded.zero_steps = take(&mut bytes);
+        }
         loaded.save();
         Ok(loaded)
     }
@@ -126,6 +172,8 @@ impl SharedState {
         self.watches.iter().for_each(|watch| watch.write(&mut write));
         write(&self.steps.to_le_bytes());
         write(&self.residual_weight.to_le_bytes());
+        self.recent.iter().for_each(|recent| recent.write(&mut write));
+        write(&[self.zero_steps]);
         self.digest = xxh3_64(bytes);
     }
 }

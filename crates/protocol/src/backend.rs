@@ -28,7 +28,11 @@ pub trait Backend {
     fn has_room(&self) -> bool;
     /// `None` until the caller has made room.
     fn reserve(&self, chunk: &Chunk) -> Option<Self::Room>;
-    /// Sums a chunk into `message`, stages what that leaves out, and returns the latter's checksum.
+    /// The length that the routing must give for a frame with these values. See [`Encoded::body`].
+    fn full_len(body: &[u8]) -> usize {
+        body.len()
+    }
+    /// Sums a chunk into `message`, and stages what that leaves out.
     fn encode(
         &self,
         step: u64,
@@ -36,7 +40,7 @@ pub trait Backend {
         gradients: &[Option<Self::Gradient>],
         children: &[Frame],
         message: &mut [u8],
-    ) -> Result<u64, BadValue>;
+    ) -> Result<Encoded, BadValue>;
     /// Without a room, only the codec sees the sums.
     fn decode(&self, step: u64, chunk: &Chunk, result: &[u8], room: Option<Self::Room>);
     /// Every piece of the residual is staged. Once this returns, it must outlive the process, since
@@ -104,6 +108,14 @@ pub trait Sums: Clone {
     fn footprint(&self) -> usize;
     /// The sums' squared norm, for the status.
     fn energy(&self) -> f64;
+}
+
+#[derive(Default)]
+pub struct Encoded {
+    /// Of what was staged.
+    pub checksum: u64,
+    /// To be sent in place of the message. It may be of any length.
+    pub body: Option<Vec<u8>>,
 }
 
 pub struct BadValue {

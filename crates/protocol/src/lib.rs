@@ -68,7 +68,7 @@ mod view;
 mod view_change;
 mod worker;
 
-pub use backend::{Backend, BadValue, Sums};
+pub use backend::{Backend, BadValue, Encoded, Sums};
 pub use blocked::Blocked;
 pub use catch_up::{
     Action, CallError, CallId, CatchUp, Failure, Local, Offer, Query, Reply, RingState,

@@ -32,6 +32,7 @@ struct RawStep {
     skipped: Vec<String>,
     notes: Py<PyDict>,
     flushed: bool,
+    absent: Vec<usize>,
     attempts: u32,
     /// For each tensor, the energies of our error, of our residual and of the sum.
     measures: Vec<[f64; 3]>,
@@ -136,8 +137,8 @@ impl Ring {
         py.detach(|| self.ring.request_flush(step));
     }
 
-    fn note_unwanted(&self, py: Python<'_>, step: u64, is_again: bool) {
-        py.detach(|| self.ring.note_unwanted(step, is_again));
+    fn discard(&self, py: Python<'_>, step: u64, tensors: Vec<usize>) {
+        py.detach(|| self.ring.discard(step, &tensors));
     }
 
     fn refuse(&self, py: Python<'_>, tensor: String, reason: String) {
@@ -412,7 +413,7 @@ impl Ring {
     fn raw(
         &self,
         py: Python<'_>,
-        Step { number, round, notes, flushed, report }: Step,
+        Step { number, round, notes, flushed, absent, report }: Step,
     ) -> PyResult<Py<PyAny>> {
         let notes = notes.by_name(&round).into_py_dict(py)?.unbind();
         let Round { members, skipped, refusal, .. } = round;
@@ -444,6 +445,7 @@ impl Ring {
             skipped,
             notes,
             flushed,
+            absent,
             attempts,
             measures,
             totals,

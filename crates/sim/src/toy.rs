@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ringsum_engine::{Chunk, Routing, Shape};
 use ringsum_plan::{Plan, Schedule, Site};
 use ringsum_protocol::{
-    Attempt, Backend, BadValue, Frame, Holdings, Position, Settlement, Summary,
+    Attempt, Backend, BadValue, Encoded, Frame, Holdings, Position, Settlement, Summary,
 };
 
 use crate::checker::promise;
@@ -216,7 +216,7 @@ impl Backend for Toy {
         gradients: &[Option<Gradient>],
         children: &[Frame],
         message: &mut [u8],
-    ) -> Result<u64, BadValue> {
+    ) -> Result<Encoded, BadValue> {
         let (file, mut ours) = (self.file.borrow(), self.contribution.borrow_mut());
         let gradient = gradients.iter().flatten().next().copied();
         ours.gradient = ours.gradient.or(gradient);
@@ -246,7 +246,7 @@ impl Backend for Toy {
         message.fill(0);
         message[..size_of::<usize>()].copy_from_slice(&messages.len().to_le_bytes());
         messages.push(sum);
-        Ok(0)
+        Ok(Encoded::default())
     }
 
     fn decode(&self, _: u64, _: &Chunk, _: &[u8], _: Option<()>) {}

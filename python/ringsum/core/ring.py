@@ -12,7 +12,7 @@ import sys
 import threading
 import time
 import weakref
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Iterable, Iterator, Mapping, Set
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any, Literal, NamedTuple, NoReturn, cast, overload
 
@@ -228,9 +228,23 @@ class Ring:
             self._core.reload()
         self._state = self._at_rest = None
 
-    def _note_unwanted(self, step: int, is_again: bool) -> None:
-        """The caller has thrown those sums away. A spike's residual is then written off."""
-        self._core.note_unwanted(step, is_again)
+    def discard(self, step: Step | int, tensors: Iterable[str] | None = None) -> None:
+        """Says that the last step's sums are thrown away, so that no later step delivers the rest.
+
+        Every worker calls it where it would have applied the step, in `catch_up` too. The residuals
+        of `tensors`, by default all, are written off on every worker, even on one that is away.
+        """
+        number = step.number if isinstance(step, Step) else step
+        names = self._tensors if tensors is None else list(tensors)
+        if unknown := [name for name in names if name not in self._index]:
+            raise ValueError(f"cannot discard {unknown[0]!r}: join() was given no such tensor")
+        if number + 1 != self.next_step or self._sums.is_awaited:
+            raise Error(
+                f"{self.name} cannot discard step {number} now, since its next step is "
+                f"{self.next_step}. Discard a step straight after it, before the next one begins"
+            )
+        with self._call():
+            self._core.discard(number, [self._index[name] for name in names])
 
     def divert(self, names: Set[str]) -> Outputs:
         """For `ringsum.torch`: takes these tensors out of `step.sums` for good."""
@@ -620,6 +634,7 @@ class Ring:
         """What is unclaimed, as the caller will see it."""
         raw = self._core.unclaimed
         assert raw is not None
+        self._sums.is_awaited = False
         if not isinstance(raw, _core.RawError):
             return self._step(raw, began)
         if raw.culprit:
@@ -667,10 +682,9 @@ class Ring:
         report = Report(raw, self._measured, time.perf_counter() - began)
         self._growth.note(report)
         self._outliers.note(raw.number, report)
-        sums = self._sums.deliver()
-        return Step(
-            raw.number, raw.members, sums, report, tuple(raw.skipped), raw.flushed, raw.notes
-        )
+        absent = frozenset(self._tensors[number] for number in raw.absent)
+        sums, skipped = self._sums.deliver(set() if raw.flushed else absent), tuple(raw.skipped)
+        return Step(raw.number, raw.members, sums, report, skipped, raw.flushed, raw.notes, absent)
 
     def _split(self, buffer: Array) -> dict[str, Array]:
         return {

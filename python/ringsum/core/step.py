@@ -121,3 +121,5 @@ class Step:
     """It was asked to be a flush, and left the residuals of `members` and `skipped` at zero."""
     notes: Mapping[str, bytes] = field(default_factory=dict, repr=False)
     """Each worker's note, in the ring's order. One that was late, or gave none, is left out."""
+    absent: frozenset[str] = field(default=frozenset(), repr=False)
+    """The tensors that no member added. Unless the step is `flushed`, their sums are zero."""

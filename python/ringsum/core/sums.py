@@ -21,18 +21,26 @@ class Sums:
         self._aside: Array | None = None
         self.is_dropped = False
         """The buffer holds a step that the caller will never be given."""
+        self.is_awaited = False
+        """A round has begun, and has yet to end as a step or as a refusal."""
 
     def omit(self, names: Set[str]) -> None:
         self._by_name = {name: sums for name, sums in self._by_name.items() if name not in names}
 
     def begin(self) -> None:
         self._steps_begun += 1
+        self.is_awaited = True
         self._aside, self.is_dropped = None, False
 
-    def deliver(self) -> dict[str, Array]:
+    def deliver(self, absent: Set[str]) -> dict[str, Array]:
+        """Nothing is written for an absent tensor. New zeros cost nothing until they are used."""
         self._steps_begun, self._has_delivered = 0, True
         self._aside, self.is_dropped = None, False
-        return dict(self._by_name)
+        unwritten = {name: sums for name, sums in self._by_name.items() if name in absent}
+        zeros = np.zeros(sum(sums.size for sums in unwritten.values()), np.float32)
+        for name, sums in unwritten.items():
+            unwritten[name], zeros = zeros[: sums.size].reshape(sums.shape), zeros[sums.size :]
+        return self._by_name | unwritten
 
     def set_aside(self) -> None:
         """Copies the sums that the caller may still read, before a step that may be dropped."""

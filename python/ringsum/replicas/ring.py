@@ -96,10 +96,6 @@ class SharedRing:
         if self._real is not None:
             self._real.request_flush(step)
 
-    def _note_unwanted(self, step: int, is_again: bool) -> None:
-        if self._real is not None:
-            self._real._note_unwanted(step, is_again)
-
     def residuals(self) -> dict[str, Array]:
         return self.call("residuals()", lambda _: self._real.residuals())
 

@@ -23,7 +23,7 @@ logger = logging.getLogger("ringsum")
 
 VALUES_SAMPLED = 64
 _FILES = "ringsum-{}.pt"
-_TENSOR_BYTES, _LAST_BYTES = 25, 12
+_TENSOR_BYTES, _LAST_BYTES, _RECENT_BYTES = 25, 12, 17
 """The codec's state ends with so many for each tensor, in the order of their names, and for all."""
 
 
@@ -155,16 +155,21 @@ class RingsumState:
         """For a state of the hook, the wrapper or an older release, in any of the others.
 
         They differ in how many small tensors ride in a step. Those come first and are exact, so
-        the codec keeps the same bytes for each.
+        the codec keeps the same bytes for each. What it remembers of recent steps comes last, if at
+        all, and is left out.
         """
         shapes, ours = self._ring.shapes, self._ring.state_dict()["codec"]
         riding = sum(name.startswith("(") for name in shapes)
-        more, rest = divmod(len(codec) - len(ours), _TENSOR_BYTES)
-        first = len(ours) - _LAST_BYTES - len(shapes) * _TENSOR_BYTES
-        one, end = codec[first:][:_TENSOR_BYTES], first + (riding + more) * _TENSOR_BYTES
-        if rest or not more or end <= first or codec[first:end] != one * (riding + more):
-            return None
-        return codec[:first] + one * riding + codec[end:]
+        ours_without = len(ours) - len(shapes) * _RECENT_BYTES - 1
+        first = ours_without - _LAST_BYTES - len(shapes) * _TENSOR_BYTES
+        for length, recent in (len(ours), _RECENT_BYTES), (ours_without, 0):
+            more, rest = divmod(len(codec) - length, _TENSOR_BYTES + recent)
+            one, end = codec[first:][:_TENSOR_BYTES], first + (riding + more) * _TENSOR_BYTES
+            if more and not rest and end > first and codec[first:end] == one * (riding + more):
+                return (
+                    codec[:first] + one * riding + codec[end : ours_without + more * _TENSOR_BYTES]
+                )
+        return None
 
 
 def digest(weights: Iterable[torch.Tensor]) -> int:

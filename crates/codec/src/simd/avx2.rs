@@ -187,6 +187,21 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
+    fn zero_lanes(self) -> u16 {
+        let ([low, high], zero) = (self.0, Self::splat(0.0).0[0]);
+        let low = avx2!(_mm256_movemask_ps(_mm256_cmp_ps::<_CMP_EQ_OQ>(low, zero)));
+        let high = avx2!(_mm256_movemask_ps(_mm256_cmp_ps::<_CMP_EQ_OQ>(high, zero)));
+        (low | high << 8) as u16
+    }
+
+    #[inline(always)]
+    fn clear_lanes(self, lanes: u16) -> Self {
+        let own_bits = Self(cast(std::array::from_fn::<u32, LANES, _>(|i| 1 << i)));
+        let (set, zero) = (Self::splat_bits(lanes.into()).and(own_bits), Self::splat_bits(0));
+        self.and(both_as_integers!(_mm256_cmpeq_epi32, set, zero))
+    }
+
+    #[inline(always)]
     fn splat_bits(bits: u32) -> Self {
         Self::splat(f32::from_bits(bits))
     }

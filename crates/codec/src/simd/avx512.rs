@@ -129,6 +129,16 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn zero_lanes(self) -> u16 {
+        avx512!(_mm512_cmpeq_ps_mask(self.0, _mm512_setzero_ps()))
+    }
+
+    #[inline(always)]
+    fn clear_lanes(self, lanes: u16) -> Self {
+        Self(avx512!(_mm512_maskz_mov_ps(!lanes, self.0)))
+    }
+
+    #[inline(always)]
     fn splat_bits(bits: u32) -> Self {
         Self::splat(f32::from_bits(bits))
     }

@@ -55,6 +55,10 @@ pub trait Vector: Copy {
     fn sum(self) -> f32;
     /// Lane `i` takes the value of lane `i ^ distance`.
     fn exchange(self, distance: usize) -> Self;
+    /// A bit for each lane that is zero, of either sign.
+    fn zero_lanes(self) -> u16;
+    /// Makes each lane zero whose bit is set.
+    fn clear_lanes(self, lanes: u16) -> Self;
 
     fn splat_bits(bits: u32) -> Self;
     fn and(self, other: Self) -> Self;

@@ -102,6 +102,16 @@ impl Vector for Portable {
     }
 
     #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn zero_lanes(self) -> u16 {
+        (0..LANES).map(|i| u16::from(self.0[i] == 0.0) << i).sum()
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
+    fn clear_lanes(self, lanes: u16) -> Self {
+        Self(from_fn(|i| if lanes >> i & 1 == 0 { self.0[i] } else { 0.0 }))
+    }
+
+    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn splat_bits(bits: u32) -> Self {
         Self::from_bits(|_| bits)
     }

@@ -6,6 +6,8 @@ mod bytes;
 mod conservation;
 mod error;
 mod feedback;
+mod outliers;
 mod scales;
 mod simulation;
 mod spikes;
+mod zeros;

@@ -89,6 +89,8 @@ pub fn energy(values: &[f32]) -> f64 {
 pub struct Ring {
     pub codec: Codec,
     pub residuals: Vec<Vec<f32>>,
+    /// In bytes, of the last step.
+    pub result_len: usize,
     holdback: Vec<f32>,
     tree: Tree,
     step: u64,
@@ -100,7 +102,15 @@ impl Ring {
         let codec = Codec::new(tensors, settings, 7);
         let residuals = vec![vec![0.0; codec.layout().buffer_len()]; tree.workers()];
         let holdback = vec![0.0; codec.layout().buffer_len()];
-        Self { codec, residuals, holdback, tree, step: 0, random: SmallRng::seed_from_u64(1) }
+        Self {
+            codec,
+            residuals,
+            result_len: 0,
+            holdback,
+            tree,
+            step: 0,
+            random: SmallRng::seed_from_u64(1),
+        }
     }
 
     /// Independent Gaussian gradients, whose deviation is `size(worker, place in the buffer)`.
@@ -140,7 +150,7 @@ impl Ring {
             let children =
                 inboxes[worker].iter().map(|(bits, bytes)| Message { extra_bits: *bits, bytes });
             let mut message = vec![0xaa; layout.partial_sum_len(blocks.clone(), extra_bits)];
-            self.codec.encode(Encode {
+            let encoded = self.codec.encode(Encode {
                 step: self.step,
                 blocks: blocks.clone(),
                 gradients: &tensors.collect::<Vec<_>>(),
@@ -152,10 +162,11 @@ impl Ring {
                 extra_bits,
                 message: &mut message,
             })?;
-            inboxes[parent].push((extra_bits, message));
+            inboxes[parent].push((extra_bits, encoded.sparse.unwrap_or(message)));
         }
         let mut sums = vec![f32::NAN; layout.buffer_len()];
         self.codec.decode(self.step, blocks, &inboxes[owner + 1][0].1, &mut sums);
+        self.result_len = inboxes[owner + 1][0].1.len();
         self.codec.commit(false);
         self.residuals = staged;
         self.holdback = holdback;

@@ -213,7 +213,7 @@ impl<B: Backend> Reduction<B> {
                 if is_of(*attempt) && restarts == attempt.restarts =>
             {
                 let is_sender = |rank| membership.incarnation(rank) == from;
-                arrival(&frame, membership.names.len())
+                arrival::<B>(&frame, membership.names.len())
                     .is_some_and(|arrival| run.receive(is_sender, arrival, frame, now).is_ok())
             }
             _ if ring.number < consensus.view().ring.number
@@ -372,12 +372,12 @@ fn early_bytes(frame: &Frame) -> usize {
 }
 
 /// `None` if the frame's roll, notes or refusal are malformed.
-fn arrival(frame: &Frame, members: usize) -> Option<Arrival> {
+fn arrival<B: Backend>(frame: &Frame, members: usize) -> Option<Arrival> {
     let Label { chunk, pass, refused, .. } = frame.label;
     let (roll, notes, body) = frame.parts()?;
     if !roll.fits(members) || notes.iter().any(|note| note.rank >= members) {
         return None;
     }
-    let len = (!refused).then_some(body.len());
+    let len = (!refused).then(|| B::full_len(body));
     (!refused || Refusal::in_frame(frame).is_some()).then_some(Arrival { chunk, pass, len })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ringsum_engine::{Chunk, Few, HELD_CHUNK, Pass, Routing};
 
-use crate::backend::{Backend, BadValue};
+use crate::backend::{Backend, BadValue, Encoded};
 use crate::encoding::encode;
 use crate::frame::{Frame, Label, Pool};
 use crate::notes::{Note, make_fit};
@@ -97,11 +97,15 @@ impl<B: Backend> ChunkJob<B> {
                 let mut frame = new_frame(false, chunk.message_bytes);
                 let message = &mut frame.payload_mut()[roll.len()..];
                 let encoded = backend.encode(attempt.step, chunk, &gradients, children, message);
+                if let Ok(Encoded { body: Some(body), .. }) = &encoded {
+                    frame = new_frame(false, body.len());
+                    frame.payload_mut()[roll.len()..].copy_from_slice(body);
+                }
                 let ours = u16::try_from(rank).ok().filter(|_| backend.is_dropping());
                 let droppers = children.iter().flat_map(Frame::droppers).chain(ours);
                 frame = frame.with_droppers(&droppers.collect());
                 let non_finite = encoded.as_ref().is_err_and(|bad| !bad.is_overflow);
-                let mut checksum = *encoded.as_ref().unwrap_or(&0);
+                let mut checksum = encoded.as_ref().map_or(0, |encoded| encoded.checksum);
                 let ours = encoded.err().map(|bad| refusal_of(bad, me));
                 if let Some(refusal) = earlier.into_iter().chain(ours).min() {
                     let bytes = encode(&refusal);

@@ -1,46 +1,62 @@
 //! The holdbacks of the chunks that we own, one after another.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use ringsum_codec::Holdback;
 use ringsum_engine::Chunk;
 
 use crate::floats::Floats;
 
+struct Place {
+    start: usize,
+    /// The buffer in which it is held. It is staged in the other.
+    buffer: usize,
+    is_staged: AtomicBool,
+}
+
 pub struct Holdbacks {
-    /// Where each starts, by its chunk's first block.
-    starts: BTreeMap<usize, usize>,
-    held: Floats,
-    staged: Floats,
+    /// By its chunk's first block.
+    places: BTreeMap<usize, Place>,
+    buffers: [Floats; 2],
 }
 
 impl Holdbacks {
     /// All zero.
     pub fn new(chunks: &[Chunk]) -> Self {
-        let (mut starts, mut len) = (BTreeMap::new(), 0);
+        let (mut places, mut len) = (BTreeMap::new(), 0);
         // A member that is alone has too little error to make up for.
         for chunk in
             chunks.iter().filter(|it| it.route.parent.is_none() && !it.route.children.is_empty())
         {
-            starts.insert(chunk.blocks.start, len);
+            let place = Place { start: len, buffer: 0, is_staged: false.into() };
+            places.insert(chunk.blocks.start, place);
             len += chunk.values;
         }
         let zeros = || Floats::on_demand(len).expect("there is address space for the holdback");
-        Self { starts, held: zeros(), staged: zeros() }
+        Self { places, buffers: [zeros(), zeros()] }
     }
 
+    pub fn begin(&mut self) {
+        self.places.values_mut().for_each(|place| place.is_staged = false.into());
+    }
+
+    /// A chunk whose holdback is not asked for keeps it.
+    ///
     /// # Safety
     /// Nobody else may have this chunk's.
-    pub unsafe fn of(&self, chunk: &Chunk) -> Option<Holdback<'_>> {
-        let start = *self.starts.get(&chunk.blocks.start)?;
-        let part = || start..start + chunk.values;
+    pub unsafe fn stage(&self, chunk: &Chunk) -> Option<Holdback<'_>> {
+        let Place { start, buffer, is_staged } = self.places.get(&chunk.blocks.start)?;
+        is_staged.store(true, Relaxed);
+        let (held, staged) = (&self.buffers[*buffer], &self.buffers[1 - buffer]);
+        let part = || *start..start + chunk.values;
         // SAFETY: the parts are disjoint, and only `commit` changes which buffer is written.
-        Some(unsafe {
-            Holdback { held: self.held.slice(part()), staged: self.staged.slice_mut(part()) }
-        })
+        Some(unsafe { Holdback { held: held.slice(part()), staged: staged.slice_mut(part()) } })
     }
 
     pub fn commit(&mut self) {
-        std::mem::swap(&mut self.held, &mut self.staged);
+        for place in self.places.values_mut() {
+            place.buffer ^= usize::from(std::mem::take(place.is_staged.get_mut()));
+        }
     }
 }

@@ -1,6 +1,8 @@
 //! The values, for the protocol's `Backend`: the CPU codec, the residual's files and the sums.
 
+mod body;
 mod deferred;
+mod discard;
 mod holdbacks;
 mod outputs;
 mod result;

@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
-use ringsum_codec::{Codec, Dtype, Layout, Sink};
+use ringsum_codec::{Codec, Dtype, Layout, Place, Sink};
 use ringsum_engine::Few;
 
 use super::upload_queue::{Full, Piece, Room, UploadQueue};
@@ -30,7 +30,7 @@ pub unsafe trait Writable: Send + Sync {
 /// Of one tensor's sums.
 #[derive(Clone)]
 pub enum Destination {
-    /// The float32 buffer. They are not scaled.
+    /// The float32 buffer. They are not scaled, and an absent tensor's are not written.
     Sums,
     /// The tensor is diverted, and the caller has yet to say where to.
     Nowhere,
@@ -131,9 +131,12 @@ impl Outputs {
         let divisor = Some(codec.divisor()).filter(|&divisor| divisor != 0.0).unwrap_or(1.0);
         let factor = (self.open.lock().0 / f64::from(divisor)) as f32;
 
-        codec.decode_into(step, blocks, result, |tensor, values| {
+        codec.decode_into(step, blocks, result, |Place { tensor, values, is_absent }| {
             let start = layout.tensor_values(tensor).start + values.start;
             let (dtype, memory, offset) = match (&destinations[tensor - tensors.start], &mut room) {
+                (Destination::Sums | Destination::Nowhere, _) if is_absent => {
+                    return Sink::discard();
+                }
                 (Destination::Sums, _) => {
                     // SAFETY: these values belong to our blocks.
                     return unsafe { self.sums.slice_mut(start..start + values.len()) }.into();

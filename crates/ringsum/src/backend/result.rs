@@ -1,20 +1,15 @@
 //! Decodes a step's whole result at once, outside any attempt.
 
-use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use ringsum_codec::{Codec, Measure};
-use ringsum_engine::isolate;
+use ringsum_codec::{Codec, Layout, Measure};
 use ringsum_protocol::Frame;
 
-use super::Outputs;
+use super::{Outputs, body};
 use crate::config::Config;
-
-/// The blocks that a thread takes at a time. Their sums fit any upload queue.
-const BLOCKS_AT_ONCE: usize = 1024;
 
 /// A committed step in compressed form, with all that it takes to decode it later.
 pub struct StepResult {
@@ -54,8 +49,6 @@ pub(super) fn begin(codec: &mut Codec, is_flush: bool) {
     if is_flush { codec.begin_flush() } else { codec.begin() }
 }
 
-/// The result is the frames' values, one after another, wherever they are cut.
-///
 /// # Safety
 /// Nobody else may be decoding to `outputs`.
 pub(super) unsafe fn decode_all(
@@ -66,19 +59,16 @@ pub(super) unsafe fn decode_all(
     threads: usize,
 ) -> Vec<Measure> {
     outputs.begin();
-    let (layout, result) = (codec.layout(), Concatenated::new(frames));
-    let decode = |blocks: &Range<usize>| {
-        let bytes = layout.result_len(0..blocks.start)..layout.result_len(0..blocks.end);
-        let room = outputs.reserve(layout.values(blocks.clone()).len());
+    let decode = |(blocks, message): &(Range<usize>, &[u8])| {
+        let room = outputs.reserve(codec.layout().values(blocks.clone()).len());
         // SAFETY: the parts are disjoint, and the divisor's is done before any other begins.
-        unsafe { outputs.decode(codec, step, blocks.clone(), &result.get(bytes), room) };
+        unsafe { outputs.decode(codec, step, blocks.clone(), message, room) };
     };
 
-    let count = layout.block_count();
-    let cut = |start: usize| start..count.min(start + BLOCKS_AT_ONCE);
-    let parts = (0..count).step_by(BLOCKS_AT_ONCE).map(cut);
-    let mut parts = Vec::from_iter(parts.flat_map(|part| isolate(part, outputs.divisor_block())));
-    if let Some(first) = parts.iter().position(|part| Some(part.start) == outputs.divisor_block()) {
+    let mut parts = chunks_of(codec.layout(), frames);
+    let is_divisor =
+        |(blocks, _): &(Range<usize>, _)| Some(blocks.start) == outputs.divisor_block();
+    if let Some(first) = parts.iter().position(is_divisor) {
         decode(&parts.remove(first));
     }
     let next = AtomicUsize::new(0);
@@ -92,26 +82,12 @@ pub(super) unsafe fn decode_all(
     codec.measures()
 }
 
-/// Payloads, each with the place where it starts.
-struct Concatenated<'a>(Vec<(usize, &'a [u8])>);
-
-impl<'a> Concatenated<'a> {
-    fn new(frames: &'a [Frame]) -> Self {
-        let place = |end: &mut usize, frame: &'a Frame| {
-            Some((std::mem::replace(end, *end + frame.body().len()), frame.body()))
-        };
-        Self(frames.iter().scan(0, place).collect())
-    }
-
-    fn get(&self, bytes: Range<usize>) -> Cow<'a, [u8]> {
-        let first = self.0.partition_point(|(start, part)| start + part.len() <= bytes.start);
-        let within = self.0[first..].iter().take_while(|(start, _)| *start < bytes.end);
-        let parts = Vec::from_iter(within.map(|&(start, part)| {
-            &part[bytes.start.saturating_sub(start)..part.len().min(bytes.end - start)]
-        }));
-        match parts[..] {
-            [only] => only.into(),
-            _ => parts.concat().into(),
-        }
-    }
+/// The blocks and the message of each frame, however the ring that made them cut its chunks.
+fn chunks_of<'a>(layout: &Layout, frames: &'a [Frame]) -> Vec<(Range<usize>, &'a [u8])> {
+    let chunk = |start: &mut usize, frame: &'a Frame| {
+        let (len, message) = body::split(frame.body()).expect("the ring has checked it");
+        let end = layout.end_of_result(*start, len);
+        Some((std::mem::replace(start, end)..end, message))
+    };
+    frames.iter().scan(0, chunk).collect()
 }

@@ -6,20 +6,22 @@ use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use ringsum_codec::{Cause, Codec, Encode, Layout, Measure, Message, Sink, Source};
+use parking_lot::Mutex;
+use ringsum_codec::{Cause, Codec, Encode, Fate, Layout, Measure, Message, Sink, Source};
 use ringsum_engine::{Chunk, Few, Routing, Shape};
 use ringsum_plan::{Plan, Schedule, Site};
-use ringsum_protocol::encoding::digest;
+use ringsum_protocol::encoding::{digest, encode};
 use ringsum_protocol::{
-    Attempt, Backend, BadValue, Frame, Holdings, Position, Settlement, Summary,
+    Attempt, Backend, BadValue, Encoded, Frame, Holdings, Position, Settlement, Summary,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::deferred::DeferredCodec;
+use super::discard::Discard;
 use super::holdbacks::Holdbacks;
 use super::result::{begin, decode_all};
 use super::upload_queue::Room;
-use super::{Outputs, StepResult};
+use super::{Outputs, StepResult, body};
 use crate::config::Config;
 use crate::residual::Residual;
 use crate::{failpoint, report};
@@ -50,6 +52,8 @@ impl Readable for Vec<f32> {
 pub struct Sums {
     /// Of this worker's own part, by tensor.
     pub measures: Vec<Measure>,
+    /// The tensors that no member added.
+    pub absent: Vec<usize>,
     /// Kept if we were late, and in a job with a divisor, whose caller may need it decoded again.
     pub result: Option<Arc<StepResult>>,
 }
@@ -84,7 +88,7 @@ impl Shape for Blocks {
     }
 
     fn message_len(&self, blocks: Range<usize>, extra_bits: i8) -> usize {
-        self.layout.partial_sum_len(blocks, extra_bits)
+        body::PREFIX_BYTES + self.layout.partial_sum_len(blocks, extra_bits)
     }
 
     fn divisor_block(&self) -> Option<usize> {
@@ -114,8 +118,11 @@ pub struct Workspace {
     delivers: bool,
     /// The rounds since the last step that were refused for an overflow.
     overflows: u32,
-    /// The last step that the caller has thrown away, and whether it had just done so before.
-    pub unwanted: parking_lot::Mutex<Option<(u64, bool)>>,
+    pub discard: Mutex<Discard>,
+    /// The last step that we made an attempt at and saw commit, with its fates.
+    last_fates: Option<(u64, Vec<Fate>)>,
+    /// Of the chunks whose residual this attempt has left in place.
+    waiting_energy: Mutex<f64>,
     /// How many may decode a step that is replayed.
     pub threads: usize,
 }
@@ -137,7 +144,9 @@ impl Workspace {
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
             overflows: 0,
-            unwanted: Default::default(),
+            discard: Mutex::default(),
+            last_fates: None,
+            waiting_energy: Mutex::default(),
             threads: 1,
         })
     }
@@ -155,22 +164,27 @@ impl Workspace {
         step.wrapping_add(self.step_offset)
     }
 
-    fn reason_to_drop(&self, step: u64, chunk: &Chunk, residual: &[f32]) -> Option<&'static str> {
-        if self.overflows >= MOST_OVERFLOWS && residual.iter().any(|value| value.abs() > HUGE) {
-            return Some(
-                "is so large that it may be what overflows the sum, and is dropped if this step \
-                 commits; the gradients have diverged",
-            );
+    fn apply_discards(&mut self, step: u64) {
+        let version = self.residual.stamp().map(|stamp| stamp.version);
+        let version = version.filter(|version| !version.is_zero(self.residual.epoch));
+        let counted = version.and_then(|version| version.counted).map(|attempt| attempt.step);
+        let last_fates = self.last_fates.as_ref().filter(|(step, _)| Some(*step) == counted);
+        let last_fates = last_fates.map_or(&[][..], |(_, fates)| fates);
+        if self.discard.get_mut().apply(&mut self.codec, (step, counted), last_fates) {
+            self.residual.note_dropped("is dropped, since it may hold a step that was discarded");
         }
-        let (_, is_again) = self.unwanted.lock().filter(|(unwanted, _)| unwanted + 1 == step)?;
-        let layout = self.codec.layout();
-        let is_flushed = |tensor| match is_again {
-            true => layout.flush_bits(tensor).is_some(),
-            false => self.codec.follows_spike(tensor),
-        };
-        let is_unwanted = layout.tensors_in(chunk.blocks.clone()).any(is_flushed)
-            && residual.iter().any(|&value| value != 0.0);
-        is_unwanted.then_some("is dropped, since it is left from a step that the script skipped")
+    }
+
+    /// Passes over a chunk to which nobody has added anything so far, and returns its checksum.
+    fn leave_in_place(&self, chunk: &Chunk) -> Option<u64> {
+        let fates = &self.codec.fates()[chunk.tensors.clone()];
+        if self.codec.delivers_all() || fates.iter().any(|&fate| fate != Fate::Counts) {
+            return None;
+        }
+        let values = self.codec.layout().values(chunk.blocks.clone());
+        let (checksum, energy) = self.residual.leave_in_place(values)?;
+        *self.waiting_energy.lock() += energy;
+        Some(checksum)
     }
 
     /// The result of the step that the codec is about to commit, if it may have to be decoded later.
@@ -199,6 +213,9 @@ impl Backend for Workspace {
             self.owner_in = Arc::downgrade(routing);
             self.holdbacks = Holdbacks::new(&routing.chunks);
         }
+        self.holdbacks.begin();
+        self.apply_discards(at.step);
+        *self.waiting_energy.get_mut() = 0.0;
         self.delivers = delivers;
         if delivers {
             self.outputs.begin();
@@ -217,57 +234,79 @@ impl Backend for Workspace {
         self.has_room().then(|| self.outputs.try_reserve(chunk.values).ok())?
     }
 
+    fn full_len(body: &[u8]) -> usize {
+        body::split(body).map_or(0, |(len, _)| body::PREFIX_BYTES + len)
+    }
+
     fn encode(
         &self,
         step: u64,
         chunk: &Chunk,
         gradients: &[Option<Gradient>],
         children: &[Frame],
-        message: &mut [u8],
-    ) -> Result<u64, BadValue> {
+        body: &mut [u8],
+    ) -> Result<Encoded, BadValue> {
         let values = self.codec.layout().values(chunk.blocks.clone());
         let messages = chunk.route.children.iter().zip(children);
-        let messages = messages
-            .map(|(hop, child)| Message { extra_bits: hop.extra_bits, bytes: child.body() });
+        let messages = messages.map(|(hop, child)| Message {
+            extra_bits: hop.extra_bits,
+            bytes: body::message(child.body()),
+        });
         let layout = self.codec.layout();
         let tensors = &layout.tensors()[layout.tensors_in(chunk.blocks.clone())];
         let gradients = gradients.iter().zip(tensors).map(|(gradient, tensor)| {
             let counts = tensor.exact || !self.codec.is_void();
             gradient.as_deref().filter(|_| counts).map(Readable::source)
         });
-        let mut residual = self.residual.checked_values(&self.codec, chunk.blocks.clone());
+        let (gradients, children) = (Few::from_iter(gradients), Few::from_iter(messages));
+        let (prefix, message) = body::begin(body);
+        if gradients.iter().all(Option::is_none)
+            && children.iter().all(|child| child.bytes.is_empty())
+            && let Some(checksum) = self.leave_in_place(chunk)
+        {
+            return Ok(Encoded { checksum, body: Some(prefix.to_vec()) });
+        }
+
+        let mut residual = self.residual.checked_values(&self.codec, values.clone());
         // SAFETY: chunks are disjoint, and a run gives out only one job that encodes this one.
-        let mut holdback = unsafe { self.holdbacks.of(chunk) };
-        if let Some(why) = self.reason_to_drop(step, chunk, &residual) {
-            residual = self.residual.drop_part(residual.len(), why);
+        let mut holdback = unsafe { self.holdbacks.stage(chunk) };
+        if self.overflows >= MOST_OVERFLOWS && residual.iter().any(|value| value.abs() > HUGE) {
+            self.residual.note_dropped(
+                "is so large that it may be what overflows the sum, and is dropped if this step \
+                 commits; the gradients have diverged",
+            );
+            residual.to_mut().fill(0.0);
             holdback.take().into_iter().for_each(|it| it.staged.fill(0.0));
         }
         let encoded = self.codec.encode(Encode {
             step: self.codec_step(step),
             blocks: chunk.blocks.clone(),
-            gradients: &Few::from_iter(gradients),
-            children: &Few::from_iter(messages),
+            gradients: &gradients,
+            children: &children,
             residual: &residual,
             // SAFETY: the same.
-            staged: unsafe { self.residual.staged().slice_mut(values) },
+            staged: unsafe { self.residual.staged(values.clone()) },
             holdback,
             extra_bits: chunk.extra_bits(),
             message,
         });
-        let encoded = encoded.inspect(|&sum| self.residual.note_staged(chunk.blocks.clone(), sum));
-        encoded.map_err(|bad| BadValue {
+        let encoded = encoded.map_err(|bad| BadValue {
             tensor: self.codec.layout().tensors()[bad.tensor].name.clone(),
             is_overflow: matches!(bad.cause, Cause::Overflow),
-        })
+        })?;
+        self.residual.note_staged(chunk.blocks.clone(), values, &encoded);
+        let body = encoded.sparse.map(|sparse| [prefix, &sparse].concat());
+        Ok(Encoded { checksum: encoded.checksum, body })
     }
 
     fn decode(&self, step: u64, chunk: &Chunk, result: &[u8], room: Option<Self::Room>) {
         let (codec, step, blocks) = (&self.codec, self.codec_step(step), chunk.blocks.clone());
+        let result = body::message(result);
         match room {
             // SAFETY: chunks are disjoint, a run gives out only one job that decodes this one, and
             // it gives out no other until the divisor's has ended.
             Some(room) => unsafe { self.outputs.decode(codec, step, blocks, result, room) },
-            None => codec.decode_into(step, blocks, result, |_, _| Sink::discard()),
+            None => codec.decode_into(step, blocks, result, |_| Sink::discard()),
         }
     }
 
@@ -279,14 +318,17 @@ impl Backend for Workspace {
     fn measure(&self, step: u64) -> (Sums, Summary) {
         failpoint::reach("ready", step);
         let measures = self.codec.measures();
-        let summary = report::summarize(&measures, step);
-        (Sums { measures, result: None }, summary)
+        let mut summary = report::summarize(&measures, step);
+        summary.residual_energy += *self.waiting_energy.lock();
+        (Sums { measures, absent: self.codec.absent(), result: None }, summary)
     }
 
     fn commit(&mut self, at: Position, sums: &mut Sums, result: &[Frame], is_partial: bool) {
         failpoint::reach("decided", at.step);
         sums.result = self.keep(at, result, self.delivers);
         self.overflows = 0;
+        let fates = self.codec.fates();
+        self.last_fates = fates.contains(&Fate::Discarded).then(|| (at.step, fates.to_vec()));
         self.residual.commit();
         self.holdbacks.commit();
         self.codec.commit(is_partial);
@@ -299,8 +341,9 @@ impl Backend for Workspace {
         // SAFETY: `&mut self` excludes any job.
         let measures =
             unsafe { decode_all(&self.codec, step, frames, &self.outputs, self.threads) };
+        let absent = self.codec.absent();
         self.codec.commit(is_partial);
-        Sums { measures, result }
+        Sums { measures, absent, result }
     }
 
     fn is_flush(&self, at: Position) -> bool {
@@ -328,7 +371,22 @@ impl Backend for Workspace {
         let (saved_step, codec) =
             state.split_first_chunk().ok_or("the codec's state is cut short")?;
         self.codec.load_state(codec).map_err(|error| error.to_string())?;
+        *self.discard.get_mut() = Discard::default();
         self.step_offset = u64::from_le_bytes(*saved_step).wrapping_sub(step);
+        Ok(())
+    }
+
+    /// A worker that takes a copy just after a discard was never given the step to throw away.
+    fn save_state(&self, step: u64) -> Vec<u8> {
+        [encode(&(self.epoch(), &*self.discard.lock())), self.save_codec(step)].concat()
+    }
+
+    fn load_state(&mut self, step: u64, state: &[u8]) -> Result<(), String> {
+        let ((epoch, discard), codec) =
+            postcard::take_from_bytes(state).or(Err("the codec's state is cut short"))?;
+        self.load_codec(step, codec)?;
+        self.set_epoch(epoch);
+        *self.discard.get_mut() = discard;
         Ok(())
     }
 
@@ -349,6 +407,9 @@ impl Backend for Workspace {
             self.residual.publish().map_err(|error| error.to_string())?;
         }
         self.residual.settle(settlement);
+        if is_member {
+            self.residual.gather();
+        }
         self.owner_in = Weak::new();
         Ok(())
     }

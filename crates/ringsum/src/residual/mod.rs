@@ -14,9 +14,10 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::LazyLock;
 
-use ringsum_codec::Codec;
+use ringsum_codec::{Codec, Encoded};
 use ringsum_protocol::{Attempt, Holdings, ResidualVersion, Settlement, Stamp};
 
+use self::pieces::Piece;
 use self::slot::{Home, Slot, UNWRITTEN};
 use crate::config::Config;
 use crate::floats::Floats;
@@ -39,9 +40,9 @@ pub struct Residual {
 impl Residual {
     pub fn open(config: &Config, codec: &Codec) -> io::Result<Self> {
         let open = |stem, store| {
-            let values = codec.layout().buffer_len();
+            let (values, blocks) = (codec.layout().buffer_len(), codec.layout().block_count());
             let owner = digest(&(&config.name, &config.tensors));
-            Self::open_in(&Home { stem, values, owner, store }, codec, &config.log)
+            Self::open_in(&Home { stem, values, blocks, owner, store }, codec, &config.log)
         };
         let file =
             |tag: &str| format!("{}.{}{tag}.residual", escape(&config.job), escape(&config.name));
@@ -71,22 +72,36 @@ impl Residual {
     }
 
     fn open_in(home: &Home, codec: &Codec, log: &Log) -> io::Result<Self> {
-        let open = |suffix| Slot::open(home, suffix, codec);
+        let open = |suffix| Slot::open(home, suffix);
         let first = open("0")?;
         let second = open("1").inspect_err(|_| {
             if first.is_blank() {
                 first.remove();
             }
         })?;
-        Ok(Self { slots: [first, second], current: None, epoch: 0, log: log.clone() })
+        let mut residual =
+            Self { slots: [first, second], current: None, epoch: 0, log: log.clone() };
+        residual.recall(codec);
+        Ok(residual)
+    }
+
+    fn recall(&mut self, codec: &Codec) {
+        let [first, second] = &mut self.slots;
+        first.recall(second, codec);
+        second.recall(first, codec);
+        self.current = None;
     }
 
     /// See [`Backend::reread`](ringsum_protocol::Backend::reread).
     pub fn reread(&mut self, codec: &Codec) {
+        let mut is_new = false;
         for (slot, suffix) in self.slots.iter_mut().zip(["0", "1"]) {
-            if let Some(fresh) = slot.reopen(suffix, codec) {
-                (*slot, self.current) = (fresh, None);
+            if let Some(fresh) = slot.reopen(suffix) {
+                (*slot, is_new) = (fresh, true);
             }
+        }
+        if is_new {
+            self.recall(codec);
         }
     }
 
@@ -147,6 +162,16 @@ impl Residual {
         }
     }
 
+    /// For a member of a new ring, each of whose chunks must lie in one file.
+    pub fn gather(&mut self) {
+        let [first, second] = &mut self.slots;
+        match self.current {
+            Some(0) => first.gather(second),
+            Some(_) => second.gather(first),
+            None => {}
+        }
+    }
+
     pub fn stamp(&self) -> Option<Stamp> {
         self.slots[self.current?].stamp()
     }
@@ -162,20 +187,35 @@ impl Residual {
         self.live(0).map_or(Some(0.0), Slot::norm)
     }
 
+    /// The file that a piece of the current version lies in.
+    fn file_of(&self, piece: &Piece) -> &Floats {
+        self.slots[if piece.is_borrowed { self.spare() } else { 1 - self.spare() }].floats()
+    }
+
     pub fn values(&self, range: Range<usize>) -> Cow<'_, [f32]> {
-        match self.live(self.epoch) {
-            // SAFETY: the current slot's values are written only through `&mut self`.
-            Some(slot) => unsafe { slot.floats().slice(range) }.into(),
-            None => zeros(range.len()),
+        let Some(slot) = self.live(self.epoch) else { return zeros(range.len()) };
+        let part = |piece: &Piece| {
+            let part = piece.values.start.max(range.start)..piece.values.end.min(range.end);
+            // SAFETY: the current version's values are written only through `&mut self`.
+            unsafe { self.file_of(piece).slice(part) }
+        };
+        match slot.pieces().overlapping(range.clone()) {
+            [only] => part(only).into(),
+            pieces => Vec::from_iter(pieces.iter().map(part)).concat().into(),
         }
     }
 
-    /// What an attempt feeds back for these blocks: zeros, if they have changed since they were
+    /// What an attempt feeds back for these values: zeros, if they have changed since they were
     /// staged. If the attempt commits, [`Residual::loss`] then says so.
-    pub fn checked_values(&self, codec: &Codec, blocks: Range<usize>) -> Cow<'_, [f32]> {
-        let range = codec.layout().values(blocks.clone());
-        // SAFETY: as in `values`.
-        if self.live(self.epoch).is_none_or(|slot| unsafe { slot.is_intact(codec, blocks) }) {
+    pub fn checked_values(&self, codec: &Codec, range: Range<usize>) -> Cow<'_, [f32]> {
+        let is_intact = |piece: &Piece| {
+            // SAFETY: as in `values`.
+            let values = unsafe { self.file_of(piece).slice(piece.values.clone()) };
+            codec.checksum_of(piece.blocks.clone(), values) == piece.checksum
+        };
+        let are_intact =
+            |slot: &Slot| slot.pieces().overlapping(range.clone()).iter().all(is_intact);
+        if self.live(self.epoch).is_none_or(are_intact) {
             return self.values(range);
         }
         if self.slots[self.spare()].note_loss() {
@@ -186,16 +226,54 @@ impl Residual {
         zeros(range.len())
     }
 
-    /// What an attempt feeds back in place of so many values. If it commits, they are lost.
-    pub fn drop_part(&self, len: usize, why: &str) -> Cow<'static, [f32]> {
+    /// The attempt leaves part of the residual out. If it commits, that is lost.
+    pub fn note_dropped(&self, why: &str) {
         if self.slots[self.spare()].note_loss() {
             self.log.say(Level::Warning, format!("part of this worker's residual {why}"));
         }
-        zeros(len)
     }
 
-    pub fn note_staged(&self, blocks: Range<usize>, checksum: u64) {
-        self.slots[self.spare()].note_staged(blocks, checksum);
+    /// Whether the current version has a chunk in the spare slot's file.
+    fn is_borrowed(&self, chunk: Range<usize>) -> bool {
+        let Some(pieces) = self.current.map(|slot| self.slots[slot].pieces()) else { return false };
+        let mut sides = pieces.overlapping(chunk).iter().map(|piece| piece.is_borrowed);
+        let is_borrowed = sides.next().unwrap_or(false);
+        assert!(sides.all(|side| side == is_borrowed), "a new ring gathers the residual");
+        is_borrowed
+    }
+
+    /// Where an attempt writes a chunk of the next version: in the file that lacks the current one.
+    ///
+    /// # Safety
+    /// Nobody else may have this chunk's.
+    #[expect(clippy::mut_from_ref)]
+    pub unsafe fn staged(&self, chunk: Range<usize>) -> &mut [f32] {
+        let file = self.spare() ^ usize::from(self.is_borrowed(chunk.clone()));
+        // SAFETY: the caller's promise, and these values are no part of the current version.
+        unsafe { self.slots[file].floats().slice_mut(chunk) }
+    }
+
+    /// A chunk has been written to [`Residual::staged`].
+    pub fn note_staged(&self, blocks: Range<usize>, values: Range<usize>, encoded: &Encoded) {
+        let (checksum, energy) = (encoded.checksum, encoded.residual_energy);
+        let is_borrowed = self.is_borrowed(values.clone());
+        self.slots[self.spare()].note_staged(Piece {
+            blocks,
+            values,
+            checksum,
+            energy,
+            is_borrowed,
+        });
+    }
+
+    /// Makes a chunk part of the next version where it lies, unread, and returns its checksum and
+    /// energy. That works only if it was staged as just this chunk.
+    pub fn leave_in_place(&self, chunk: Range<usize>) -> Option<(u64, f64)> {
+        let pieces = self.live(self.epoch)?.pieces();
+        let piece = pieces.overlapping(chunk.clone()).first().filter(|it| it.values == chunk)?;
+        let staged = Piece { is_borrowed: !piece.is_borrowed, ..piece.clone() };
+        self.slots[self.spare()].note_staged(staged);
+        Some((piece.checksum, piece.energy))
     }
 
     pub fn is_dropping(&self) -> bool {
@@ -209,11 +287,6 @@ impl Residual {
 
     pub fn forget_loss(&mut self) {
         self.current.into_iter().for_each(|current| self.slots[current].set_loss(None));
-    }
-
-    /// Where an attempt writes the next version.
-    pub fn staged(&self) -> &Floats {
-        self.slots[self.spare()].floats()
     }
 
     pub fn begin_staging(&mut self) {

@@ -1,48 +1,51 @@
-//! The checksums of a version's pieces, against which each is checked just before it is used.
+//! A version's pieces: which file each lies in, and the checksum that it must have when it is used.
 
 use std::ops::Range;
 
-use ringsum_codec::Codec;
+#[derive(Clone)]
+pub struct Piece {
+    pub blocks: Range<usize>,
+    pub values: Range<usize>,
+    pub checksum: u64,
+    pub energy: f64,
+    /// It lies in the other slot's file.
+    pub is_borrowed: bool,
+}
 
-/// A file that an earlier life has left is cut into pieces of this many blocks.
-const BLOCKS_IN_A_PIECE: usize = 1024;
-
-/// Ranges of blocks, and their checksums. The ring may have changed since they were staged, so they
-/// need not be the chunks that are read.
+/// The ring may have changed since they were staged, so they need not be the chunks that are read.
 #[derive(Default)]
-pub struct Pieces(Vec<(Range<usize>, u64)>);
+pub struct Pieces(pub Vec<Piece>);
 
 impl Pieces {
-    pub fn of(codec: &Codec, values: &[f32]) -> Self {
-        let count = codec.layout().block_count();
-        let piece = |start: usize| {
-            let blocks = start..count.min(start + BLOCKS_IN_A_PIECE);
-            let values = &values[codec.layout().values(blocks.clone())];
-            (blocks.clone(), codec.checksum_of(blocks, values))
-        };
-        Self((0..count).step_by(BLOCKS_IN_A_PIECE).map(piece).collect())
+    pub fn checksum(&self) -> u64 {
+        self.0.iter().fold(0, |total, piece| total.wrapping_add(piece.checksum))
     }
 
-    pub fn total(&self) -> u64 {
-        self.0.iter().fold(0, |total, (_, checksum)| total.wrapping_add(*checksum))
+    pub fn norm(&self) -> f64 {
+        self.0.iter().fold(0.0, |total, piece| total + piece.energy).sqrt()
     }
 
-    pub fn clear(&mut self) {
-        self.0.clear();
-    }
-
-    /// In any order. [`Pieces::sort`] must follow the last.
-    pub fn add(&mut self, blocks: Range<usize>, checksum: u64) {
-        self.0.push((blocks, checksum));
-    }
-
+    /// They are added in any order, and this must follow the last.
     pub fn sort(&mut self) {
-        self.0.sort_unstable_by_key(|(blocks, _)| (blocks.start, blocks.end));
+        self.0.sort_unstable_by_key(|piece| (piece.blocks.start, piece.blocks.end));
     }
 
-    /// Those that have any of these blocks.
-    pub fn overlapping(&self, blocks: Range<usize>) -> &[(Range<usize>, u64)] {
-        let from = &self.0[self.0.partition_point(|(piece, _)| piece.end <= blocks.start)..];
-        &from[..from.partition_point(|(piece, _)| piece.start < blocks.end)]
+    /// The blocks at which the version goes over to the other slot's file, or comes back.
+    pub fn crossings(&self) -> impl Iterator<Item = usize> {
+        let mut is_borrowed = false;
+        let crosses = move |piece: &&Piece| {
+            std::mem::replace(&mut is_borrowed, piece.is_borrowed) != piece.is_borrowed
+        };
+        self.0
+            .iter()
+            .filter(|piece| !piece.blocks.is_empty())
+            .filter(crosses)
+            .map(|piece| piece.blocks.start)
+    }
+
+    /// Those that have any of these values.
+    pub fn overlapping(&self, values: Range<usize>) -> &[Piece] {
+        let from = &self.0[self.0.partition_point(|piece| piece.values.end <= values.start)..];
+        &from[..from.partition_point(|piece| piece.values.start < values.end)]
     }
 }

@@ -3,25 +3,31 @@
 //! Writing to the mapping is all that it takes to outlive the process. Nothing is synced, so after
 //! a power loss the file may be old or torn: the seal covers the values, and such a file is not
 //! used.
+//!
+//! A piece that a step leaves unchanged is not copied, and so a version may *borrow* pieces of the
+//! other slot's file. A file has values, then a list of where its version crosses from one file to
+//! the other, and then the seal's page.
 
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, fence};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use ringsum_codec::Codec;
 use ringsum_protocol::Stamp;
 use ringsum_store::is_another_live_store;
 
 use super::file::{Backing, with_suffix};
-use super::pieces::Pieces;
+use super::pieces::{Piece, Pieces};
 use crate::floats::Floats;
 use ringsum_protocol::encoding::{digest, encode};
 
-/// The seal follows the values, and has a page to itself.
+/// A file that an earlier life has left is cut into pieces of at most this many blocks.
+const BLOCKS_IN_A_PIECE: usize = 1024;
+/// The seal comes last, and has a page to itself.
 const SEAL_FLOATS: usize = 1024;
 /// Where in that page one word marks the version as committed. It is apart from the seal, so that
 /// setting it is a single write.
@@ -40,6 +46,7 @@ pub struct Home {
     /// Each file's name is this and a suffix. `None` if nothing is to outlive the process.
     pub stem: Option<PathBuf>,
     pub values: usize,
+    pub blocks: usize,
     /// A digest of the worker's name and tensors, so that another's file never passes for ours.
     pub owner: u64,
     /// The coordinator's URL, unless `stem` stands for that.
@@ -60,9 +67,9 @@ pub struct Slot {
 }
 
 impl Slot {
-    /// Opens what an earlier life has left, or else makes an empty slot.
-    pub fn open(home: &Home, suffix: &str, codec: &Codec) -> io::Result<Self> {
-        let len = home.values + SEAL_FLOATS;
+    /// Opens what an earlier life has left, or else makes an empty slot. [`Slot::recall`] follows.
+    pub fn open(home: &Home, suffix: &str) -> io::Result<Self> {
+        let len = home.seal_at() + SEAL_FLOATS;
         let mut store = home.store.clone().unwrap_or_default().into_bytes();
         store.resize(STORE_BYTES, 0);
         // While its coordinator is up, a job may yet restart the worker that left the file.
@@ -86,27 +93,74 @@ impl Slot {
             pieces: RwLock::default(),
             follows_loss: AtomicBool::new(false),
         };
-        let place = &mut slot.floats.all_mut()[home.values..][STORE_AT..COMMITTED_AT];
+        let place = &mut slot.floats.all_mut()[home.seal_at()..][STORE_AT..COMMITTED_AT];
         bytemuck::cast_slice_mut(place).copy_from_slice(&store);
-        let page = bytemuck::cast_slice(&slot.floats.all_mut()[home.values..]);
-        if let Ok((Some(stamp), seal)) = postcard::from_bytes::<(Option<Stamp>, u64)>(page)
-            && let pieces = stamp.version.counted.map(|_| Pieces::of(codec, slot.values_mut()))
-            && seal
-                == digest(&(stamp, home.owner, pieces.as_ref().map_or(UNWRITTEN, Pieces::total)))
-        {
-            *slot.stamp.get_mut() = Some(stamp);
-            *slot.pieces.get_mut() = pieces.unwrap_or_default();
-            slot.norm = Some(energy(slot.values_mut()).sqrt());
-        }
         Ok(slot)
+    }
+
+    /// Takes up the version that an earlier life has sealed here, if its values are whole.
+    pub fn recall(&mut self, other: &mut Self, codec: &Codec) {
+        let page = bytemuck::cast_slice(&self.floats.all_mut()[self.home.seal_at()..]);
+        *self.stamp.get_mut() = None;
+        if let Ok((Some(stamp), seal)) = postcard::from_bytes::<(Option<Stamp>, u64)>(page)
+            && let pieces = stamp.version.counted.map(|_| self.read_pieces(other, codec))
+            && let checksum = pieces.as_ref().map_or(UNWRITTEN, Pieces::checksum)
+            && seal == digest(&(stamp, self.home.owner, checksum))
+        {
+            *self.stamp.get_mut() = Some(stamp);
+            *self.pieces.get_mut() = pieces.unwrap_or_default();
+            self.norm = Some(self.pieces.get_mut().norm());
+        }
+    }
+
+    fn read_pieces(&mut self, other: &mut Self, codec: &Codec) -> Pieces {
+        let (files, Home { values, blocks, .. }) =
+            ([&*self.floats.all_mut(), other.floats.all_mut()], &self.home);
+        let list: &[u32] = bytemuck::cast_slice(&files[0][*values..self.home.seal_at()]);
+        let crossings = list[1..].iter().take(list[0] as usize).map(|&block| block as usize);
+        let (mut pieces, mut start) = (Vec::new(), 0);
+        for (crossed, end) in crossings.chain([*blocks]).enumerate() {
+            while start < end.min(*blocks) {
+                let blocks = start..end.min(*blocks).min(start + BLOCKS_IN_A_PIECE);
+                let values = codec.layout().values(blocks.clone());
+                let found = &files[crossed % 2][values.clone()];
+                let (checksum, energy) = (codec.checksum_of(blocks.clone(), found), energy(found));
+                start = blocks.end;
+                pieces.push(Piece {
+                    blocks,
+                    values,
+                    checksum,
+                    energy,
+                    is_borrowed: crossed % 2 == 1,
+                });
+            }
+        }
+        Pieces(pieces)
+    }
+
+    /// Brings the version into one file, if it lies in both. That ends the `other` version.
+    pub fn gather(&mut self, other: &mut Self) {
+        let pieces = self.pieces.get_mut();
+        if pieces.crossings().all(|block| block == 0) {
+            return;
+        }
+        other.unseal();
+        let (own, others) = (self.floats.all_mut(), other.floats.all_mut());
+        for piece in pieces.0.iter_mut().filter(|piece| piece.is_borrowed) {
+            own[piece.values.clone()].copy_from_slice(&others[piece.values.clone()]);
+            piece.is_borrowed = false;
+        }
+        // One word empties the list, so the version is whole whenever the process dies.
+        fence(SeqCst);
+        own[self.home.values] = 0.0;
     }
 
     pub fn floats(&self) -> &Floats {
         &self.floats
     }
 
-    pub fn values_mut(&mut self) -> &mut [f32] {
-        &mut self.floats.all_mut()[..self.home.values]
+    pub fn pieces(&self) -> RwLockReadGuard<'_, Pieces> {
+        self.pieces.read()
     }
 
     pub fn norm(&self) -> Option<f64> {
@@ -117,20 +171,8 @@ impl Slot {
         *self.stamp.lock()
     }
 
-    pub fn note_staged(&self, blocks: Range<usize>, checksum: u64) {
-        self.pieces.write().add(blocks, checksum);
-    }
-
-    /// Whether these blocks are still as they were staged.
-    ///
-    /// # Safety
-    /// Nothing may be writing to the values.
-    pub unsafe fn is_intact(&self, codec: &Codec, blocks: Range<usize>) -> bool {
-        self.pieces.read().overlapping(blocks).iter().all(|(piece, checksum)| {
-            // SAFETY: the caller's promise.
-            let values = unsafe { self.floats.slice(codec.layout().values(piece.clone())) };
-            codec.checksum_of(piece.clone(), values) == *checksum
-        })
+    pub fn note_staged(&self, piece: Piece) {
+        self.pieces.write().0.push(piece);
     }
 
     /// Returns whether it is the first.
@@ -152,40 +194,50 @@ impl Slot {
     }
 
     fn on_loss_word<T>(&self, act: impl FnOnce(&mut f32) -> T) -> T {
-        let (_page, at) = (self.stamp.lock(), self.home.values + LOSS_AT);
+        let (_page, at) = (self.stamp.lock(), self.home.seal_at() + LOSS_AT);
         // SAFETY: as in `write_seal`.
         act(&mut unsafe { self.floats.slice_mut(at..at + 1) }[0])
     }
 
     /// Declares the values, which have this checksum, to be the version that `stamp` names.
     pub fn seal(&self, stamp: Stamp, checksum: u64) {
-        self.pieces.write().sort();
+        let mut pieces = self.pieces.write();
+        pieces.sort();
+        // SAFETY: through `&self`, the list is reached only under the lock of the pieces.
+        let list = unsafe { self.floats.slice_mut(self.home.values..self.home.seal_at()) };
+        let list: &mut [u32] = bytemuck::cast_slice_mut(list);
+        list[0] = 0;
+        for block in pieces.crossings() {
+            list[0] += 1;
+            list[list[0] as usize] = block as u32;
+        }
         self.write_seal(Some(stamp), digest(&(stamp, self.home.owner, checksum)));
     }
 
     pub fn unseal(&mut self) {
         self.write_seal(None, 0);
         self.norm = None;
-        self.pieces.get_mut().clear();
+        self.pieces.get_mut().0.clear();
         *self.follows_loss.get_mut() = false;
-        self.floats.all_mut()[self.home.values + COMMITTED_AT] = 0.0;
+        self.floats.all_mut()[self.home.seal_at() + COMMITTED_AT] = 0.0;
     }
 
     fn write_seal(&self, stamp: Option<Stamp>, seal: u64) {
         let mut current = self.stamp.lock();
         let bytes = encode(&(stamp, seal));
         // SAFETY: through `&self`, the seal's page is reached only under the lock.
-        let page = unsafe { self.floats.slice_mut(self.home.values..self.home.values + LOSS_AT) };
+        let page =
+            unsafe { self.floats.slice_mut(self.home.seal_at()..self.home.seal_at() + LOSS_AT) };
         bytemuck::cast_slice_mut(page)[..bytes.len()].copy_from_slice(&bytes);
         *current = stamp;
     }
 
     pub fn is_committed(&mut self) -> bool {
-        self.floats.all_mut()[self.home.values + COMMITTED_AT] == 1.0
+        self.floats.all_mut()[self.home.seal_at() + COMMITTED_AT] == 1.0
     }
 
     pub fn mark_committed(&mut self) {
-        self.floats.all_mut()[self.home.values + COMMITTED_AT] = 1.0;
+        self.floats.all_mut()[self.home.seal_at() + COMMITTED_AT] = 1.0;
     }
 
     /// Takes the file's name over from the earlier life that still held it when we started.
@@ -194,9 +246,9 @@ impl Slot {
     }
 
     /// What the file holds now, if we have only a copy of it.
-    pub fn reopen(&self, suffix: &str, codec: &Codec) -> Option<Self> {
+    pub fn reopen(&self, suffix: &str) -> Option<Self> {
         self.backing.as_ref().filter(|backing| backing.is_copy())?;
-        Self::open(&self.home, suffix, codec).ok()
+        Self::open(&self.home, suffix).ok()
     }
 
     pub fn unlock(&self) {
@@ -215,6 +267,11 @@ impl Slot {
 }
 
 impl Home {
+    /// Before it come the values, the number of crossings, and room for one at each block.
+    fn seal_at(&self) -> usize {
+        self.values + 1 + self.blocks
+    }
+
     pub fn path(&self, suffix: &str) -> Option<PathBuf> {
         self.stem.as_deref().map(|stem| with_suffix(stem, suffix))
     }

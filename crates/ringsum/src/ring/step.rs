@@ -1,7 +1,7 @@
 //! One round, as the caller sees it: handing in tensors, and being given the next round's outcome.
 
 use bytes::Bytes;
-use ringsum_protocol::{Goal, Notes, Outcome, Round};
+use ringsum_protocol::{Goal, Notes, Outcome, Round, WriteOff};
 
 use super::{Caller, Ring};
 use crate::Error;
@@ -16,6 +16,8 @@ pub struct Step {
     pub notes: Notes,
     /// It left the residuals of its `members` and its `skipped` exactly zero.
     pub flushed: bool,
+    /// The tensors that no member added. Their sums are written only if the step is a flush.
+    pub absent: Vec<usize>,
     /// `None` for a refusal.
     pub report: Option<Report>,
 }
@@ -66,11 +68,15 @@ impl Ring {
         self.node.state.lock().worker.request_flush(step);
     }
 
-    /// The caller has thrown this step's sums away. If they were a spike, our residual is written
-    /// off and not delivered. A spike that lasts is not seen as one, so if this `is_again`, any flush
-    /// will do.
-    pub fn note_unwanted(&self, step: u64, is_again: bool) {
-        *self.node.workspace.read().unwanted.lock() = Some((step, is_again));
+    /// The caller has thrown away these sums of the step that it was last given.
+    pub fn discard(&self, step: u64, tensors: &[usize]) {
+        let is_compressed = |&tensor: &usize| self.layout().usual_bits(tensor) < 32;
+        let tensors = tensors.iter().copied().filter(is_compressed);
+        let is_first = self.node.workspace.read().discard.lock().add(step, tensors);
+        if is_first {
+            let why = format!("step {step} was discarded");
+            self.write_off(WriteOff::EVERYONE.to_owned(), f64::NAN, &why);
+        }
     }
 
     /// Makes this round a refusal on every member. `reason` follows "tensor T of worker W".
@@ -96,8 +102,9 @@ impl Ring {
     fn step_of(&self, outcome: Outcome<Workspace>) -> Step {
         let Outcome { at, round, notes, sums, summary, attempts, .. } = outcome;
         *self.last_result.lock() = sums.as_ref().and_then(|sums| sums.result.clone());
+        let absent = sums.as_ref().map(|sums| sums.absent.clone()).unwrap_or_default();
         let report =
             sums.map(|Sums { measures, .. }| Report::new(measures, summary, at.step, attempts));
-        Step { number: at.step, round, notes, flushed: at.is_flush(), report }
+        Step { number: at.step, round, notes, flushed: at.is_flush(), absent, report }
     }
 }

@@ -1,0 +1,60 @@
+//! However large a spike is, the error of the steps after it is bounded.
+
+use crate::feedback::settled;
+use crate::simulation::{Ring, Tree, tensor, tuned};
+
+const SIZES: [f32; 11] = [4.0, 8.0, 12.0, 16.0, 24.0, 50.0, 256.0, 1e4, 1e9, 1e19, 1e35];
+/// A block is quantized with up to 64 times the energy of a sum's largest, which with its noise has
+/// under twice that of 8 workers' gradients. The step after takes back an error in proportion.
+const WORST_STEP: f64 = 64.0 * 2.0 * 8.0;
+
+#[test]
+fn no_spike_of_any_size_or_extent_leaves_a_large_error() {
+    let extents: [fn(usize) -> bool; 4] =
+        [|at| at == 77, |at| at % 128 == 5, |at| at / 128 == 3, |_| true];
+    for (mut ring, usual_error) in settled(Tree::stars(&[(8, 2)]), 2) {
+        for (size, workers) in SIZES.into_iter().flat_map(|size| [1, 3, 8].map(|n| (size, n))) {
+            for is_hit in extents {
+                let spike = |worker, at| if worker < workers && is_hit(at) { size } else { 1.0 };
+                let gradients = ring.gradients(spike);
+                ring.step(&gradients).unwrap();
+                for step in 1..=40 {
+                    let error = ring.gaussian_step(1.0) / usual_error;
+                    let limit = if step < 3 && size < 1e4 { WORST_STEP } else { 2.0 };
+                    assert!(error < limit, "{error} in step {step} after {size} on {workers}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_flipped_exponent_in_the_first_step_leaves_no_error() {
+    let mut ring = Ring::new(Tree::flat(3, 2), vec![tensor(&[8, 128])], tuned(2, &[]));
+    let gradients = ring.gradients(|worker, at| if (worker, at) == (1, 9) { 1e19 } else { 1.0 });
+    assert_eq!(ring.step(&gradients).unwrap()[9], gradients[1][9]);
+    assert!(ring.gaussian_step(1.0) < 1.0);
+}
+
+#[test]
+fn a_rise_that_lasts_or_keeps_coming_is_soon_compressed_again() {
+    for period in [1, 2, 3] {
+        for (mut ring, _) in settled(Tree::flat(4, 2), 2) {
+            let flush_len = 4 * ring.codec.layout().buffer_len();
+            let has_outliers = |&step: &usize| {
+                ring.gaussian_step(if step % period == 0 { 300.0 } else { 1.0 });
+                ring.result_len > flush_len
+            };
+            assert!((4..=8).contains(&(0..100).filter(has_outliers).count()), "{period}");
+        }
+    }
+}
+
+#[test]
+fn outliers_whose_sum_overflows_are_refused() {
+    for (mut ring, _) in settled(Tree::flat(3, 2), 2) {
+        let mut gradients = ring.gradients(|_, _| 1.0);
+        gradients.iter_mut().for_each(|gradient| gradient[5] = f32::MAX / 2.0);
+        assert_eq!(ring.step(&gradients).unwrap_err().cause, ringsum_codec::Cause::Overflow);
+    }
+}

@@ -1,0 +1,56 @@
+//! Keeps a step that the callers have thrown away from coming back through the residuals.
+//!
+//! A member whose caller has said so takes its residual for zero in the next step, and marks its
+//! messages. The mark reaches the result, and so the codec's shared state. From that, a worker that
+//! was late or away learns that its own residual is older than the discard.
+
+use std::collections::BTreeSet;
+
+use ringsum_codec::{Codec, Fate};
+use serde::{Deserialize, Serialize};
+
+/// What the caller has thrown away.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Discard {
+    step: u64,
+    tensors: BTreeSet<usize>,
+}
+
+impl Discard {
+    /// Returns whether these are that step's first.
+    pub fn add(&mut self, step: u64, tensors: impl Iterator<Item = usize>) -> bool {
+        if std::mem::replace(&mut self.step, step) != step {
+            self.tensors.clear();
+        }
+        let was_empty = self.tensors.is_empty();
+        self.tensors.extend(tensors);
+        was_empty && !self.tensors.is_empty()
+    }
+
+    /// Sets the fates of an attempt at `step`, for a residual that step `counted` staged with the
+    /// `last_fates`, if those are known. Returns whether it drops more than the discard wrote off.
+    pub fn apply(
+        &self,
+        codec: &mut Codec,
+        (step, counted): (u64, Option<u64>),
+        last_fates: &[Fate],
+    ) -> bool {
+        let mut drops_more = false;
+        for tensor in 0..codec.fates().len() {
+            let Some((since, counted)) = codec.steps_since_discard(tensor).zip(counted) else {
+                continue;
+            };
+            let age = step.saturating_sub(counted);
+            // We relayed the step that had the mark, and our caller had yet to see the one before.
+            let was_unaware = age == since && last_fates.get(tensor) != Some(&Fate::Discarded);
+            if age > since || was_unaware {
+                codec.fates_mut()[tensor] = Fate::Void;
+            }
+            drops_more |= was_unaware;
+        }
+        for &tensor in self.tensors.iter().filter(|_| self.step + 1 == step) {
+            codec.fates_mut()[tensor] = Fate::Discarded;
+        }
+        drops_more
+    }
+}

@@ -1,0 +1,128 @@
+"""A step that the script throws away does not come back through the residuals."""
+
+import math
+
+import numpy as np
+import pytest
+import ringsum
+from support import until
+from threaded_job import crash
+
+SHAPES = {"a": (300, 700), "b": (300, 512)}
+JUNK = 500.0
+"""The size of the first step, which has no past to be a spike against."""
+
+
+def train(ring):
+    rng = np.random.default_rng([ring.next_step, int(ring.name[1:])])
+    size = np.float32(JUNK if ring.next_step == 0 else 1)
+    return ring.allreduce({name: size * rng.standard_normal(s, "f4") for name, s in SHAPES.items()})
+
+
+def is_clean(step, name="a"):
+    return np.abs(step.sums[name]).max() < 30
+
+
+def throw_first_step_away(job, rings, tensors=None):
+    job.each(rings, lambda ring: ring.discard(train(ring), tensors))
+
+
+@pytest.mark.parametrize("is_flush", [False, True])
+def test_a_discarded_step_is_written_off_aloud_and_never_delivered(job, is_flush):
+    rings = job.found(3, SHAPES)
+    rings[0].request_flush(1 if is_flush else 9)
+    throw_first_step_away(job, rings)
+    assert all(is_clean(job.each(rings, train)[0]) for _ in range(4))
+    job.step(rings)
+    for ring in rings:
+        assert [(lost.worker, lost.step) for lost in ring.write_offs] == [("*", 1)]
+
+
+def test_a_discard_holds_for_a_worker_that_the_others_are_already_waiting_for(job):
+    *others, slow = rings = job.found(3, SHAPES, straggler_wait=math.inf)
+    job.each(rings, train)
+    received = slow._core.payload_received()
+    steps = [job.start(lambda ring: ring.discard(0) or train(ring), ring) for ring in others]
+    until(lambda: slow._core.payload_received() > received)
+    slow.discard(0)
+    assert is_clean(train(slow)) and all(is_clean(step.result()) for step in steps)
+    assert is_clean(job.each(rings, train)[0])
+    assert all(len(ring.write_offs) == 1 for ring in rings)
+
+
+def test_a_step_can_still_be_discarded_after_a_refusal(job):
+    rings = job.found(3, SHAPES)
+    job.each(rings, train)
+    assert all(job.errors(rings, lambda ring: ring.allreduce({})))
+    job.each(rings, lambda ring: ring.discard(0))
+    assert is_clean(job.each(rings, train)[0])
+
+
+def test_only_the_named_tensors_are_discarded(job):
+    rings = job.found(3, SHAPES)
+    throw_first_step_away(job, rings, ["a"])
+    owed = [ring.residuals()["b"] for ring in rings]
+    job.each(rings, lambda ring: ring.begin().finish())
+    assert np.array_equal(owed, [ring.residuals()["b"] for ring in rings])
+    step = job.each(rings, train)[0]
+    assert is_clean(step, "a") and not is_clean(step, "b")
+
+
+@pytest.mark.parametrize("schedule", ["direct", "flat"])
+@pytest.mark.parametrize("flush", [1, 2, 99])
+def test_a_discard_holds_for_late_workers_that_relay_before_they_hear_of_it(job, schedule, flush):
+    rings = job.found(5, SHAPES, min_workers=3, straggler_wait=1.0, schedule=schedule)
+    rings[0].request_flush(flush)
+    assert len(job.each(rings, train)[0].members) == 5
+    for ring in rings[:3]:
+        ring.discard(0)
+    assert all(is_clean(job.each(rings[:3], train)[0]) for _ in range(1 + (flush == 2)))
+    for ring in rings[3:]:
+        ring.discard(0)
+        assert all(map(is_clean, ring.catch_up()))
+    assert all(is_clean(job.each(rings, train)[0]) for _ in range(3))
+
+
+@pytest.mark.parametrize("steps_away", [0, 1, 3])
+def test_a_discard_holds_for_a_worker_that_died_before_it_and_takes_a_copy(job, steps_away):
+    def join(rank):
+        state = [np.zeros(10, "f4")]
+        settings = {"min_workers": 2, "straggler_wait": math.inf}
+        return job.join(f"w{rank}", SHAPES, workers=3, state=state, **settings)
+
+    def train_until_all_are_back(ring):
+        whole = 0
+        while whole < 3:
+            step = train(ring)
+            assert is_clean(step)
+            whole += len(step.members) == 3
+
+    *others, victim = rings = job.each(range(3), join)
+    job.each(rings, train)
+    crash(victim)
+    for ring in others:
+        ring.discard(0)
+    for _ in range(steps_away):
+        job.each(others, train)
+    restart = job.start(lambda: (ring := join(2), list(ring.catch_up()))[0])
+    job.each([*others, None], lambda ring: train_until_all_are_back(ring or restart.result()))
+
+
+def test_a_discard_that_comes_too_late_or_names_no_tensor_is_refused(job):
+    (ring,) = job.found(1, SHAPES)
+    first, second = train(ring), train(ring)
+    with pytest.raises(ringsum.Error, match="straight after"):
+        ring.discard(first)
+    with pytest.raises(ValueError, match="no such tensor"):
+        ring.discard(second, ["c"])
+    ring.begin()
+    with pytest.raises(ringsum.Error, match="straight after"):
+        ring.discard(second)
+    assert not ring.write_offs
+
+
+def test_an_uncompressed_job_has_nothing_to_write_off(job):
+    rings = job.found(2, SHAPES, bits=32)
+    throw_first_step_away(job, rings)
+    job.step(rings)
+    assert not any(ring.write_offs for ring in rings)

@@ -1,0 +1,57 @@
+"""On real rings, zeros stay exactly zero, and huge values spoil no later step."""
+
+import numpy as np
+import pytest
+from threaded_job import gradient, total
+
+SHAPES = {"weight": (96, 700), "kernel": (40, 16, 3, 3), "bias": (96,), "table": (300, 40)}
+
+
+def live(kind, shape):
+    places = np.random.default_rng(0).random(shape)
+    return {
+        "rows": places[(..., *[slice(1)] * (len(shape) - 1))] < 0.7,
+        "columns": places[:1] < 0.7,
+        "scattered": places < 0.5,
+        "a tensor": np.array(len(shape) != 2),
+    }[kind]
+
+
+@pytest.mark.parametrize("schedule", ["direct", "nested", "flat"])
+def test_what_is_zero_on_all_sums_to_zero_though_a_residual_and_a_holdback_lie_there(job, schedule):
+    rings = job.found(6, SHAPES, schedule=schedule)
+    for _ in range(110):
+        job.step(rings)
+    for kind in "rows", "columns", "scattered", "a tensor":
+        masks = {name: np.broadcast_to(live(kind, s), s) for name, s in SHAPES.items()}
+        for size in np.float32([1, 1, 12, 1, 1e6, 1, 1]):
+            given = [gradient(SHAPES, rings[0].next_step, rank) for rank in range(6)]
+            sums = job.step(rings, [{k: v * masks[k] * size for k, v in g.items()} for g in given])
+            assert not any(sums[name][~mask].any() for name, mask in masks.items())
+
+
+@pytest.mark.parametrize("workers_hit", [1, 4])
+@pytest.mark.parametrize("exponent", [16, 32, 64, 120])
+def test_the_step_after_a_flipped_exponent_has_the_usual_error(job, workers_hit, exponent):
+    rings = job.found(4, SHAPES)
+
+    def error(is_hit):
+        given = [gradient(SHAPES, rings[0].next_step, rank) for rank in range(4)]
+        for rank in range(workers_hit * is_hit):
+            given[rank]["weight"][5, rank // 2] *= 2.0**exponent
+            given[rank]["bias"][rank] *= 2.0**exponent
+        return np.linalg.norm(total([job.step(rings, given)]) - total(given))
+
+    usual = max(error(False) for _ in range(10))
+    error(True)
+    assert max(error(False) for _ in range(5)) < 1.2 * usual
+
+
+@pytest.mark.parametrize("zero_steps", [1, 7, 8, 9, 12])
+def test_a_mask_holds_in_the_step_after_any_run_of_zero_gradients(job, zero_steps):
+    job.step(rings := job.found(3, SHAPES))
+    for _ in range(zero_steps):
+        job.step(rings, [{name: np.zeros(shape, "f4") for name, shape in SHAPES.items()}] * 3)
+    masks = {name: np.broadcast_to(live("rows", shape), shape) for name, shape in SHAPES.items()}
+    sums = job.step(rings, [{k: v * masks[k] for k, v in gradient(SHAPES).items()}] * 3)
+    assert not any(sums[name][~mask].any() for name, mask in masks.items())

@@ -11,9 +11,11 @@ use crate::{Codec, Encode, Holdback, Message, Settings, TensorSpec};
 
 /// The extra bits of a chain of hops, of which the last is the owner's.
 const EXTRA_BITS: [i8; 6] = [0, 1, 2, 3, 4, 0];
-/// The size of each step's gradients. The step after a jump is a flush, at 8 bits or at 32.
+/// The size of each step's gradients. A jump brings outliers, or a flush at 8 bits or at 32.
 const SIZES: [f32; 14] =
     [1.0, 1.0, 30.0, 1.0, 300.0, 1.0, 1.0, 0.0, 1e-41, 1e-41, 1e-41, 1e30, 1e-20, 1.0];
+/// Of the steps before those, each of which has zeros in the same places on all workers.
+const ZERO_PERCENTS: [u64; 3] = [10, 60, 90];
 
 fn tensors() -> Vec<TensorSpec> {
     let shapes: [&[usize]; 9] =
@@ -51,16 +53,21 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
     let (mut held, mut holdback_room) = (vec![0.0; layout.buffer_len()], Vec::new());
     (0..codec.settings().early_steps).for_each(|_| codec.commit(false));
 
-    for (step, size) in (0..).zip(SIZES) {
+    let steps =
+        ZERO_PERCENTS.map(|percent| (1.0, percent)).into_iter().chain(SIZES.map(|size| (size, 0)));
+    for (step, (size, zero_percent)) in (0..).zip(steps) {
         codec.begin();
         let layout = codec.layout().clone();
         let next_held = skewed(&mut holdback_room, layout.buffer_len(), skew);
         next_held.fill(0.0);
         let mut received: Option<(i8, Vec<Vec<u8>>)> = None;
         for (worker, extra_bits) in EXTRA_BITS.into_iter().enumerate() {
-            let gradient = gradient(Key(step).child(worker as u64), size, layout.buffer_len());
+            let mut gradient = gradient(Key(step).child(worker as u64), size, layout.buffer_len());
+            let zeros =
+                (0..).zip(&mut gradient).filter(|(at, _)| Key(1).draw(*at) % 100 < zero_percent);
+            zeros.for_each(|(_, value)| *value = 0.0);
             let staged = skewed(&mut room, layout.buffer_len(), skew);
-            let mut checksum = 0_u64;
+            let (mut checksum, mut is_sparse) = (0_u64, false);
             let encode = |(chunk, blocks): (usize, &Range<usize>)| {
                 let tensors = layout.tensors_in(blocks.clone());
                 let gradients =
@@ -84,12 +91,17 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
                     extra_bits,
                     message: &mut message,
                 };
-                checksum = checksum.wrapping_add(codec.encode(job).unwrap());
-                message
+                let encoded = codec.encode(job).unwrap();
+                checksum = checksum.wrapping_add(encoded.checksum);
+                is_sparse |= encoded.sparse.is_some();
+                encoded.sparse.unwrap_or(message)
             };
             let messages: Vec<_> = chunks.iter().enumerate().map(encode).collect();
             assert_eq!(checksum, codec.checksum(staged));
-            transcript.extend(messages.concat());
+            // A sparse message depends on the cut. All that it holds shows in the next residual.
+            if !is_sparse {
+                transcript.extend(messages.concat());
+            }
             transcript.extend(checksum.to_le_bytes());
             transcript.extend(bytemuck::cast_slice::<f32, u8>(staged));
             (residuals[worker], received) = (staged.to_vec(), Some((extra_bits, messages)));
@@ -120,16 +132,16 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0xa90b_e121_b886_9ee2),
-        (2, 0x911c_096f_7a79_bc83),
-        (3, 0xc269_4987_85df_9a04),
-        (4, 0xed21_1832_9488_863d),
-        (8, 0xe855_715c_9ed2_66aa),
-        (32, 0xbe1a_3e7f_8b1f_a768),
+        (1, 0x7663_7597_2c82_da69),
+        (2, 0xece5_8262_600c_162f),
+        (3, 0x9eb8_a032_0f85_2262),
+        (4, 0x54a1_6a46_c81e_424b),
+        (8, 0x1ddb_4647_6b10_919a),
+        (32, 0x7ba5_0a0d_3759_ae2a),
     ];
-    for (bits, digest) in expected {
-        assert_eq!(xxh3_64(&transcript(Level::chosen(), bits, WHOLE)), digest, "at {bits} bits");
-    }
+    let found =
+        expected.map(|(bits, _)| (bits, xxh3_64(&transcript(Level::chosen(), bits, WHOLE))));
+    assert!(found == expected, "{found:x?}");
 }
 
 #[test]

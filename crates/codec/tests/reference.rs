@@ -105,7 +105,7 @@ fn kernels_match_the_plain_definition_at_every_width_and_length() {
     {
         let tensor = TensorSpec::new("bias", [len]);
         let codec = Codec::new(vec![tensor], Settings::new(bits).unwrap(), SEED);
-        let gradient: Vec<_> = (0..len as u64).map(|i| draw(0, i) as i8 as f32).collect();
+        let gradient: Vec<_> = (0..len as u64).map(|i| draw(0, i) as i8 as f32 + 0.5).collect();
         let values: Vec<_> = gradient.iter().map(|&value| f64::from(value)).collect();
         let message = encode(&codec, &gradient);
         let (scale, levels) = parse(&message, len, bits.into());

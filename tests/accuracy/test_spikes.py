@@ -80,14 +80,15 @@ def test_an_evicted_worker_replays_a_flush_to_the_same_bits(job, size):
     assert [bits_of(step.sums) for step in late.catch_up()] == missed
 
 
-def test_only_the_step_after_a_spike_carries_more_bytes(job):
+@pytest.mark.parametrize(("spike", "wide_step"), [(1e6, 1), (12, 2)])
+def test_only_one_step_of_a_spike_carries_more_bytes(job, spike, wide_step):
     training = Training(job)
     sent = []
-    for size in (1, 1e6, 1, 1, 1):
+    for size in (1, spike, 1, 1, 1):
         before = sum(ring.bytes_sent for ring in training.rings)
         training.step(size)
         sent.append(sum(ring.bytes_sent for ring in training.rings) - before)
-    assert [each > 3 * sent[0] for each in sent] == [False, False, True, False, False]
+    assert [each > 3 * sent[0] for each in sent] == [step == wide_step for step in range(5)]
 
 
 @pytest.mark.parametrize("bits", [2, 32])

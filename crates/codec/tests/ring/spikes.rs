@@ -99,13 +99,13 @@ fn so_it_is_when_a_large_residual_is_handed_over() {
 }
 
 #[test]
-fn a_flush_delivers_what_the_spike_left() {
+fn a_flush_delivers_what_a_fall_has_left() {
     for (mut ring, _) in settled(Tree::flat(4, 2), 2) {
-        ring.gaussian_step(1e4);
+        ring.gaussian_step(1e-8);
         let total = |place| ring.residuals.iter().map(|residual| residual[place]).sum::<f32>();
         let owed = Vec::from_iter((0..ring.residuals[0].len()).map(total));
-        let zeros = ring.gradients(|_, _| 0.0);
-        let sums = ring.step(&zeros).unwrap();
+        let tiny = vec![vec![1e-12; owed.len()]; 4];
+        let sums = ring.step(&tiny).unwrap();
         let missing = Vec::from_iter(sums.iter().zip(&owed).map(|(sum, owed)| sum - owed));
         assert!(energy(&missing) < 1e-10 * energy(&owed));
         assert_eq!(ring.residual_energy(), 0.0);
@@ -115,7 +115,7 @@ fn a_flush_delivers_what_the_spike_left() {
 #[test]
 fn a_mild_spike_is_flushed_once_and_at_8_bits() {
     for (mut ring, _) in settled(Tree::flat(4, 2), 2) {
-        let bytes = [30.0, 1.0, 1.0].map(|size| {
+        let bytes = [12.0, 1.0, 1.0].map(|size| {
             ring.gaussian_step(size);
             ring.codec.layout().result_len(0..1)
         });
@@ -124,9 +124,9 @@ fn a_mild_spike_is_flushed_once_and_at_8_bits() {
 }
 
 #[test]
-fn so_is_a_spike_of_350_times() {
+fn a_spike_of_55_times_on_64_workers_is_flushed_once_and_at_8_bits() {
     for (mut ring, _) in settled(Tree::both_ways(&[2, 3, 4]), 2) {
-        let bytes = [350.0, 1.0, 1.0].map(|size| {
+        let bytes = [55.0, 1.0, 1.0].map(|size| {
             ring.gaussian_step(size);
             ring.codec.layout().result_len(0..1)
         });
@@ -154,10 +154,10 @@ fn gradients_that_waver_or_are_skipped_as_by_layerdrop_cause_no_flush() {
 }
 
 #[test]
-fn a_joiner_that_loads_the_state_after_a_spike_flushes_too() {
+fn a_joiner_that_loads_the_state_after_a_fall_flushes_too() {
     let [members, joiners] = [(); 2].map(|()| settled(Tree::flat(2, 2), 2));
     for ((mut member, _), (mut joiner, _)) in members.into_iter().zip(joiners) {
-        member.gaussian_step(1e3);
+        member.gaussian_step(1e-4);
         joiner.codec.load_state(&member.codec.save_state()).unwrap();
         assert_eq!(joiner.codec.layout().result_len(0..1), 1024);
     }

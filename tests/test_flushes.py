@@ -116,7 +116,8 @@ def test_a_residual_waits_while_its_gradient_is_absent_and_drains_when_that_is_z
         pending.add("weight", np.zeros(SHAPES["weight"], np.float32))
         pending.finish()
 
-    job.each(rings, add_zeros)
+    for _ in range(9):
+        job.each(rings, add_zeros)
     for ring, old in zip(rings, before, strict=True):
-        assert not np.array_equal(ring.residuals()["weight"], old["weight"])
+        assert old["weight"].any() and not ring.residuals()["weight"].any()
         assert np.array_equal(ring.residuals()["embedding"], old["embedding"])

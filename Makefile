@@ -151,10 +151,7 @@ oldest-frameworks: everything
 	sed -i 's/torchaudio.list_audio_backends()/["soundfile"]/' \
 		build/oldest/speechbrain/utils/torch_audio_backend.py
 	PYTHONPATH=$(CURDIR)/build/oldest $(PYTHON) -m pytest -n $(TEST_JOBS) -p no:huggingface_hub \
-		tests/pytorch/test_frameworks.py tests/pytorch/test_framework_faults.py \
-		tests/pytorch/test_framework_resumes.py tests/pytorch/test_hugging_face_saves.py \
-		tests/pytorch/test_lightning_faults.py tests/pytorch/test_lost_writers.py \
-		tests/pytorch/test_own_exports.py -k "$(TESTS)"
+		tests/integrations -k "$(TESTS)"
 
 # Needs an idle machine with 16 GiB. `OPTIONS="--workers 8 --straggler-wait 0.2"` needs less.
 averaged-loss: everything

@@ -63,8 +63,8 @@ def _create(group: Any, _options: object) -> Group:
         workers=group.group_size,
         lockstep=True,
         history=0,
-        listen=_later_port(settings.listen, 1 + number),
-        advertise=_later_port(settings.advertise, 1 + number),
+        listen=later_port(settings.listen, 1 + number),
+        advertise=later_port(settings.advertise, 1 + number),
     )
     names = [f"w{each}" for each in group.global_ranks_in_group or range(group.group_size)]
     return Group(ring, names, group.timeout.total_seconds(), job, ring_name)
@@ -79,7 +79,7 @@ def _job_of_rank_0(group: Any, own: str) -> str:
     return str(group.store.get("job").decode())
 
 
-def _later_port(address: str | None, count: int) -> str | None:
+def later_port(address: str | None, count: int) -> str | None:
     """A port that is named is for the model's ring."""
     if address is None or address.endswith(":0"):
         return address

@@ -1,0 +1,206 @@
+"""Accelerate: import `Accelerator` from here."""
+
+import logging
+import os
+import threading
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any, NoReturn
+
+import accelerate
+import torch
+from accelerate.data_loader import prepare_data_loader
+from accelerate.utils import DistributedType, broadcast_object_list
+from torch.optim import Optimizer
+from torch.utils.data import RandomSampler, SequentialSampler
+
+from ringsum.integrations import epochs, group, saves
+from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatched
+from ringsum.integrations.hooks import FILE, Hooks
+from ringsum.torch.flushes import Flushes
+from ringsum.torch.support import Unsupported
+
+logger = logging.getLogger("ringsum")
+
+_ALONE_SECONDS = 20.0
+_ALONE = "w%d has waited for the others in save_state(). Every worker must call it, not only rank 0"
+
+
+class Accelerator(accelerate.Accelerator):
+    """As Accelerate's, with two more keywords.
+
+    A prepared loader also has `epochs(n)`, which resumes at its place. A prepared model also has
+    `step`, `flush_every`, `flush_at`, `save`, `collectives`, `ring` and `is_leader`.
+
+    Args:
+        ringsum: Keywords for `ringsum.torch.HookState`, such as `bits`.
+        lengths: The frames of the first prepared loader's samples, to share those out evenly.
+    """
+
+    def __init__(
+        self,
+        *args: Any,
+        ringsum: Mapping[str, Any] | None = None,
+        lengths: Sequence[float] | None = None,
+        **kwargs: Any,
+    ) -> None:
+        self.ringsum, self._lengths = Hooks(ringsum), lengths
+        self._given_optimizers: list[Optimizer] = []
+        self._loaders: list[epochs.Epochs] = []
+        self._trained: list[Any] = []
+        group.start_for_accelerate()
+        super().__init__(*args, **kwargs)
+        check_accelerator(self)
+
+    def prepare(self, *args: Any, **kwargs: Any) -> Any:
+        self._given_optimizers = [each for each in args if isinstance(each, Optimizer)]
+        try:
+            return super().prepare(*args, **kwargs)
+        finally:
+            self._given_optimizers = []
+
+    def prepare_model(self, model: torch.nn.Module, *args: Any, **kwargs: Any) -> Any:
+        prepared, flushes = super().prepare_model(model, *args, **kwargs), Flushes()
+        names, count, own = vars(prepared), len(self.ringsum.states), set(model.parameters())
+
+        def count_step() -> bool:
+            names["step"] += 1
+            flushes.request(names["ring"], names["step"] + 1)
+            return False
+
+        def is_its(optimizer: Optimizer) -> bool:
+            return any(not own.isdisjoint(each["params"]) for each in optimizer.param_groups)
+
+        # With no scaler of Accelerate's the hook is not told, and so refuses one of the script's.
+        found = {} if self.scaler is None else {"scaler": self.scaler}
+        found["optimizer"] = [*filter(is_its, self._given_optimizers)]
+        self.ringsum.attach(prepared, count_step, **found)
+        for state in self.ringsum.states[count:]:
+            names.update(step=0, ring=state.ring, save=state.save, collectives=state.collectives)
+            names.update(is_leader=self.is_main_process, ringsum_state=state.ringsum_state)
+            names["flush_every"] = lambda steps: setattr(flushes, "period", steps)
+            names["flush_at"] = lambda step: flushes.add(step, names["step"])
+            names.update(dict.fromkeys(("steps", "weigh", "track"), _refuse_the_wrappers_method))
+            self._trained.append(prepared)
+        return prepared
+
+    def prepare_data_loader(self, data_loader: Any, *args: Any, **kwargs: Any) -> Any:
+        if isinstance(data_loader, epochs.Epochs):
+            return data_loader
+        if self._lengths is None or self._loaders:
+            prepared = super().prepare_data_loader(data_loader, *args, **kwargs)
+        else:
+            check_is_plain(data_loader.sampler, RandomSampler, SequentialSampler)
+            order = {"seed": broadcast_object_list([torch.initial_seed() % 2**32])[0]}
+            order["shuffle"] = isinstance(data_loader.sampler, RandomSampler)
+            batches = BalancedBatches(data_loader, self._lengths, data_loader.batch_size, **order)
+            prepared = on_device(self, rebatched(data_loader, batches))
+        self._loaders.append(epochs.extended(prepared, self._trained))
+        return self._loaders[-1]
+
+    def skip_first_batches(self, dataloader: Any, num_batches: int = 0) -> Any:
+        """Inside `epochs()`, `load_state` has already put the loader where it was."""
+        if isinstance(dataloader, epochs.Epochs) and dataloader.is_resuming:
+            return dataloader
+        return super().skip_first_batches(dataloader, num_batches)
+
+    def free_memory(self, *objects: Any) -> Any:
+        self.ringsum.close()
+        self._trained, self._loaders = [], []
+        return super().free_memory(*objects)
+
+    def save_state(self, output_dir: Any = None, *args: Any, **kwargs: Any) -> Path:
+        """Every worker calls it. When it returns, the checkpoint is whole."""
+        config = self.project_configuration
+        if is_automatic := config.automatic_checkpoint_naming:
+            output_dir = Path(self.project_dir, "checkpoints", f"checkpoint_{self.save_iteration}")
+            if output_dir.exists():
+                raise ValueError(f"{output_dir} exists; set project_configuration.iteration")
+        alone = threading.Timer(_ALONE_SECONDS, logger.warning, (_ALONE, self.process_index))
+        alone.start()
+        try:
+            with saves.filling(self.ringsum, os.path.realpath(output_dir)) as draft:
+                alone.cancel()
+                config.automatic_checkpoint_naming = False  # It deletes before it has written.
+                super().save_state(draft, *args, **kwargs)
+                if self.is_main_process:
+                    torch.save(self._state_dict(), os.path.join(draft, FILE))
+        finally:
+            alone.cancel()
+            config.automatic_checkpoint_naming = is_automatic
+        if is_automatic and config.total_limit and self.is_main_process:
+            surplus = self._numbered()[: -config.total_limit]
+            saves.writer(self.ringsum).remove({*surplus} - {output_dir})
+        return Path(output_dir)
+
+    def load_state(self, input_dir: Any = None, *args: Any, **kwargs: Any) -> None:
+        if input_dir is None and self.project_configuration.automatic_checkpoint_naming:
+            input_dir = next(reversed(self._numbered()), None)
+        super().load_state(input_dir, *args, **kwargs)
+        path = Path(input_dir, FILE).expanduser()
+        saved = torch.load(path, weights_only=True) if path.exists() else {}
+        self.ringsum.load_state_dict(saved)
+        steps = saved.get("steps", [saved["model"]["step"]] if "model" in saved else [])
+        if not any(loader.is_in_epochs for loader in self._loaders):
+            for model, step in zip(self._trained, steps, strict=False):
+                vars(model)["step"] = step
+        if epochs.load(self._loaders, saved):
+            self.step = 0  # Those loaders resume at a step's first batch.
+
+    def save_model(self, model: Any, save_directory: Any, *args: Any, **kwargs: Any) -> None:
+        """The files are replaced together or not at all. Rank 0 may call it alone."""
+        if self.is_main_process:
+            folder = os.path.realpath(save_directory)
+            with saves.writer(self.ringsum).drafting(folder, merge=True) as draft:
+                super().save_model(model, draft, *args, **kwargs)
+
+    def save(self, obj: Any, f: Any, *args: Any, **kwargs: Any) -> None:
+        """A file is replaced whole or not at all."""
+        is_path = isinstance(f, str | os.PathLike) and (os.path.isfile(f) or not os.path.exists(f))
+        if is_path and self.is_main_process:
+            with saves.writer(self.ringsum).drafting(os.path.realpath(f)) as draft:
+                super().save(obj, draft, *args, **kwargs)
+        else:
+            super().save(obj, f, *args, **kwargs)
+
+    def _state_dict(self) -> dict[str, Any]:
+        unapplied = self.step % self.gradient_accumulation_steps
+        return self.ringsum.state_dict() | {
+            "steps": [vars(model)["step"] for model in self._trained],
+            "places": [loader.place(unapplied) for loader in self._loaders],
+        }
+
+    def _numbered(self) -> list[Path]:
+        found = Path(self.project_dir, "checkpoints").glob("checkpoint_[0-9]*")
+        return sorted(found, key=lambda each: int(each.name.rpartition("_")[2]))
+
+
+def _refuse_the_wrappers_method(*_: object) -> NoReturn:
+    raise Unsupported(
+        "a prepared model is now a DDP. Use range() for its steps(), scale the loss for its "
+        "weigh(), and use accelerator.register_for_checkpointing() for its track()"
+    )
+
+
+def check_accelerator(accelerator: accelerate.Accelerator) -> None:
+    kind = accelerator.distributed_type
+    plain = DistributedType.MULTI_CPU, DistributedType.MULTI_GPU
+    if kind == DistributedType.NO:
+        raise Unsupported(
+            "Accelerate was set up for one process, so each worker would train alone. Import "
+            "ringsum's Trainer before any TrainingArguments, or make its Accelerator first"
+        )
+    if kind not in plain or getattr(accelerator, "parallelism_config", None) is not None:
+        raise Unsupported(
+            "ringsum needs the whole model in every worker, so use plain data parallelism, and "
+            f"not {kind.value} or a parallelism_config"
+        )
+    if accelerator.project_configuration.save_on_each_node:
+        raise Unsupported("leave save_on_each_node off, and save to a folder that all share")
+
+
+def on_device(accelerator: accelerate.Accelerator, loader: Any) -> Any:
+    """Prepares a loader that has only this worker's batches already."""
+    return prepare_data_loader(
+        loader, accelerator.device, 1, 0, put_on_device=accelerator.device_placement
+    )

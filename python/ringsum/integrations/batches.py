@@ -1,0 +1,102 @@
+"""What the integrations add to a framework's loader: even frames, and a place to resume at."""
+
+import logging
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch.distributed as dist
+from torch.utils.data import DataLoader, IterableDataset
+
+from ringsum.torch import cutting
+from ringsum.torch.support import Unsupported
+
+logger = logging.getLogger("ringsum")
+
+_LOADING = (
+    *("num_workers", "collate_fn", "pin_memory", "timeout", "worker_init_fn", "generator"),
+    *("multiprocessing_context", "prefetch_factor", "persistent_workers"),
+)
+
+
+class BalancedBatches:
+    """This worker's batches for `lengths=`. In each turn all workers have about as many frames."""
+
+    def __init__(self, loader: Any, lengths: Sequence[float], size: int | None, **order: Any):
+        """`order` is `shuffle` and `seed`, which must be the same on every worker."""
+        if size is None or isinstance(loader.dataset, IterableDataset):
+            raise Unsupported("lengths= needs an indexed dataset, and a loader with a batch_size")
+        if len(lengths) != len(loader.dataset):
+            raise ValueError(f"there are {len(lengths)} lengths for {len(loader.dataset)} samples")
+        self._lengths, self._rank = np.asarray(lengths, np.float64), dist.get_rank()
+        self._deal = cutting.Deal(
+            samples=len(lengths),
+            workers=dist.get_world_size(),
+            batch_size=size,
+            accumulation=1,
+            drop_last=False,
+            lengths=0,
+            **order,
+        )
+        self.batch_size, self._count = size, len(self._turns())
+
+    @property
+    def sampler(self) -> "BalancedBatches":
+        """Frameworks look here for `set_epoch`."""
+        return self
+
+    def set_epoch(self, epoch: int) -> None:
+        self._deal = replace(self._deal, epoch=epoch)
+
+    def __len__(self) -> int:
+        return self._count
+
+    def __iter__(self) -> Iterator[list[int]]:
+        workers = self._deal.workers
+        for turn in self._turns():
+            padded = np.resize(turn, max(len(turn), workers))
+            yield cutting.balance(padded, self._lengths, workers)[self._rank].tolist()
+
+    def _turns(self) -> list[cutting.Indices]:
+        return cutting.into_steps(self._deal, cutting.order_of(self._deal), self._lengths)
+
+
+def rebatched(
+    loader: Any, batches: Any, kind: type[DataLoader[Any]] = DataLoader
+) -> DataLoader[Any]:
+    """A loader of that `kind` that loads as `loader` does, with another batch sampler."""
+    loading = {name: getattr(loader, name) for name in _LOADING}
+    return kind(loader.dataset, batch_sampler=batches, **loading)
+
+
+def check_is_plain(sampler: Any, *kinds: type) -> None:
+    if type(sampler) not in kinds or getattr(sampler, "replacement", False):
+        raise Unsupported(
+            f"lengths= makes the batches, and would ignore the loader's {type(sampler).__name__}. "
+            "Leave one of the two out"
+        )
+
+
+class OldPlace(NamedTuple):
+    epoch: int
+    batches: int
+
+
+def old_place(saved: Mapping[str, Any], accumulation: int = 1) -> OldPlace | None:
+    """Where in the data a checkpoint is, if it is from before lockstep, when ringsum dealt."""
+    if (loader := saved.get("loader")) is None:
+        return None
+    if "rules" in loader:
+        rules, deal = loader["rules"], loader["deal"]
+        is_uneven = deal["number"] or deal["extra"] or loader["lost"] or rules["lengths"]
+        steps = loader["steps"] - loader.get("epoch_began", loader["steps"] - loader["position"])
+        workers, accumulation = len(deal["workers"]), rules["accumulation"]
+    else:
+        is_uneven, steps, workers = False, loader["position"], len(loader["layout"]["ranks"])
+    if steps and (is_uneven or workers != dist.get_world_size()):
+        logger.warning(
+            "an older ringsum dealt the checkpoint's epoch in its own way, for a fault, lengths= "
+            "or other workers. The rest of that epoch may repeat some samples and lack others"
+        )
+    return OldPlace(loader["epoch"], steps * accumulation * workers // dist.get_world_size())

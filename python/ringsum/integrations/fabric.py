@@ -1,0 +1,119 @@
+"""Lightning Fabric: `Fabric(strategy=RingsumStrategy())`."""
+
+from contextlib import AbstractContextManager, nullcontext
+from typing import Any, NoReturn
+
+from torch import nn
+from torch.nn.parallel import DistributedDataParallel
+from torch.optim import Optimizer
+
+from ringsum.integrations.hooks import KEY
+from ringsum.integrations.strategy import Strategy, fabric
+from ringsum.torch import DataParallel
+from ringsum.torch.support import Unsupported
+
+_LENT = ("steps", "save", "flush_every", "flush_at", "weigh", "track", "collectives", "ring")
+
+
+class RingsumStrategy(Strategy, fabric.strategies.DDPStrategy):
+    """Takes the place of `strategy="ddp"`. Keywords go to `ringsum.torch.DataParallel`.
+
+    A model that is set up with its optimizers gets that wrapper, so that a `Loader` can follow it.
+    One that is set up alone gets DistributedDataParallel with ringsum's hook.
+
+    Attributes:
+        model: The latest `DataParallel`, for its `step`, `save`, `flush_every` and the rest.
+    """
+
+    model: DataParallel
+
+    def __init__(self, **settings: Any) -> None:
+        super().__init__(**settings)
+        self._broadcasts_buffers = settings.get("broadcast_buffers", True)
+        self._backward_sync_control = _NoSync()
+
+    def setup_module_and_optimizers(
+        self, module: nn.Module, optimizers: list[Optimizer], *scheduler: Any
+    ) -> Any:
+        found = {"scaler": self._scaler, "broadcast_buffers": self._broadcasts_buffers}
+        self.model = DataParallel(module, optimizers, **found | self.ringsum.next_settings())
+        self.ringsum.states.append(self.model)
+        # The model that Fabric returns looks names up in the script's module, past our wrapper.
+        names: dict[str, Any] = {name: _Lent(getattr(self.model, name)) for name in _LENT}
+        names |= {"is_leader": self.model.is_leader, "step": _Step()}
+        vars(module).update({k: each for k, each in names.items() if not hasattr(module, k)})
+        return self.model, optimizers, *scheduler
+
+    def setup_module(self, module: nn.Module) -> Any:
+        if not any(parameter.requires_grad for parameter in module.parameters()):
+            return module
+        ddp = super().setup_module(module)
+        self.ringsum.attach(ddp, lambda: False, scaler=self._scaler)
+        return ddp
+
+    def get_module_state_dict(self, module: nn.Module) -> Any:
+        return super().get_module_state_dict(_bare(module))
+
+    def load_module_state_dict(self, module: nn.Module, *args: Any, **kwargs: Any) -> None:
+        super().load_module_state_dict(_bare(module), *args, **kwargs)
+
+    def save_checkpoint(self, path: Any, state: dict[str, Any], *args: Any, **kwargs: Any) -> None:
+        usual = super().save_checkpoint
+        ours = {KEY: self.ringsum.state_dict()} if _is_resumable(state) else {}
+        self.save_whole(lambda draft: usual(draft, state | ours, *args, **kwargs), path)
+
+    def load_checkpoint(self, path: Any, state: Any = None, *args: Any, **kwargs: Any) -> Any:
+        remainder = super().load_checkpoint(path, state, *args, **kwargs)
+        ours = remainder.pop(KEY, {})
+        if _is_resumable(state):
+            self.ringsum.load_state_dict(ours)
+        return remainder
+
+    @property
+    def _scaler(self) -> Any:
+        return getattr(self.precision, "scaler", None)
+
+
+class _NoSync(fabric.strategies.strategy._BackwardSyncControl):
+    def no_backward_sync(self, module: nn.Module, enabled: bool) -> AbstractContextManager[Any]:
+        if enabled and isinstance(module, DataParallel | DistributedDataParallel):
+            return module.no_sync()
+        return nullcontext()
+
+
+class _Lent:
+    """A part of the wrapper. A copy or a pickle of the module has None in its place."""
+
+    def __init__(self, part: Any) -> None:
+        self._part = part
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        return self._part(*args, **kwargs)
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("_"):
+            raise AttributeError(name)
+        return getattr(self._part, name)
+
+    def __reduce__(self) -> Any:
+        return type(None), ()
+
+
+class _Step:
+    """A number cannot be lent, since it would change while the script held it."""
+
+    def _refuse(self, *_: object) -> NoReturn:
+        raise Unsupported("under Fabric, write fabric.strategy.model.step in place of model.step")
+
+    __bool__ = __index__ = __format__ = __str__ = __mod__ = __floordiv__ = __truediv__ = _refuse
+    __eq__ = __lt__ = __le__ = __gt__ = __ge__ = __add__ = __sub__ = __mul__ = __hash__ = _refuse
+    __reduce__ = _Lent.__reduce__
+
+
+def _is_resumable(state: Any) -> bool:
+    """Weights alone, such as the best ones for a test, are no place to go on from."""
+    return isinstance(state, dict) and any(isinstance(each, Optimizer) for each in state.values())
+
+
+def _bare(module: nn.Module) -> nn.Module:
+    return module.module if isinstance(module, DataParallel) else module

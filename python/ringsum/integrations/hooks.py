@@ -1,0 +1,128 @@
+"""Puts ringsum's hook on a framework's DDPs, and keeps their part of its checkpoints."""
+
+import logging
+import os
+import weakref
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import torch.distributed as dist
+from torch import Tensor, nn
+from torch.futures import Future
+from torch.nn.parallel import DistributedDataParallel
+
+from ringsum.core import launchers
+from ringsum.core.errors import BadInput
+from ringsum.integrations import group
+from ringsum.integrations.updates import Updates
+from ringsum.torch import DataParallel, HookState, backend, ddp_hook
+from ringsum.torch.optimizers import as_list
+from ringsum.torch.private import GradBucket, call_at_end
+from ringsum.torch.support import Unsupported
+
+logger = logging.getLogger("ringsum")
+
+KEY, FILE = "ringsum", "ringsum.pt"
+"""Where a checkpoint that is a dict, or a folder, has our part."""
+_OF_THE_WRAPPER = ("also", "scheduler", "broadcast_buffers", "shared_buffers", "check_replicas")
+_PORTS_OF_GROUPS = 8
+
+_jobs: list[str] = []
+"""The name of each ring that this process has made for a model."""
+_hooked: weakref.WeakSet[nn.Module] = weakref.WeakSet()
+
+
+class Hooks:
+    """Each DDP has a ring of its own. All workers attach them in the same order.
+
+    Args:
+        settings: The script's keywords for `HookState`, such as `bits`.
+    """
+
+    def __init__(self, settings: Mapping[str, Any] | None) -> None:
+        self.settings = dict(settings or {})
+        group.check_settings(self.settings)
+        self.states: list[HookState | DataParallel] = []
+        self.skips_nans = False
+        """The framework itself skips a step whose gradient is not finite."""
+        self._updates = Updates()
+
+    def attach(self, model: nn.Module, saves_after_next: Callable[[], bool], **found: Any) -> None:
+        """Hooks every DDP in `model`. `found` is the framework's `optimizer` and `scaler`.
+
+        As a step's sum begins, `saves_after_next` says whether a checkpoint follows the next step,
+        since workers agree on a flush one step ahead.
+        """
+        if needless := sorted(self.settings.keys() & _OF_THE_WRAPPER):
+            raise Unsupported(
+                f"leave out {needless[0]}=, since the framework's own DDP now wraps the model. "
+                "Keep the script's state in the framework's checkpoint, from which all restart"
+            )
+        for ddp in model.modules():
+            if isinstance(ddp, DistributedDataParallel) and ddp not in _hooked:
+                self.states.append(state := HookState(ddp, **found | self.next_settings()))
+                ddp.register_comm_hook(state, self._hook(ddp.module, saves_after_next))
+                _hooked.add(ddp)
+        self._updates.watch(model, as_list(found.get("optimizer", ())))
+
+    def next_settings(self) -> dict[str, Any]:
+        """For one more ring, which after the first needs a name and a port of its own."""
+        if not (number := len(_jobs)):
+            _jobs.append(os.environ.get("RINGSUM_JOB") or launchers.job_name(dist.get_world_size()))
+            dist.broadcast_object_list(_jobs)
+            return self.settings | {"job": _jobs[0]}
+        _jobs.append(f"{_jobs[0]}-model{number}")
+        settings = self.settings | {"job": _jobs[-1]}
+        for key in ("listen", "advertise"):
+            address = settings.get(key) or os.environ.get(f"RINGSUM_{key.upper()}") or None
+            settings[key] = backend.later_port(address, _PORTS_OF_GROUPS + number)
+        return settings
+
+    def close(self) -> None:
+        self._updates.remove()
+        while self.states:
+            self.states.pop().close()
+
+    def state_dict(self) -> dict[str, Any]:
+        """Small, and the same on every worker."""
+        return {key: _state_of(each) for key, each in self._by_key().items()}
+
+    def load_state_dict(self, saved: Mapping[str, Any]) -> None:
+        """A checkpoint of plain DDP has nothing of ours, and resumes all the same."""
+        theirs, ours = {key for key in saved if key.startswith("model")}, self._by_key()
+        if theirs == ours.keys() and all("codec" in saved[key] for key in theirs):
+            for key, each in ours.items():
+                each.ringsum_state.load_state_dict(saved[key])
+        elif ours and not all(saved[key]["exact"] for key in theirs):
+            logger.warning("the checkpoint followed no flush, so its residuals are written off")
+
+    def _hook(self, module: nn.Module, saves_after_next: Callable[[], bool]) -> Any:
+        summed = frozenset(each for each in module.parameters() if each.requires_grad)
+
+        def refuse(refusal: BadInput) -> None:
+            module.zero_grad()
+            raise BadInput(*refusal.args)
+
+        def hook(state: HookState, bucket: GradBucket) -> Future[Tensor]:
+            if bucket.index() == 0 and saves_after_next():
+                state.ring.request_flush(state.ring.next_step + 1)
+            result = ddp_hook(state, bucket)
+            if bucket.is_last():
+                self._updates.note_sum(summed)
+                outcome = state.ring.last_outcome
+                if isinstance(outcome, BadInput) and not (state.scaler or self.skips_nans):
+                    # Twice, so as to come after DDP's own end of the pass.
+                    call_at_end(lambda: call_at_end(lambda: refuse(outcome)))
+            return result
+
+        return hook
+
+    def _by_key(self) -> dict[str, HookState | DataParallel]:
+        return {f"model{index or ''}": each for index, each in enumerate(self.states)}
+
+
+def _state_of(model: HookState | DataParallel) -> dict[str, Any]:
+    try:
+        return model.ringsum_state.state_dict()
+    except Unsupported:  # It is saved before an update, whose gradient DDP would lose too.
+        return {"exact": False}

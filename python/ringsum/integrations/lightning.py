@@ -1,0 +1,171 @@
+"""Lightning: `Trainer(strategy=RingsumStrategy())`."""
+
+import math
+import os
+import signal
+import subprocess
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import islice
+from pathlib import Path
+from typing import Any
+
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
+
+from ringsum.integrations.batches import BalancedBatches, check_is_plain, old_place, rebatched
+from ringsum.integrations.hooks import KEY
+from ringsum.integrations.strategy import Strategy, fabric, pl
+
+
+class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
+    """Takes the place of `strategy="ddp"`. Workers are started from outside, as by `ringsum run`.
+
+    Args:
+        lengths: The training samples' frames, to give every worker about as many in a step.
+        resume_in_epoch: A resume from inside an epoch leaves out the batches that it has had. It is
+            off since DDP reads them again, and lacks the epoch's last ones. Turn it on if you save
+            by steps or by the clock. See journal/integrations-in-lockstep.md.
+        settings: Keywords for DistributedDataParallel, or for `ringsum.torch.HookState`.
+    """
+
+    def __init__(
+        self,
+        *,
+        lengths: Sequence[float] | None = None,
+        resume_in_epoch: bool = False,
+        **settings: Any,
+    ) -> None:
+        super().__init__(**settings)
+        self._lengths, self._resumes_in_epoch = lengths, resume_in_epoch
+        self._place: tuple[int, int] | None = None
+        """The epoch that is resumed, and how many of its batches to leave out."""
+
+    def setup(self, trainer: pl.Trainer) -> None:
+        super().setup(trainer)
+        if trainer.state.fn == "fit":
+            self.ringsum.close()  # Each fit has a new DDP.
+            found = {"scaler": getattr(self.precision_plugin, "scaler", None)}
+            self.ringsum.attach(
+                self.model, self._saves_after_next, optimizer=self.optimizers, **found
+            )
+            is_slurm = fabric.plugins.environments.SLURMEnvironment.detect()
+            if self.broadcast(is_slurm) and _Requeuing not in map(type, trainer.callbacks):
+                trainer.callbacks.append(_Requeuing())
+
+    def process_dataloader(self, dataloader: Any) -> Any:
+        if not self.lightning_module.trainer.training:
+            return dataloader
+        if self._lengths is not None:
+            check_is_plain(sampler := dataloader.sampler, DistributedSampler)
+            order = {"shuffle": sampler.shuffle, "seed": sampler.seed}
+            batches = BalancedBatches(dataloader, self._lengths, dataloader.batch_size, **order)
+            dataloader = rebatched(dataloader, batches)
+        if self._place is None or hasattr(dataloader, "load_state_dict"):
+            return dataloader
+        return _Resumed(dataloader, *self._place)
+
+    def on_train_start(self) -> None:
+        self._place = None  # A loader that is made from now on is of a later epoch.
+
+    def save_checkpoint(
+        self, checkpoint: dict[str, Any], filepath: Any, storage_options: Any = None
+    ) -> None:
+        def write(path: Any) -> None:
+            if self.is_global_zero:
+                plugin.save_checkpoint(checkpoint, path, storage_options=storage_options)
+
+        if isinstance(plugin := self.checkpoint_io, pl.plugins.AsyncCheckpointIO):
+            plugin = plugin.checkpoint_io  # The old checkpoint is deleted as soon as we return.
+        if "optimizer_states" in checkpoint:
+            checkpoint[KEY] = self.ringsum.state_dict()
+        self.save_whole(write, filepath)
+
+    def load_model_state_dict(self, checkpoint: Mapping[str, Any], strict: bool = True) -> None:
+        super().load_model_state_dict(checkpoint, strict)
+        is_fitting = self.lightning_module.trainer.state.fn == "fit" and "loops" in checkpoint
+        if is_fitting and (old_place(checkpoint.get(KEY, {})) or self._resumes_in_epoch):
+            loop = checkpoint["loops"]["fit_loop"]
+            epochs, batches = loop["epoch_progress"]["current"], loop["epoch_loop.batch_progress"]
+            if epochs["started"] > epochs["processed"] and not batches["is_last_batch"]:
+                self._place = epochs["processed"], batches["current"]["processed"]
+
+    def load_optimizer_state_dict(self, checkpoint: Mapping[str, Any]) -> None:
+        super().load_optimizer_state_dict(checkpoint)
+        self.ringsum.load_state_dict(checkpoint.get(KEY, {}))
+
+    def on_exception(self, exception: BaseException) -> None:
+        """Lightning answers a SIGTERM with exit code 0, which would pass for a finished job."""
+        super().on_exception(exception)
+        if isinstance(exception, pl.utilities.exceptions.SIGTERMException):
+            exception.code = 128 + signal.SIGTERM
+
+    def _saves_after_next(self) -> bool:
+        """Or may, if a metric has improved."""
+        trainer = self.lightning_module.trainer
+        loop, length = trainer.fit_loop.epoch_loop, trainer.num_training_batches
+        is_last = loop.batch_idx + 1 >= length
+        epoch, before = trainer.current_epoch + is_last, 0 if is_last else loop.batch_idx + 1
+        in_step = min(trainer.accumulate_grad_batches, length - before)
+        counted = loop.total_batch_idx + 1 if trainer.check_val_every_n_epoch is None else before
+        validates = (counted + in_step) % (trainer.val_check_batch or math.inf) < in_step
+        is_occasion = (trainer.enable_validation and validates) or before + in_step == length
+        return any(
+            (trainer.global_step + 2) % (each._every_n_train_steps or math.inf) == 0
+            or (is_occasion and (epoch + 1) % (each.every_n_epochs or math.inf) == 0)
+            for each in trainer.checkpoint_callbacks
+            if isinstance(each, pl.callbacks.ModelCheckpoint) and not each.save_weights_only
+        )
+
+
+class _Resumed:
+    """A loader whose first pass is the rest of that epoch."""
+
+    def __init__(self, loader: Any, epoch: int, batches: int) -> None:
+        self._loader, self._epoch, self._batches = loader, epoch, batches
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._loader, name)
+
+    def __len__(self) -> int:
+        return len(self._loader)
+
+    def __iter__(self) -> Iterator[Any]:
+        loader, skipped, self._batches = self._loader, self._batches, 0
+        return iter(self._rest(loader, skipped) if skipped else loader)
+
+    def _rest(self, loader: Any, skipped: int) -> Iterable[Any]:
+        # Lightning begins the first pass before it tells the epoch.
+        for owner in (loader, getattr(loader, "batch_sampler", None)):
+            if hasattr(sampler := getattr(owner, "sampler", ()), "set_epoch"):
+                sampler.set_epoch(self._epoch)
+        is_indexed = type(loader) is DataLoader and not isinstance(loader.dataset, IterableDataset)
+        if is_indexed and loader.batch_sampler is not None:
+            return rebatched(loader, [*islice(loader.batch_sampler, skipped, None)])
+        return islice(loader, skipped, None)
+
+
+class _Requeuing(pl.Callback):
+    """Slurm warns of its time limit by SIGUSR1. Lightning's handler would save wherever each worker
+    happens to be, so the workers agree on the end of a step, and save there."""
+
+    _is_warned = False
+
+    def on_train_start(self, *_: Any) -> None:
+        if signal.getsignal(signal.SIGUSR1) == signal.SIG_DFL:
+            signal.signal(signal.SIGUSR1, lambda *_: setattr(_Requeuing, "_is_warned", True))
+
+    def on_train_batch_end(self, trainer: pl.Trainer, *arguments: Any) -> None:
+        if (arguments[-1] + 1) % trainer.accumulate_grad_batches and not trainer.is_last_batch:
+            return
+        if not trainer.strategy.reduce_boolean_decision(self._is_warned, all=False):
+            return
+        # Under Slurm, Lightning resumes from the last file of such a name.
+        folder = Path(trainer.default_root_dir)
+        numbers = [int(each.stem.rpartition("_")[2]) for each in folder.glob("hpc_ckpt_*.ckpt")]
+        trainer.save_checkpoint(folder / f"hpc_ckpt_{max(numbers, default=0) + 1}.ckpt")
+        _Requeuing._is_warned = False
+        for logger in trainer.loggers:
+            logger.finalize("finished")
+        if trainer.is_global_zero:
+            array = [os.environ.get(f"SLURM_ARRAY_{part}_ID", "") for part in ("JOB", "TASK")]
+            job = "_".join(array) if all(array) else os.environ["SLURM_JOB_ID"]
+            subprocess.run(["scontrol", "requeue", job], check=False)

@@ -1,0 +1,160 @@
+"""Hugging Face's Trainer: import `Trainer` or `Seq2SeqTrainer` from here."""
+
+import math
+import os
+import re
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import torch
+import transformers
+from transformers.trainer_utils import get_last_checkpoint, has_length
+
+from ringsum.integrations import group, saves
+from ringsum.integrations.accelerate import check_accelerator, on_device
+from ringsum.integrations.batches import BalancedBatches, old_place, rebatched
+from ringsum.integrations.hooks import FILE, Hooks
+from ringsum.torch.support import Unsupported
+
+if group.is_due_at_import():
+    group.start_for_accelerate()  # Or TrainingArguments would make a group of its own.
+
+
+class Trainer(transformers.Trainer):
+    """As Hugging Face's, with two more keywords.
+
+    Trainer has no public way to write a checkpoint elsewhere first, so this overrides three private
+    methods, and the package's extra has an upper bound.
+
+    Args:
+        ringsum: Keywords for `ringsum.torch.HookState`, such as `bits`.
+        lengths: The training samples' frames, to give every worker about as many in a step.
+    """
+
+    _draft: str | None = None
+
+    def __init__(
+        self,
+        *args: Any,
+        ringsum: Mapping[str, Any] | None = None,
+        lengths: Sequence[float] | None = None,
+        **kwargs: Any,
+    ) -> None:
+        self.ringsum, self._lengths = Hooks(ringsum), lengths
+        group.start_for_accelerate()
+        super().__init__(*args, **kwargs)
+        check_accelerator(self.accelerator)
+        if self.args.fsdp or self.args.save_on_each_node:
+            raise Unsupported(
+                "leave fsdp and save_on_each_node off: every worker has the whole model, and all "
+                "save to one shared folder"
+            )
+        if getattr(self.args, "enable_jit_checkpoint", False):
+            raise Unsupported("enable_jit_checkpoint has workers save apart, so use save_steps")
+        if "lomo" in self.args.optim or "layerwise" in self.args.optim:
+            raise Unsupported("this optim steps in the backward pass, before the sum; take another")
+
+    def train(self, resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any) -> Any:
+        folder = resume_from_checkpoint
+        if folder is True:
+            folder = get_last_checkpoint(self.args.output_dir)
+        self.callback_handler.callbacks.insert(0, events := _Events(self, folder))
+        try:
+            return super().train(resume_from_checkpoint, *args, **kwargs)
+        finally:
+            self.remove_callback(events)
+
+    def get_train_dataloader(self) -> Any:
+        loader, args = super().get_train_dataloader(), self.args
+        if self._lengths is None:
+            return loader
+        order = {"shuffle": True, "seed": args.seed if args.data_seed is None else args.data_seed}
+        batches = BalancedBatches(loader, self._lengths, args.train_batch_size, **order)
+        return on_device(self.accelerator, rebatched(loader, batches))
+
+    def save_model(self, output_dir: str | None = None, _internal_call: bool = False) -> None:
+        """The files are replaced together or not at all. Rank 0 may call it alone."""
+        usual = super().save_model
+        if self._draft or not self.args.should_save:
+            usual(output_dir, _internal_call)
+            return
+        folder = os.path.realpath(output_dir or self.args.output_dir)
+        saves.writer(self.ringsum).save(lambda draft: usual(draft, True), folder, merge=True)
+        if self.args.push_to_hub and not _internal_call:
+            self.push_to_hub(commit_message="Model save", revision=self.args.hub_revision)
+
+    def remove_checkpoints(self, run: Path, keep: int, *spared: str | None) -> None:
+        """The oldest first, as Trainer does, but each in one step, so that none is left torn."""
+        found = [each for each in run.glob("*") if re.fullmatch(r"checkpoint-\d+", each.name)]
+        found.sort(key=lambda each: (each.stat().st_mtime, int(each.name.partition("-")[2])))
+        kept = {Path(each).resolve() for each in spared if each}
+        others = [each for each in found if each.resolve() not in kept]
+        saves.writer(self.ringsum).remove(others[: max(0, len(found) - keep)])
+
+    def _save_checkpoint(self, model: Any, trial: Any) -> None:
+        run, state, args = self._get_output_dir(trial), self.state, self.args
+        path = os.path.join(run, f"checkpoint-{state.global_step}")
+        best = os.path.join(run, f"checkpoint-{state.best_global_step}")
+        with saves.filling(self.ringsum, path) as draft:
+            try:
+                self._draft = draft
+                super()._save_checkpoint(model, trial)
+            finally:
+                self._draft = None
+            if args.save_strategy != "no" and (best == path or os.path.exists(best)):
+                state.best_model_checkpoint = best
+            if args.should_save:
+                state.save_to_json(os.path.join(draft, "trainer_state.json"))
+                torch.save(self.ringsum.state_dict(), os.path.join(draft, FILE))
+        if args.push_to_hub:
+            self._push_from_checkpoint(path)
+        if args.should_save and (args.save_total_limit or 0) > 0:
+            spared = path, state.best_model_checkpoint
+            self.remove_checkpoints(Path(run), args.save_total_limit, *spared)
+
+    def _get_output_dir(self, trial: Any) -> Any:
+        return os.path.dirname(self._draft) if self._draft else super()._get_output_dir(trial)
+
+    def _push_from_checkpoint(self, checkpoint_folder: str) -> None:
+        if not self._draft:  # The upload runs in the background, and would outlive the draft.
+            super()._push_from_checkpoint(checkpoint_folder)
+
+
+class Seq2SeqTrainer(Trainer, transformers.Seq2SeqTrainer):
+    pass
+
+
+class _Events(transformers.TrainerCallback):
+    """For one call of `train()`, which resumes from `folder` if that is given."""
+
+    def __init__(self, trainer: Trainer, folder: Any) -> None:
+        self._trainer, self._folder, self._model = trainer, folder, trainer.model_wrapped
+        self._epoch_steps = 0
+
+    def on_train_begin(self, args: Any, *_: Any, train_dataloader: Any, **__: Any) -> None:
+        trainer, hooks = self._trainer, self._trainer.ringsum
+        if has_length(train_dataloader):
+            self._epoch_steps = math.ceil(len(train_dataloader) / args.gradient_accumulation_steps)
+        if trainer.model_wrapped is not self._model:
+            hooks.close()
+        found = {"optimizer": trainer.optimizer, "scaler": trainer.accelerator.scaler}
+        hooks.attach(trainer.model_wrapped, self._saves_after_next, **found)
+        if self._folder and (path := Path(self._folder, FILE)).exists():
+            hooks.load_state_dict(saved := torch.load(path, weights_only=True))
+            old_place(saved)  # For its warning. Trainer finds the place from its own step.
+
+    def on_log(self, args: Any, state: Any, *_: Any, logs: Any, **__: Any) -> None:
+        """After its last log, Trainer would delete the newest checkpoint file by file."""
+        best = state.best_model_checkpoint
+        if "train_runtime" in logs and args.should_save and args.save_total_limit == 1 and best:
+            run = Path(args.output_dir)
+            if os.path.isdir(best) and run.samefile(Path(best).parent):
+                self._trainer.remove_checkpoints(run, 1, best)
+
+    def _saves_after_next(self) -> bool:
+        args, state, epoch = self._trainer.args, self._trainer.state, self._epoch_steps
+        evaluations = {"steps": state.eval_steps, "epoch": epoch}.get(args.eval_strategy, 0)
+        periods = {"steps": state.save_steps, "epoch": epoch, "best": evaluations}
+        step, period = state.global_step + 2, periods.get(args.save_strategy, 0)
+        return bool(period and (step % period == 0 or step == state.max_steps))

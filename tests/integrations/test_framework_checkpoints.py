@@ -1,0 +1,111 @@
+"""A framework's checkpoint is whole, resumes exactly, and is never destroyed by ringsum."""
+
+import shutil
+import tarfile
+from itertools import dropwhile
+
+import pytest
+import torch
+from framework_trials import FRAMEWORKS, HERE, KEEPING_PLACE, Outcome, run
+
+COMPRESSED = {"ringsum": {}}
+KILL = {"fault": [1, "pass", 23], "restarts": 1}
+
+
+def assert_is_the_end_of(unbroken, resumed, first_step):
+    assert resumed.recorded("step") == [[*range(first_step, 19)]] * 3
+    owed = [batches[2 * (first_step - 1) :] for batches in unbroken.recorded("samples")]
+    assert resumed.recorded("samples") == owed
+
+
+@pytest.mark.parametrize("lengths", [False, True], ids=["shuffled", "with lengths"])
+@pytest.mark.parametrize("framework", FRAMEWORKS)
+def test_a_compressed_job_resumes_inside_an_epoch_with_the_same_bits(framework, lengths, tmp_path):
+    options = COMPRESSED | {"more": KEEPING_PLACE.get(framework, {}), "lengths": lengths}
+    unbroken = run(framework, tmp_path / "unbroken", **options).succeeded()
+    resumed = run(framework, tmp_path / "resumed", **options, **KILL).succeeded()
+    for whole, rest in zip(unbroken.recorded("samples"), resumed.recorded("samples"), strict=True):
+        assert 0 < len(rest) < len(whole) and whole[-len(rest) :] == rest
+    assert resumed.weights.equal(unbroken.weights)
+    assert not any(map(any, resumed.recorded("write-offs")))
+
+
+@pytest.mark.parametrize(
+    ("name", "first_step"),
+    [
+        *((name, 9) for name in ("transformers", "accelerate", "lightning", "fabric")),
+        ("speechbrain", 11),
+        ("accelerate-last-step", 13),
+    ],
+)
+def test_a_checkpoint_from_before_lockstep_resumes_at_its_place(name, first_step, tmp_path):
+    with tarfile.open(HERE / "released" / f"{name}.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    framework = name.partition("-")[0]
+    more = {"epochs": True} if framework in ("accelerate", "fabric") else {}
+    resumed = run(framework, tmp_path, more=more, **COMPRESSED).succeeded()
+    assert_is_the_end_of(unbroken := Outcome(tmp_path / "unbroken", [[0]]), resumed, first_step)
+    torch.testing.assert_close(resumed.weights, unbroken.weights, rtol=0, atol=2e-3)
+    assert "written off" not in resumed.log
+
+
+@pytest.mark.parametrize("framework", FRAMEWORKS)
+def test_a_checkpoint_of_ddp_resumes_on_ringsum_and_the_reverse(framework, tmp_path):
+    run(framework, tmp_path / "a", stock=True, fault=KILL["fault"])
+    run(framework, tmp_path / "b", fault=KILL["fault"])
+    ours = run(framework, tmp_path / "a").succeeded()
+    stock = run(framework, tmp_path / "b", stock=True).succeeded()
+    assert ours.recorded("step") == stock.recorded("step") and ours.recorded("step")[0][0] > 8
+    torch.testing.assert_close(ours.weights, stock.weights, rtol=0, atol=1e-6)
+
+
+def contents(folder):
+    return {path: path.read_bytes() for path in (folder / "out").rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("framework", FRAMEWORKS)
+def test_a_run_that_does_not_resume_keeps_what_it_saves_over(framework, tmp_path):
+    run(framework, tmp_path, keep=None).succeeded()
+    for by_the_clock in (tmp_path / "out").glob("CKPT+2*"):
+        shutil.rmtree(by_the_clock)  # SpeechBrain itself keeps only the newest of those.
+    (tmp_path / "out/export.pt").unlink()
+    before = contents(tmp_path)
+    run(framework, tmp_path, keep=None, resumes=False, width=40).succeeded()
+    after = contents(tmp_path)
+    assert any(after[path] != data for path, data in before.items())
+    assert not [path for path, data in before.items() if data not in after.values()]
+
+
+@pytest.mark.parametrize("framework", FRAMEWORKS)
+def test_a_full_disk_fails_the_save_on_all_and_spares_the_last_checkpoint(framework, tmp_path):
+    job = run(framework, tmp_path, fault=[0, "save", 2], full_disk=True, keep=1, restarts=1)
+    assert job.succeeded().codes[0] == [1, 1, 1]
+    for rank in range(3):
+        assert f"[rank{rank}]: ringsum.core.errors.SaveFailed" in job.log
+    assert job.recorded("step")[0][0] == 5
+
+
+def torn(job):
+    """The checkpoints that had other files at one moment than at another."""
+    moments, whole = job.succeeded().recorded("checkpoints")[0], {}
+    versions = (each for moment in moments for each in moment.items())
+    return {name for name, files in versions if whole.setdefault(name, files) != files}
+
+
+@pytest.mark.parametrize(
+    ("framework", "more"),
+    [*((each, {}) for each in FRAMEWORKS), ("accelerate", {"automatic": True})],
+    ids=str,
+)
+def test_every_moment_of_a_save_and_a_rotation_has_only_whole_checkpoints(
+    framework, more, tmp_path
+):
+    job = run(framework, tmp_path, watch=True, keep=1, more=more)
+    assert not torn(job)
+    moments = [*dropwhile(lambda seen: not seen, job.recorded("checkpoints")[0])]
+    assert all(moments) and moments[0].keys().isdisjoint(moments[-1])
+
+
+@pytest.mark.parametrize("framework", ["transformers", "speechbrain"])
+def test_stock_ddp_has_moments_with_a_torn_checkpoint(framework, tmp_path):
+    assert torn(run(framework, tmp_path, watch=True, keep=1, stock=True))

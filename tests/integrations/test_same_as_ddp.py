@@ -1,0 +1,96 @@
+"""At 32 bits, a script ends as it does on its framework's own DDP, under the same kill."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+import ringsum
+import torch
+from framework_trials import COMMON, FRAMEWORKS, HERE, SECRET, run
+
+LOST = 75
+
+
+def compare(framework, folder, fault=None, stock_fault=None, **options):
+    options |= {"restarts": int(fault is not None), "habits": True}
+    ours = run(framework, folder / "ours", fault=fault, **options).succeeded()
+    stock = run(framework, folder / "stock", fault=stock_fault or fault, stock=True, **options)
+    assert len(stock.succeeded().codes) == len(ours.codes) == 1 + options["restarts"]
+    if fault:
+        assert ours.codes[0] == [-9 if rank == fault[0] else LOST for rank in range(3)]
+        assert ours.recorded("step")[0][0] > 1, "it has not resumed"
+    assert ours.recorded("backend") == [["ringsum"]] * 3 and all(ours.recorded("bytes"))
+    for kind in "samples", "validated", "step", "best":
+        assert ours.recorded(kind) == stock.recorded(kind), kind
+    torch.testing.assert_close(
+        ours.recorded("score"), stock.recorded("score"), rtol=1e-4, atol=1e-6
+    )
+    torch.testing.assert_close(ours.weights, stock.weights, rtol=0, atol=1e-6)
+    assert ours.files == stock.files
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [None, [1, "pass", 23], [0, "pass", 23], [2, "validation", 4]],
+    ids=["no kill", "in a pass", "of rank 0", "in a validation"],
+)
+@pytest.mark.parametrize("framework", FRAMEWORKS)
+def test_a_job_ends_as_under_ddp_with_the_same_kill(framework, fault, tmp_path):
+    compare(framework, tmp_path, fault)
+
+
+@pytest.mark.parametrize("framework", FRAMEWORKS)
+def test_a_kill_in_a_save_ends_as_ddp_does_if_killed_just_before_it(framework, tmp_path):
+    last_batch = 12 if framework == "speechbrain" else 16
+    compare(framework, tmp_path, [0, "save", 2], [0, "pass", last_batch])
+
+
+@pytest.mark.parametrize("framework", ["transformers", "accelerate", "speechbrain"])
+def test_the_kill_in_a_save_tears_a_checkpoint_of_stock_ddp(framework, tmp_path):
+    stock = run(framework, tmp_path, stock=True, fault=[0, "save", 2], restarts=1)
+    assert stock.codes[0][0] == -9 and 1 in stock.codes[1]
+    assert not stock.recorded("samples")
+
+
+@pytest.mark.parametrize(
+    ("framework", "data"),
+    [
+        ("transformers", "stream"),
+        ("accelerate", "stream"),
+        ("accelerate", "lazy"),
+        ("lightning", "lazy"),
+        ("lightning", "raised seed"),
+    ],
+)
+def test_a_scripts_own_sampler_or_stream_gives_ddps_batches_after_a_kill(framework, data, tmp_path):
+    compare(framework, tmp_path, [1, "pass", 21], data=data)
+
+
+@pytest.mark.parametrize(
+    ("framework", "more"),
+    [
+        ("transformers", {"ignore_data_skip": True, "auto_find_batch_size": True}),
+        ("transformers", {"save_total_limit": 1, "greater_is_better": True}),
+        ("accelerate", {"automatic": True, "loading": {"dispatch_batches": True}}),
+        ("accelerate", {"saves early": True}),
+        ("lightning", {"manual": True, "reload_dataloaders_every_n_epochs": 1}),
+        ("fabric", {"apart": True}),
+    ],
+    ids=lambda value: value if isinstance(value, str) else next(iter(value)),
+)
+def test_a_frameworks_rarer_options_end_as_under_ddp(framework, more, tmp_path):
+    compare(framework, tmp_path, [1, "pass", 23], more=more)
+
+
+@pytest.mark.parametrize("framework", [*FRAMEWORKS, "pytorch_lightning"])
+def test_with_no_fault_the_weights_steps_and_logs_are_those_of_its_own_ddp(framework, tmp_path):
+    with ringsum.Coordinator("127.0.0.1:0", secret=SECRET) as store:
+        command = [
+            sys.executable,
+            HERE / "scripts/option_tables.py",
+            framework,
+            store.url,
+            tmp_path,
+        ]
+        subprocess.run(command, env=os.environ | COMMON | {"RINGSUM_SECRET": SECRET}, check=True)

@@ -25,7 +25,7 @@ demo: build
 
 # Thousands of processes import the package, and some may not write bytecode.
 test: everything
-	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES) chromium etcd-client openssl
+	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES) bubblewrap chromium etcd-client openssl
 	cargo test --workspace
 	$(PYTHON) -m compileall -q python
 	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -ra

@@ -2,14 +2,8 @@ import uuid
 
 import pytest
 from ringsum.checkpoints import lease
-from s3_server import client_of, s3_server
+from s3_server import client_of, s3_environment  # noqa: F401
 from simulated_run import Run
-
-
-@pytest.fixture(scope="session")
-def s3_environment(tmp_path_factory):
-    with s3_server(tmp_path_factory.mktemp("s3")) as environment:
-        yield environment
 
 
 @pytest.fixture

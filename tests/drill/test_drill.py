@@ -1,89 +1,89 @@
-"""`ringsum drill` passes a sound script, and names each fault that is put into it."""
+"""`ringsum drill` passes a sound script, finds undeclared state, and changes no real file."""
 
 import os
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
+import pytest
+
 SCRIPT = Path(__file__).with_name("script.py").read_text()
-OWN_FILES = (
-    """
-        state = {key: part.state_dict() for key, part in parts.items()}
-        model.save(state, folder / f"step-{model.step:03}.pt", is_result=model.step == 60)
-""",
-    """
-            torch.save({key: part.state_dict() for key, part in parts.items()}, folder / "draft")
-            (folder / "draft").replace(folder / f"step-{model.step:03}.pt")
-""",
-)
-"""An edit, after which the leader writes the checkpoints itself."""
+REAL = "three weeks of training"
+TRAIN = sys.executable, "train.py"
 
 
-def drill(folder, *edits):
-    """Returns the problems that it names."""
-    script = SCRIPT
-    for old, new in edits:
-        assert old in script
-        script = script.replace(old, new)
-    (folder / "train.py").write_text(script)
-    command = [sys.executable, "-m", "ringsum", "drill", "--steps=99", sys.executable, "train.py"]
-    env = {**os.environ, "TMPDIR": str(folder)}
-    done = subprocess.run(command, cwd=folder, env=env, stdout=subprocess.PIPE, text=True)
-    print(done.stdout)
-    problems = "\n".join(line for line in done.stdout.splitlines() if line.startswith("PROBLEM"))
-    assert done.returncode == bool(problems)
-    assert not (folder / "out").exists()
-    return problems
+@pytest.fixture
+def project(tmp_path):
+    """A real run's folder, which must be left as it is."""
+    (exp := tmp_path / "project/exp").mkdir(parents=True)
+    (exp / "last.pt").write_text(REAL)
+    exp.with_name("size.txt").write_text("70")
+    yield exp.parent
+    assert {path.name: path.read_text() for path in exp.iterdir()} == {"last.pt": REAL}
 
 
-def test_a_sound_script_passes_though_it_prints_counters_of_its_own(tmp_path):
-    assert drill(tmp_path) == ""
-
-
-def test_faults_that_raise_nothing_are_named(tmp_path):
-    problems = drill(
-        tmp_path,
-        OWN_FILES,
-        ("0.3 * step / 60", "0.3 * shown / 60"),
-        ("also=[average, best]", "also=[]"),
-        ("    with torch.no_grad():", "    if rank == 0:"),
-        ("mean.lerp_(weight, 0.1)", "mean.data.lerp_(weight.data, 0.1)"),
-        ('open("a"', 'open("w"'),
-        ("if model.is_leader:", "if rank == 0:"),
-        ('"scheduler": scheduler, ', ""),
+def drill(project, *words, script=SCRIPT, code=1, **environment):
+    (project / "train.py").write_text(script)
+    done = subprocess.run(
+        [sys.executable, "-m", "ringsum", "drill", *words],
+        cwd=project,
+        env={**os.environ, "TMPDIR": str(project.parent), **environment},
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
     )
-    assert "A restarted worker has lost `shown`" in problems
-    assert "A restarted worker has lost `Dropout.p`" in problems
-    assert "A restarted worker has lost `average` (train.py:35), which only rank 0" in problems
-    assert "A restarted worker overwrites out/log.txt" in problems
-    assert "Once rank 0 is lost, nobody writes out/step-060.pt" in problems
-    assert "A resumed job has a learning rate of" in problems
-    assert "`total`" not in problems
+    assert done.returncode == code, done.stdout
+    return done.stdout
 
 
-def test_a_restart_that_cannot_return_and_a_resume_that_starts_over_are_named(tmp_path):
-    problems = drill(
-        tmp_path,
-        ("net = torch", "assert not ringsum.torch.joined_late()\nnet = torch"),
-        ('"step-*.pt"', '"step_*.pt"'),
+def test_a_sound_script_passes_though_it_is_shorter_than_the_drill(project):
+    assert "resume from step 13" in drill(project, *TRAIN, code=0)
+    assert not list(project.parent.glob("drill-*"))
+
+
+def test_an_undeclared_scheduler_is_found_with_the_step_at_which_it_tells(project):
+    said = drill(
+        project, "--steps=20", *TRAIN, script=SCRIPT.replace('"scheduler": scheduler,', "")
     )
-    assert "restarted at step 24, rank 2 fails at train.py:32 with AssertionError" in problems
-    assert "the job starts over" in problems
+    assert "a resume from step 11 differs" in said and "not in Job(state=...)" in said
+    assert "loss first differs at step 14" in said
+    assert "these differ: average, model, optimizer" in said
 
 
-def test_a_later_file_of_another_kind_is_not_taken_for_a_newer_checkpoint(tmp_path):
-    save = """(folder / "draft").replace(folder / f"step-{model.step:03}.pt")"""
-    helper = (
-        "def save(name, state):\n"
-        "    torch.save(state, folder / 'draft')\n"
-        "    (folder / 'draft').replace(folder / name)\n"
-    )
-    problems = drill(
-        tmp_path,
-        OWN_FILES,
-        ("net = torch", f"{helper}net = torch"),
-        (save, """save(f"step-{model.step:03}.pt", torch.load(folder / "draft"))"""),
-        ("% 5 == 0 or stop:", "% 11 == 0:"),
-        ("    if stop:", "    if model.is_leader:\n        save('now.pt', step)\n    if stop:"),
-    )
-    assert "is newer" not in problems
+def test_an_undeclared_average_that_only_a_score_shows_is_found(project):
+    script = SCRIPT.replace(', "average": average', "").replace("weight.zero_()", "pass")
+    said = drill(project, "--steps=20", "-n1", *TRAIN, script=script)
+    assert "valid first differs at step 15" in said and "Two resumes differ" in said
+    assert "loss first" not in said and "At the end" not in said
+
+
+def test_a_script_with_its_own_loop_or_a_former_option_is_told_its_upgrade_step(project):
+    script = "import ringsum\nringsum.join({'weight': (8,)})\nwhile True: pass"
+    assert "uses ringsum.torch.Job" in drill(project, *TRAIN, script=script)
+    assert "no option --link. It runs" in drill(project, "--link", "exp", "--", *TRAIN)
+
+
+def test_no_program_can_change_a_file_in_the_project_a_cache_shared_memory_or_elsewhere(project):
+    cache, writable, elsewhere = map(project.with_name, ["cache", "writable", "elsewhere"])
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
+        folders = [project / "exp", cache, Path(memory), writable, elsewhere]
+        for folder in folders:
+            folder.mkdir(exist_ok=True)
+            (folder / "last.pt").write_text(REAL)
+        line = (
+            "for each; do cd $each; echo new > last.pt && mv last.pt new && echo wrote $each; done"
+        )
+        words = "-n1", f"--writable={writable}", "--", "sh", "-c", line, "sh", *folders
+        said = drill(project, *words, TORCH_HOME=str(cache))
+        assert [folder for folder in folders if f"wrote {folder}" not in said] == [elsewhere]
+        for folder in folders:
+            assert {path.name: path.read_text() for path in folder.iterdir()} == {"last.pt": REAL}
+
+
+def test_a_drill_does_not_begin_where_nothing_guards_the_files_unless_it_is_told_to(project):
+    script = "open('ran', 'w')"
+    assert "--unconfined" in drill(project, *TRAIN, script=script, PATH="/nowhere")
+    assert not (project / "ran").exists()
+    assert "without running a Job" in drill(project, "--unconfined", *TRAIN, script=script)
+    assert (project / "ran").exists()

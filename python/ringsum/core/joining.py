@@ -3,6 +3,7 @@
 import _thread
 import logging
 import operator
+import os
 import threading
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
@@ -69,6 +70,11 @@ def join(
     launchers.report_joining()
     if options.get("lockstep"):
         launchers.report_lockstep()
+    if launchers.DRILL_AWAITS_A_JOB in os.environ:
+        raise SettingError(
+            "`ringsum drill` tries a script that uses ringsum.torch.Job; see docs/job.md. To try "
+            "one with its own loop, kill a worker under `ringsum run --restarts 1`"
+        )
     access = _access(state, options.get("save_state"), options.get("load_state"))
     if is_compression_off():
         logger.warning("RINGSUM_UNCOMPRESSED is set, so every tensor travels as float32")

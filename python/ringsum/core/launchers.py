@@ -14,6 +14,8 @@ from ringsum.core.errors import SettingError
 REPORTS = "_RINGSUM_REPORTS"
 """Names the folder in which `ringsum run` looks for the files below."""
 LOCKSTEP, FINISHED, JOINED = "lockstep", "finished-", "joined-"
+DRILL, DRILL_AWAITS_A_JOB = "_RINGSUM_DRILL", "_RINGSUM_DRILL_AWAITS_A_JOB"
+"""`ringsum drill` sets both. A `Job` reads its orders in the first, and removes the second."""
 GENERATIONS = 10**12
 """A requeue counts for so many. A generation may be a Unix time, in seconds."""
 

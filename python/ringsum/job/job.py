@@ -13,10 +13,11 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 from ringsum.checkpoints import Checkpoints
 from ringsum.core.options import Options
 from ringsum.job.data import BatchId, Catalogue, Data
+from ringsum.job.drill import Drill
 from ringsum.job.errors import JobError, exiting_if_broken, whole, whole_or_none
 from ringsum.job.lookout import FINAL, PAUSED
 from ringsum.job.machine import Machine
-from ringsum.job.recipe import Recipe, Task, Turn
+from ringsum.job.recipe import Recipe, StartFrom, Task, Turn
 from ringsum.job.requests import Requests
 from ringsum.job.rounds import Rounds
 from ringsum.job.sinks import Destination, sinks_for
@@ -47,6 +48,8 @@ class Job:
             refused, unless their names are in `accept` or `RINGSUM_ACCEPT`.
         save_every: Steps between checkpoints.
         keep: How many of the newest checkpoints are kept, besides tagged ones and a few older.
+        start_from: A dict of states that a script has saved, as a path or a function that returns
+            it. It is loaded only while the folder has no checkpoint.
         log: A folder for TensorBoard, a function that takes each record, or a list of those.
         progress: Whether to show a progress bar.
         loss_scale: The first loss scale, for float16. It then moves as a `GradScaler`'s does.
@@ -69,6 +72,7 @@ class Job:
         seed: int = 0,
         save_every: int | None = 1000,
         keep: int = 3,
+        start_from: StartFrom | None = None,
         log: Destination | Sequence[Destination] | None = None,
         progress: bool = True,
         loss_scale: float | None = None,
@@ -85,6 +89,8 @@ class Job:
             raise JobError(f"Job() has no argument {min(unknown)!r}")
         if loss_scale is not None and not 0 < loss_scale < math.inf:
             raise JobError(f"loss_scale must be above 0, such as 65536, and is {loss_scale}")
+        if not (callable(start_from) or isinstance(start_from, str | os.PathLike | None)):
+            raise JobError("start_from takes a path, or a function that returns the saved dict")
         own: dict[str, Any] = {"model": model}
         own |= {f"optimizer{at or ''}": each for at, each in enumerate(self._optimizers)}
         declared = {k: v for k, v in (state or {}).items() if v is not None and own.get(k) is not v}
@@ -101,6 +107,7 @@ class Job:
             "loss_scale": loss_scale and float(loss_scale),
             "max_dropped": whole("max_dropped", max_dropped, 0),
             "max_added": whole("max_added", max_added),
+            "start_from": start_from,
         }
         self._location, self._config = checkpoints, {} if config is None else config
         self._accept, self._keep = accept, whole("keep", keep)
@@ -109,6 +116,11 @@ class Job:
         self._tasks: dict[str, Task] = {}
         self._requests = Requests()
         self._running: tuple[Machine, Checkpoints, Rounds] | None = None
+        self._drill = drill = Drill.ordered()
+        if drill:
+            self._location, self._sinks = drill.folder, sinks_for(drill.write)
+            self._objects["(drill)"], self._options["straggler_wait"] = drill.made, math.inf
+            self.every(lambda: drill.after_step(self), steps=1)
 
     # ---- Setting up
 
@@ -204,6 +216,8 @@ class Job:
         )
         options = widths.for_optimizers(self._parameters, self._optimizers, self._options)
         rounds.run(self._quorum_timeout, options)
+        if self._drill:
+            raise SystemExit  # The rest of the script would take this model for a trained one.
 
     # ---- At any time
 

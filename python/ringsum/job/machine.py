@@ -7,6 +7,7 @@ from typing import Any
 from ringsum.checkpoints import Start
 from ringsum.core.ring import Ring
 from ringsum.core.step import Array
+from ringsum.job import upgrade
 from ringsum.job.buffers import Buffers
 from ringsum.job.checks import Checks
 from ringsum.job.errors import JobError
@@ -120,9 +121,13 @@ class Machine:
     def start(self, start: Start, ring: Ring) -> None:
         """The state has been loaded from a checkpoint, if there was one."""
         if not start.checkpoint:
+            if self.recipe.start_from:
+                self._go_to(upgrade.load(self.recipe), ring)
             return
         course, changed = self.course, {name.partition(".")[0] for name in start.changed}
-        ring.load_state_dict(self._codec)
+        fresh = ring.state_dict()["codec"]
+        fits = len(fresh) == len(self._codec["codec"])  # Other widths or tensors need another.
+        ring.load_state_dict(self._codec if fits else self._codec | {"codec": fresh})
         self._hyperparameters.put_in_changes()
         if has_new_data := bool(changed & {"data", "seed"}):
             self._failures.forget(self.recipe.catalogue.name, 1 << 62)
@@ -139,6 +144,17 @@ class Machine:
         """Returns what the folder's log is to say of the checkpoint."""
         self._codec.update(ring.state_dict())
         return {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}
+
+    def _go_to(self, place: upgrade.Place, ring: Ring) -> None:
+        course = self.course
+        ring.load_state_dict(ring.state_dict() | {"exact": place.is_exact})
+        course.step = course.scaled_at = place.step
+        if self.recipe.loss_scale and place.loss_scale:
+            course.loss_scale = place.loss_scale
+        self.ledger.epoch = place.epoch
+        self.ledger.resume(has_new_data=True)
+        self.tasks.schedule(place.step, place.epoch - place.owes_an_epochs_end, place.epoch)
+        self.tasks.run_those_ready()
 
     def _share_done(self) -> float | None:
         return self.ledger.epochs_dealt / self.recipe.epochs if self.recipe.epochs else None

@@ -1,6 +1,7 @@
 """All that a script has told its job, and how far the job has come."""
 
-from collections.abc import Callable
+import os
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -8,6 +9,8 @@ from torch import nn
 from torch.optim import Optimizer
 
 from ringsum.job.data import Catalogue
+
+StartFrom = str | os.PathLike[str] | Callable[[], Mapping[str, Any]]
 
 
 @dataclass(frozen=True)
@@ -50,6 +53,7 @@ class Recipe:
     loss_scale: float | None
     max_dropped: int
     max_added: int
+    start_from: StartFrom | None
 
     @property
     def modules(self) -> dict[str, nn.Module]:

@@ -68,7 +68,7 @@ class State:
         for name, each in self._objects.items():
             if name in incoming:
                 with blaming(f"loading the job's {name} into this script's"):
-                    _put(each, incoming[name])
+                    put(each, incoming[name])
 
 
 def check_declared(name: object, each: object) -> None:
@@ -100,7 +100,7 @@ def encoded(name: str, each: Any) -> tuple[Any, dict[str, Tensor]]:
 
 
 @torch.no_grad()
-def _put(each: Any, value: Any) -> None:
+def put(each: Any, value: Any) -> None:
     if isinstance(each, nn.Module):
         # Without the versions that its own state_dict carries, a layer takes this for an old one.
         versioned = OrderedDict(value)

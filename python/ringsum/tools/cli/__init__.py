@@ -33,7 +33,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 app.command(context_settings=_TAKES_A_COMMAND)(run.run)
-app.command(context_settings=_TAKES_A_COMMAND)(drill.drill)
+app.command(context_settings=_TAKES_A_COMMAND | {"ignore_unknown_options": True})(drill.drill)
 app.command(context_settings=_TAKES_A_COMMAND)(lab.lab)
 app.command(context_settings=_TAKES_A_COMMAND)(compare.compare)
 app.command()(coordinator.coordinator)

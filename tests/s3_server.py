@@ -9,9 +9,10 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from unittest import mock
 
+import pytest
 from ringsum.checkpoints.storage import storage_at
 
-ROOT = Path(__file__).parents[2]
+ROOT = Path(__file__).parents[1]
 KEY, SECRET = "tests", "only-for-tests"
 
 
@@ -57,6 +58,12 @@ def s3_server(folder):
     finally:
         server.kill()
         server.wait()
+
+
+@pytest.fixture(scope="session")
+def s3_environment(tmp_path_factory):
+    with s3_server(tmp_path_factory.mktemp("s3")) as environment:
+        yield environment
 
 
 def _await_a_write(server, bucket, output):

@@ -1,0 +1,40 @@
+"""A job under `ringsum drill`, which says where it is to save, and after how many steps to stop."""
+
+import json
+import os
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from ringsum.core.launchers import DRILL, DRILL_AWAITS_A_JOB
+from ringsum.job.sinks import Record
+
+if TYPE_CHECKING:
+    from ringsum.job.job import Job
+
+_OF_THE_RUN = {"ringsum", "saved", "tags", "resumed", "warning"}
+
+
+class Drill:
+    def __init__(self, folder: str, log: str, steps: int) -> None:
+        self.folder, self._log, self._steps = folder, Path(log), steps
+        self.made = np.zeros(1, np.int64)
+        """Steps so far. It is part of the state, since a job need not start at step 0."""
+
+    @classmethod
+    def ordered(cls) -> "Drill | None":
+        os.environ.pop(DRILL_AWAITS_A_JOB, None)
+        return cls(**json.loads(os.environ[DRILL])) if DRILL in os.environ else None
+
+    def after_step(self, job: "Job") -> None:
+        self.made += 1
+        if self.made == self._steps // 2 | 1:  # Odd, so that few periods have just come round.
+            job.save("(halfway)")
+        if self.made == self._steps:
+            job.stop()
+
+    def write(self, record: Record) -> None:
+        values = {key: each for key, each in record.items() if key not in _OF_THE_RUN}
+        with self._log.open("a") as file:
+            print(json.dumps(values, default=str, skipkeys=True), file=file)

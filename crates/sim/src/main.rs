@@ -39,6 +39,9 @@ enum Command {
         /// Draw only states as large as the reference job's, or larger.
         #[arg(long)]
         large: bool,
+        /// Give a minority of the members other models.
+        #[arg(long, conflicts_with = "large")]
+        flawed: bool,
         #[arg(long, value_enum, default_value_t = Trace::Off)]
         trace: Trace,
     },
@@ -67,8 +70,9 @@ fn main() -> ExitCode {
             );
             ExitCode::from(u8::from(!failures.is_empty()))
         }
-        Command::Transfer { schedules, first_seed, large, trace } => {
+        Command::Transfer { schedules, first_seed, large, flawed, trace } => {
             let simulate = if large { transfer::simulate_large } else { transfer::simulate };
+            let simulate = if flawed { transfer::simulate_flawed } else { simulate };
             until_one_fails(first_seed, schedules, |seed| simulate(seed, trace).restarted_jobs > 0)
         }
         Command::Rendezvous { schedules, first_seed } => {

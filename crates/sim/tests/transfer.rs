@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ringsum_sim::Trace;
-use ringsum_sim::transfer::{Fault, Figures, Scenario, run, simulate};
+use ringsum_sim::transfer::{Fault, Figures, Scenario, run, simulate, simulate_flawed};
 
 #[test]
 fn every_worker_ends_with_the_whole_model_whatever_fails_meanwhile() {
@@ -12,6 +12,12 @@ fn every_worker_ends_with_the_whole_model_whatever_fails_meanwhile() {
     assert!(reached(|run| run.restarted_downloads) > 10);
     assert!(reached(|run| run.corrupt_chunks) > 10);
     assert!(reached(|run| run.restarted_jobs) > 10);
+}
+
+#[test]
+fn a_minority_with_other_models_neither_poisons_nor_blocks_a_joiner() {
+    let runs = (0..600).map(|seed| simulate_flawed(seed, Trace::Off));
+    assert!(runs.filter(|run| run.outvoted > 0).count() > 200);
 }
 
 #[test]

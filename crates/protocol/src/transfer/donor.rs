@@ -1,6 +1,6 @@
 //! A member's side of a snapshot: copying its slice at the agreed round, and serving it.
 //!
-//! A sponsor first looks at its own state. If that is small or serialized, it keeps a whole copy.
+//! A sponsor first looks at its own state. If that is serialized, it keeps a whole copy.
 //! Otherwise its votes ask every member to copy a slice. A ring that is stuck commits no votes, but
 //! then its models do not change either, so chunks are read from them in place. If it commits after
 //! all, members copy their slices before their models move on.
@@ -10,26 +10,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::layout::Slices;
-use super::message::{Chunk, Demand, Holders, Manifest, Outline, Progress, Response, Wish, hash};
+use super::message::{
+    Chunk, Demand, Effort, Holders, Manifest, Outline, Progress, Response, Wish, hash,
+};
+use super::snapshot::{SMALL_STATE_BYTES, Snapshot};
 use super::{Call, Context, Reply, Task};
 use crate::view::{Peer, View};
 
-/// A state of up to this size is not worth the trouble of the whole ring.
-const SMALL_STATE_BYTES: u64 = 1 << 20;
 /// A second snapshot serves a worker that died after the first was taken. A third has to wait.
 const MOST_SNAPSHOTS: usize = 2;
 /// While two snapshots are held, a spare above this size is not, so that memory stays at two slices.
 const SMALL_SPARE_BYTES: u64 = 64 << 20;
 /// A joiner that has not been heard from for this long has gone.
 const LEASE: Duration = Duration::from_secs(10);
-/// An older snapshot would leave a new joiner too much to replay.
-const SHARED_FOR: Duration = Duration::from_secs(30);
 /// History is kept for this long after a joiner's last request, while it loads and begins to replay.
 const HISTORY_FOR: Duration = Duration::from_secs(30);
 /// After our state could not be copied, we do not try again for this long.
 const REFUSE_FOR: Duration = Duration::from_secs(10);
-/// With fewer donors than this, a joiner takes enough of each one's link to slow a step.
-const YIELD_BELOW_DONORS: usize = 12;
 const LONGEST_YIELD: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -37,15 +34,17 @@ pub struct Donor {
     /// In the order in which they were offered their snapshots.
     joiners: Vec<Joiner>,
     snapshots: Vec<Snapshot>,
-    /// Rounds at which the members of these views copy their slices, and our caller has yet to reach.
-    due: Vec<(u64, Arc<View>)>,
+    /// Those that our caller has yet to reach.
+    due: Vec<Due>,
     /// The caller's state, for as long as it stays in its call.
     open: Option<Arc<Outline>>,
+    /// Of all its chunks, once a joiner that reads it in place has asked for them.
+    open_digests: Option<BTreeMap<usize, u64>>,
     /// The id and round of the state that we last offered to be read in place from all members.
     in_place: Option<(u64, u64)>,
     is_describing: bool,
     /// The state was fit for slicing when we last looked.
-    is_large: bool,
+    can_slice: bool,
     /// Its size then, and whether a joiner has come since, for whom it is worth another look.
     state_bytes: u64,
     is_size_stale: bool,
@@ -57,6 +56,13 @@ pub struct Donor {
     link: Link,
 }
 
+/// A round at which the members of `view` copy their slices.
+struct Due {
+    round: u64,
+    view: Arc<View>,
+    is_census: bool,
+}
+
 struct Joiner {
     peer: Peer,
     /// Until it is offered a snapshot that will last.
@@ -64,16 +70,6 @@ struct Joiner {
     snapshot: Option<u64>,
     progress: Progress,
     heard: Duration,
-}
-
-struct Snapshot {
-    manifest: Manifest,
-    chunks: BTreeMap<usize, Chunk>,
-    /// Each of these is copied in one task, so that a lack of memory costs the spare first.
-    to_copy: Vec<Vec<usize>>,
-    spare: Vec<usize>,
-    taken: Duration,
-    used: Duration,
 }
 
 /// Gives a step the link first, for as long as the joiners have had it since the last step.
@@ -95,32 +91,11 @@ impl Link {
 }
 
 impl Snapshot {
-    fn is_whole(&self) -> bool {
-        matches!(self.manifest.holders, Holders::Sponsor)
-    }
-
-    fn suits(&self, wish: &Wish, now: Duration) -> bool {
-        self.manifest.round() >= wish.not_before
-            && (self.is_whole() || !wish.whole)
-            && wish.avoid != Some(self.manifest.id)
-            && now < self.taken + SHARED_FOR
-    }
-
     fn is_in_use(&self, joiners: &[Joiner], now: Duration) -> bool {
         joiners.iter().any(|joiner| {
             joiner.snapshot == Some(self.manifest.id)
                 || joiner.wish.is_some_and(|wish| self.suits(&wish, now))
         })
-    }
-
-    fn has_few_donors(&self) -> bool {
-        let Manifest { outline, holders, .. } = &self.manifest;
-        match holders {
-            Holders::Sponsor | Holders::Founders => outline.total_bytes > SMALL_STATE_BYTES,
-            Holders::Members(members) => {
-                Slices::new(outline.chunks(), members.len(), 0).count() < YIELD_BELOW_DONORS
-            }
-        }
     }
 }
 
@@ -138,15 +113,11 @@ impl Donor {
     }
 
     pub fn is_copy_due(&self) -> bool {
-        !self.due.is_empty() || self.snapshots.iter().any(|snapshot| !snapshot.to_copy.is_empty())
+        !self.due.is_empty() || self.snapshots.iter().any(|snapshot| !snapshot.is_done())
     }
 
     pub fn held_bytes(&self) -> u64 {
-        let lengths = |snapshot: &Snapshot| -> u64 {
-            let chunks = snapshot.manifest.outline.chunks();
-            snapshot.chunks.keys().map(|&index| chunks.len(index)).sum()
-        };
-        self.snapshots.iter().map(lengths).sum()
+        self.snapshots.iter().map(Snapshot::held_bytes).sum()
     }
 
     pub fn tick(&mut self, context: &Context) {
@@ -180,7 +151,7 @@ impl Donor {
             self.has_room()
                 && self.failure.is_none()
                 && !self.snapshots.iter().any(|snapshot| snapshot.suits(wish, now))
-                && (wish.whole || self.due.iter().all(|&(round, _)| round < wish.not_before))
+                && (wish.is_alone() || self.due.iter().all(|due| due.round < wish.not_before))
         })
     }
 
@@ -190,12 +161,15 @@ impl Donor {
                 && (snapshot.is_in_use(&self.joiners, now) || now < snapshot.used + LEASE / 4)
         });
         let rounds = in_use.map(|snapshot| snapshot.manifest.round());
-        let awaited = self.due.iter().filter(|_| !self.joiners.is_empty()).map(|&(round, _)| round);
+        let awaited = self.due.iter().filter(|_| !self.joiners.is_empty()).map(|due| due.round);
         let is_read = |id| self.joiners.iter().any(|joiner| joiner.snapshot == Some(id));
         let read_in_place = self.in_place.filter(|&(id, _)| is_read(id)).map(|(_, round)| round);
+        let wishes = self.unmet_wishes(now).filter(|wish| self.can_slice && !wish.is_alone());
+        let effort = wishes.map(|wish| wish.effort).max();
         Demand {
             read_in_place,
-            take: self.is_large && self.unmet_wishes(now).any(|wish| !wish.whole),
+            take: effort.is_some(),
+            census: effort >= Some(Effort::Census),
             is_full: !self.has_room(),
             state_mib: if self.joiners.is_empty() { 0 } else { (self.state_bytes >> 20) as u32 },
             keep_from: rounds.chain(awaited).chain(read_in_place).min(),
@@ -213,16 +187,16 @@ impl Donor {
     ) -> bool {
         let is_kept = |round| demand.keep_from.is_some_and(|from| round >= from);
         self.snapshots.retain(|snapshot| snapshot.is_whole() || is_kept(snapshot.manifest.round()));
-        self.due.retain(|&(round, _)| is_kept(round));
+        self.due.retain(|due| is_kept(due.round));
         let read_in_place = demand.read_in_place.filter(|&round| round + 1 == next_round);
         let taken = (demand.take && !demand.is_full).then_some(next_round);
         let Some(round) = read_in_place.or(taken) else { return false };
         let slices = self.snapshots.iter().filter(|snapshot| !snapshot.is_whole());
         let is_taken = slices.map(|snapshot| snapshot.manifest.round()).any(|held| held == round)
-            || self.due.iter().any(|&(due, _)| due == round);
+            || self.due.iter().any(|due| due.round == round);
         let is_due = !is_taken && self.has_room();
         if is_due {
-            self.due.push((round, view.clone()));
+            self.due.push(Due { round, view: view.clone(), is_census: demand.census });
             self.last_request = Some(now);
         }
         is_due
@@ -279,7 +253,7 @@ impl Donor {
         // Once we have voted, it is too late to ask that the models be copied.
         let is_stuck = call.is_some_and(|call| call.is_stuck(context)) && !context.has_voted;
         let suits = |snapshot: &&Snapshot| snapshot.suits(&wish, now);
-        let held = self.snapshots.iter().rev().find(suits).filter(|held| held.to_copy.is_empty());
+        let held = self.snapshots.iter().rev().find(suits).filter(|held| held.is_done());
         let (manifest, will_last) = match (held, &self.failure, &self.open, call) {
             (Some(held), ..) => (Some(held.manifest.clone()), true),
             (None, Some((_, why)), ..) => {
@@ -290,10 +264,10 @@ impl Donor {
             (None, None, Some(outline), Some(call))
                 if is_stuck && outline.is_in_place && self.is_in_time(&wish, call) =>
             {
-                if !wish.whole {
+                if !wish.is_alone() {
                     self.in_place = Some((outline.digest(), call.seen.round));
                 }
-                let holders = match wish.whole {
+                let holders = match wish.is_alone() {
                     true => Holders::Sponsor,
                     false => Holders::members_of(context.view),
                 };
@@ -339,15 +313,12 @@ impl Donor {
                 let response = Response::Chunk(chunk.clone());
                 let yields = now < self.link.yields_until && snapshot.has_few_donors();
                 return if yields { Reply::Later(Response::NotYet) } else { Reply::Now(response) };
-            } else if !snapshot.to_copy.is_empty() {
+            } else if !snapshot.is_done() {
                 return Reply::Later(Response::NotYet);
             }
         }
-        let is_due = self.due.iter().any(|&(due, _)| due == round);
-        // The commit that makes it due may still be on its way to us, unless our ring is blocked.
-        let is_ahead = context.position.round < round && !context.is_blocked;
-        let may_come =
-            is_due || (context.is_caught_up && (is_ahead || context.position.round == round));
+        let is_due = self.due.iter().any(|due| due.round == round);
+        let may_come = is_due || may_come_to(round, context);
         let Some(call) = call.filter(|call| call.seen.round == round && context.is_caught_up)
         else {
             return Reply::Now(match (differs, may_come) {
@@ -370,35 +341,68 @@ impl Donor {
         }
     }
 
+    /// `Lacking` says that we have no state to compare, and `Unready` that ours is of a later round.
+    pub fn digests(
+        &self,
+        round: u64,
+        is_census: bool,
+        call: Option<&Call>,
+        context: &Context,
+    ) -> Reply {
+        let is_it = |it: &&Snapshot| it.manifest.round() == round && !it.is_whole();
+        // A ring that has stopped since we copied our slice will take no later snapshot.
+        let can_hash_all = is_census && context.position.round == round && self.failure.is_none();
+        let will_do = |it: &&Snapshot| it.has_all_digests() || !it.is_done() || !can_hash_all;
+        if let Some(snapshot) = self.snapshots.iter().find(is_it).filter(will_do) {
+            let (id, digests) = (snapshot.manifest.id, &snapshot.digests);
+            return match snapshot.is_done() {
+                true => Reply::Now(Response::Digests { id, digests: digests.clone() }),
+                false => Reply::Later(Response::NotYet),
+            };
+        }
+        let is_stuck = call.is_some_and(|call| call.seen.round == round && call.is_stuck(context));
+        match (&self.open, &self.open_digests) {
+            _ if !context.is_caught_up => Reply::Now(Response::Lacking),
+            _ if self.due.iter().any(|due| due.round == round) => Reply::Later(Response::NotYet),
+            _ if context.position.round > round => Reply::Now(Response::Unready),
+            // Our ring is blocked, and may need this joiner before we can hear of that commit.
+            _ if !may_come_to(round, context) => Reply::Now(Response::Lacking),
+            _ if !is_stuck => Reply::Now(Response::Away),
+            _ if self.failure.is_some() => Reply::Now(Response::Lacking),
+            (None, _) => Reply::Describe,
+            (Some(outline), None) => Reply::Digest(outline.clone()),
+            (Some(outline), Some(digests)) => {
+                Reply::Now(Response::Digests { id: outline.digest(), digests: digests.clone() })
+            }
+        }
+    }
+
     pub fn next_task(&mut self, call: &Call, context: &Context) -> Option<Task> {
         if !context.is_caught_up {
             return None;
         }
         let (round, now) = (call.seen.round, context.now);
-        self.due.retain(|&(due, _)| due >= round);
+        self.due.retain(|due| due.round >= round);
         // The copy is made while the caller has to wait for the step anyway.
-        let is_due = self.due.first().is_some_and(|&(due, _)| due == round)
+        let is_due = self.due.first().is_some_and(|due| due.round == round)
             && (call.has_handed_in || context.position.round > round || call.is_stuck(context));
         let wishes = Vec::from_iter(self.unmet_wishes(now).filter(|w| self.is_in_time(w, call)));
-        let wants_whole = wishes.iter().any(|wish| wish.whole || !self.is_large);
+        let wants_whole = wishes.iter().any(|wish| wish.is_alone() || !self.can_slice);
         let wants_in_place = self.failure.is_none()
             && call.is_stuck(context)
             && self.joiners.iter().filter_map(|j| j.wish).any(|wish| self.is_in_time(&wish, call))
-            // Only a commit makes room for a copy, and the ring may be waiting for this joiner.
-            && (self.is_large || !self.has_room());
+            && self.can_slice;
 
         if is_due || wants_whole || wants_in_place || (self.is_size_stale && !wishes.is_empty()) {
             let Some(outline) = self.open.clone() else { return Some(self.describe()) };
             if is_due {
-                let (_, view) = self.due.remove(0);
-                self.take_slices(outline, view, context);
+                let due = self.due.remove(0);
+                self.take_slices(outline, due, context);
             } else if wants_whole && !wants_in_place {
                 self.take_whole(outline, context);
             }
         }
-        let snapshot = self.snapshots.iter().find(|snapshot| !snapshot.to_copy.is_empty())?;
-        let Manifest { id, outline, .. } = &snapshot.manifest;
-        Some(Task::Copy { id: *id, chunks: outline.chunks(), indices: snapshot.to_copy[0].clone() })
+        self.snapshots.iter().find_map(Snapshot::next_task)
     }
 
     pub fn describe(&mut self) -> Task {
@@ -410,60 +414,87 @@ impl Donor {
         self.copies_made += 1;
         let id = hash([outline.digest(), me.incarnation.0, self.copies_made]);
         let all = (0..outline.chunks().count()).collect();
-        self.hold(Manifest { id, outline, holders: Holders::Sponsor }, [all, vec![]], *now);
+        let manifest = Manifest { id, outline, holders: Holders::Sponsor };
+        self.snapshots.push(Snapshot::new(manifest, Effort::Alone, [all, vec![]], vec![], *now));
     }
 
-    fn take_slices(&mut self, outline: Arc<Outline>, view: Arc<View>, context: &Context) {
-        let (chunks, members) = (outline.chunks(), view.members.len());
-        let slices = Slices::new(chunks, members, outline.position.round);
+    fn take_slices(&mut self, outline: Arc<Outline>, due: Due, context: &Context) {
+        let (chunks, Due { view, is_census, .. }) = (outline.chunks(), due);
+        let wishes_whole =
+            |joiner: &Joiner| joiner.wish.is_some_and(|it| it.effort == Effort::Whole);
+        let is_small = chunks.total_bytes <= SMALL_STATE_BYTES;
+        let effort = match is_census {
+            _ if is_small => Effort::Whole,
+            true if self.joiners.iter().any(wishes_whole) => Effort::Whole,
+            true => Effort::Census,
+            false => Effort::Slices,
+        };
+        let slices = Slices::new(chunks, view.members.len(), outline.position.round);
         let rank = view.rank_of(context.me.incarnation);
-        let mut ours = rank.map(|rank| slices.chunks_of(rank)).unwrap_or_default();
+        let [own, mut spare] = rank.map(|rank| slices.chunks_of(rank)).unwrap_or_default();
+        let mut to_hash = Vec::new();
         if let [earlier] = &mut self.snapshots[..]
             && chunks.total_bytes / slices.count() as u64 > SMALL_SPARE_BYTES
         {
-            ours[1].clear();
-            earlier.spare.drain(..).for_each(|index| _ = earlier.chunks.remove(&index));
+            to_hash = std::mem::take(&mut spare);
+            earlier.drop_spare();
+        }
+        if effort == Effort::Whole {
+            spare = (0..chunks.count()).filter(|index| own.binary_search(index).is_err()).collect();
+        }
+        if is_census {
+            to_hash = (0..chunks.count()).collect();
         }
         let manifest =
             Manifest { id: outline.digest(), outline, holders: Holders::members_of(&view) };
-        self.hold(manifest, ours, context.now);
-    }
-
-    fn hold(&mut self, manifest: Manifest, [own, spare]: [Vec<usize>; 2], now: Duration) {
-        let to_copy = [own, spare.clone()].into_iter().filter(|part| !part.is_empty()).collect();
-        let chunks = BTreeMap::new();
-        self.snapshots.push(Snapshot { manifest, chunks, to_copy, spare, taken: now, used: now });
+        self.snapshots.push(Snapshot::new(manifest, effort, [own, spare], to_hash, context.now));
     }
 
     /// Notes what the state is like. Returns whether it was we who asked.
     pub fn described(&mut self, outline: &Arc<Outline>) -> bool {
         (self.state_bytes, self.is_size_stale) = (outline.total_bytes, false);
-        self.is_large = outline.is_in_place && outline.total_bytes > SMALL_STATE_BYTES;
+        self.can_slice = outline.is_in_place;
         let was_asked = std::mem::take(&mut self.is_describing);
         self.open = was_asked.then(|| outline.clone());
         was_asked
     }
 
+    fn unfinished(&mut self, id: u64) -> Option<&mut Snapshot> {
+        self.snapshots.iter_mut().find(|it| it.manifest.id == id && !it.is_done())
+    }
+
     pub fn copied(&mut self, id: u64, chunks: Vec<Chunk>) {
-        let is_it = |snapshot: &&mut Snapshot| snapshot.manifest.id == id;
-        if let Some(snapshot) = self.snapshots.iter_mut().find(is_it) {
-            snapshot.chunks.extend(snapshot.to_copy.remove(0).into_iter().zip(chunks));
+        if let Some(snapshot) = self.unfinished(id) {
+            snapshot.copied(chunks);
+        }
+    }
+
+    pub fn digested(&mut self, id: u64, digests: Vec<u64>) {
+        match self.unfinished(id) {
+            Some(snapshot) => snapshot.digested(digests),
+            None => self.open_digests = Some(digests.into_iter().enumerate().collect()),
         }
     }
 
     /// Our state could not be described or copied. Whatever has been copied is still good.
     pub fn failed(&mut self, why: String, round: u64, now: Duration) {
         (self.failure, self.is_describing) = (Some((now, why)), false);
-        self.due.retain(|&(due, _)| due != round);
+        self.due.retain(|due| due.round != round);
         self.close();
     }
 
     /// The caller's state may change from now on.
     pub fn close(&mut self) {
-        self.open = None;
-        self.snapshots.retain(|snapshot| !snapshot.is_whole() || snapshot.to_copy.is_empty());
-        self.snapshots.iter_mut().for_each(|snapshot| snapshot.to_copy.clear());
+        (self.open, self.open_digests) = (None, None);
+        self.snapshots.retain(|snapshot| !snapshot.is_whole() || snapshot.is_done());
+        self.snapshots.iter_mut().for_each(Snapshot::cut_short);
     }
+}
+
+/// The commit that makes a slice due may still be on its way to us, unless our ring is blocked.
+fn may_come_to(round: u64, context: &Context) -> bool {
+    let is_ahead = context.position.round < round && !context.is_blocked;
+    context.is_caught_up && (is_ahead || context.position.round == round)
 }
 
 #[cfg(test)]
@@ -495,7 +526,9 @@ mod tests {
         let call =
             Call { seen: at(2), has_handed_in: true, since: now, awaits_member: true, ended: None };
         let mut donor = Donor::default();
-        (0..2).for_each(|round| donor.take_slices(outline(round), view.clone(), &context));
+        let due = |round| Due { round, view: view.clone(), is_census: false };
+        donor.described(&outline(0));
+        (0..2).for_each(|round| donor.take_slices(outline(round), due(round), &context));
         donor.close();
 
         let wish = Wish { not_before: 2, ..Wish::default() };

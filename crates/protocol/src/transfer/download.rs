@@ -7,8 +7,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::layout::{Slices, TwoTrees};
-use super::message::{Chunk, Holders, Manifest, Progress, Request, Response, Unreachable};
+use super::message::{
+    Chunk, Effort, Holders, Manifest, Progress, Request, Response, Unreachable, hash,
+};
 use super::sources::Sources;
+use super::witnesses::{Doubts, Verdict, Witnesses};
 use super::{Context, Notice, Outbox, Task};
 use crate::view::{Incarnation, Peer};
 
@@ -50,8 +53,11 @@ pub struct Download {
     progressed: Duration,
     /// Some chunk has no source left.
     pub is_stranded: bool,
-    /// Some holder's state has another outline.
-    pub has_met_difference: bool,
+    /// Until they have given their verdict, nothing is fetched.
+    pub witnesses: Option<Witnesses>,
+    /// There is none if the snapshot is one worker's alone.
+    pub verdict: Option<Verdict>,
+    pub doubts: Doubts,
 }
 
 enum Choice<'a> {
@@ -61,15 +67,34 @@ enum Choice<'a> {
 }
 
 impl Download {
-    pub fn new(manifest: Manifest, route: Route, Context { view, now, .. }: &Context) -> Self {
+    pub fn new(
+        manifest: Manifest,
+        route: Route,
+        effort: Effort,
+        doubts: Doubts,
+        context: &Context,
+    ) -> Self {
+        let Context { me, view, now, .. } = context;
         let known = view.members.iter().map(|member| &member.worker);
         let known = known.chain(view.absent.iter().map(|absentee| &absentee.worker));
         let known = BTreeMap::from_iter(known.map(|peer| (peer.incarnation, peer)));
-        let members = match &manifest.holders {
+        let members: Vec<Option<Peer>> = match &manifest.holders {
             Holders::Members(all) => all.iter().map(|m| known.get(m).copied().cloned()).collect(),
             Holders::Sponsor | Holders::Founders => Vec::new(),
         };
         let count = manifest.outline.chunks().count();
+        let witnesses = (!members.is_empty()).then(|| {
+            let slices = Slices::new(manifest.outline.chunks(), members.len(), manifest.round());
+            let holders =
+                BTreeSet::from_iter((0..slices.count()).flat_map(|it| slices.holders(it)));
+            let mut ranks = Vec::from_iter(0..members.len());
+            // Shuffled, since the machines of one rack may well differ in the same way.
+            ranks
+                .sort_by_cached_key(|&it| (!holders.contains(&it), hash([manifest.id, it as u64])));
+            let peers = ranks.into_iter().filter_map(|rank| members[rank].clone());
+            let others = peers.filter(|peer| peer != *me).collect();
+            Witnesses::new(&manifest, others, effort, doubts.is_disputed, *now)
+        });
         Self {
             manifest,
             route,
@@ -85,7 +110,9 @@ impl Download {
             is_prepared: false,
             progressed: *now,
             is_stranded: false,
-            has_met_difference: false,
+            witnesses,
+            verdict: None,
+            doubts,
         }
     }
 
@@ -165,8 +192,12 @@ impl Download {
                 if holders.is_empty() {
                     return Choice::Nobody;
                 }
-                holders.sort_by_key(|it| {
-                    (sources.is_silent(it.incarnation), sources.has_stalled(it.incarnation))
+                holders.sort_by_key(|&&Peer { incarnation: it, .. }| {
+                    (
+                        sources.is_silent(it),
+                        sources.has_stalled(it),
+                        self.doubts.outvoted.contains(&it),
+                    )
                 });
                 holders.into_iter().find(is_awake)
             }
@@ -176,7 +207,32 @@ impl Download {
             .map_or(Choice::Wait, Choice::Ask)
     }
 
+    /// Whether the members stand behind this snapshot, as far as they can be asked to.
+    pub fn is_agreed(&self) -> bool {
+        self.witnesses.is_none() && matches!(self.verdict, None | Some(Verdict::Agreed(_)))
+    }
+
+    fn hear_witnesses(&mut self, context: &Context, outbox: &mut Outbox) {
+        let Some(witnesses) = &mut self.witnesses else { return };
+        let Some(verdict) = witnesses.tick(context, outbox) else { return };
+        self.doubts.is_disputed = witnesses.is_disputed;
+        self.refused.extend(witnesses.wrong_chunks());
+        let found = witnesses.outvoted().into_iter().filter(|&it| self.doubts.outvoted.insert(it));
+        let ranks = found.filter_map(|member| context.view.rank_of(member));
+        let names = Vec::from_iter(ranks.map(|rank| context.view.name(rank).to_owned()));
+        if !names.is_empty() {
+            outbox.notify(Notice::Outvoted { names });
+        }
+        (self.witnesses, self.verdict, self.progressed) = (None, Some(verdict), context.now);
+        let is_lost = |index| matches!(self.choose(index, context), Choice::Nobody);
+        self.is_stranded = !self.is_agreed() || (0..self.digests.len()).any(is_lost);
+    }
+
     pub fn tick(&mut self, context: &Context, outbox: &mut Outbox) {
+        self.hear_witnesses(context, outbox);
+        if !self.is_agreed() {
+            return;
+        }
         for index in Vec::from_iter(self.pending.iter().copied().take(LOOK_AHEAD)) {
             if self.asked.len() + self.arrived.len() >= WINDOW {
                 break;
@@ -210,7 +266,10 @@ impl Download {
         self.sources.note_answer(source, &answer, now);
         let (is_relay, idle) = (self.relays(index).contains(from), now - self.progressed);
         match answer {
-            Ok(Response::Chunk(chunk)) => {
+            Ok(Response::Chunk(mut chunk)) => {
+                if let Some(Verdict::Agreed(digests)) = &self.verdict {
+                    chunk.digest = digests[index];
+                }
                 return self.arrived.push_back((index, from.clone(), chunk));
             }
             Ok(Response::NotYet) if is_relay && self.sponsor().is_some() => {
@@ -226,7 +285,6 @@ impl Download {
                 if matches!(response, Response::NotYet | Response::Away) {
                     self.sources.note_stall(source);
                 }
-                self.has_met_difference |= matches!(response, Response::Differs);
                 self.refused.insert((index, source));
             }
         }
@@ -237,7 +295,8 @@ impl Download {
         let outline = self.manifest.outline.clone();
         // The model is left alone until there is something to put in it.
         if !self.is_prepared {
-            self.is_prepared = !self.arrived.is_empty() || self.digests.is_empty();
+            self.is_prepared =
+                !self.arrived.is_empty() || (self.digests.is_empty() && self.is_agreed());
             return self.is_prepared.then_some(Task::Prepare(outline));
         }
         let (index, source, chunk) = self.arrived.pop_front()?;

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use super::broadcast::Broadcast;
 use super::download::{Download, Route};
-use super::message::{Holders, Manifest, Progress, Request, Response, Unreachable, Wish};
+use super::message::{Effort, Holders, Manifest, Progress, Request, Response, Unreachable, Wish};
 use super::search::Search;
+use super::witnesses::{Doubts, Verdict};
 use super::{Context, Notice, Outbox, Output, Reply, Source, Task};
 use crate::view::{Peer, View};
 
@@ -16,6 +17,8 @@ const LOG_EVERY: Duration = Duration::from_secs(5);
 const REPORTS_TO_REACH_ALL: usize = 20;
 /// Every so many failures, a whole copy is tried. From then on, bytes are no longer progress.
 const FAILURES_IN_A_CYCLE: u32 = 4;
+const NO_WITNESS: &str =
+    "no second member has confirmed the state, which each does only inside a call to ringsum";
 
 pub struct Joiner {
     /// Until the first model has spread, or we have turned to a later snapshot.
@@ -26,6 +29,9 @@ pub struct Joiner {
     pub download: Option<Download>,
     wish: Wish,
     failures: u32,
+    doubts: Doubts,
+    /// The last snapshot's. A script's rollback may make the members differ once, but not twice.
+    verdict: Option<Verdict>,
     /// The last time that anything moved.
     pub progressed: Duration,
     /// How long we stay for others that are getting nowhere with the first model.
@@ -51,6 +57,8 @@ impl Joiner {
             download: None,
             wish: Wish::default(),
             failures: 0,
+            doubts: Doubts::default(),
+            verdict: None,
             progressed: now,
             patience: Duration::ZERO,
             reports: Reports::default(),
@@ -65,6 +73,7 @@ impl Joiner {
     pub fn trouble(&self) -> Option<String> {
         match (&self.search, &self.download, &self.broadcast) {
             (Some(search), ..) => search.trouble.clone(),
+            (None, Some(download), _) if !download.is_agreed() => Some(NO_WITNESS.to_owned()),
             (None, Some(download), _) => {
                 let Progress { done_bytes, total_bytes } = download.progress();
                 Some(format!("the model stopped coming after {done_bytes} of {total_bytes} bytes"))
@@ -125,7 +134,9 @@ impl Joiner {
         if has_source || self.is_complete() {
             return self.search = None;
         }
-        let search = self.search.get_or_insert_with(|| Search::new(self.founders.clone(), context));
+        let search = self.search.get_or_insert_with(|| {
+            Search::new(self.founders.clone(), self.doubts.clone(), context)
+        });
         search.tick(self.wish, context, outbox);
         if std::mem::take(&mut search.is_hopeless) {
             outbox.push(Output::FirstModelLost);
@@ -133,7 +144,8 @@ impl Joiner {
     }
 
     fn begin_download(&mut self, manifest: Manifest, route: Route, context: &Context) {
-        self.download = Some(Download::new(manifest, route, context));
+        self.download =
+            Some(Download::new(manifest, route, self.wish.effort, self.doubts.clone(), context));
         let next = context.now + REPORT_EVERY;
         self.reports = Reports { next, next_log: next, ..Reports::default() };
     }
@@ -141,12 +153,33 @@ impl Joiner {
     fn give_up_download(&mut self, outbox: &mut Outbox) {
         let Some(download) = self.download.take() else { return };
         download.release(outbox);
-        if download.is_stranded {
-            self.failures += 1;
-            self.wish.avoid = Some(download.manifest.id);
-            self.wish.whole =
-                download.has_met_difference || self.failures.is_multiple_of(FAILURES_IN_A_CYCLE);
-            outbox.notify(Notice::StartingOver { members_differ: download.has_met_difference });
+        self.doubts = download.doubts.clone();
+        if let (Some(Verdict::Unproven), Some(sponsor)) = (&download.verdict, download.sponsor()) {
+            *self.doubts.unproven.entry(sponsor.incarnation).or_default() += 1;
+        }
+        if !download.is_stranded {
+            return;
+        }
+        self.wish.avoid = Some(download.manifest.id);
+        let is_again = std::mem::replace(&mut self.verdict, download.verdict) == self.verdict;
+        match self.verdict {
+            Some(Verdict::Tied) if is_again => outbox.push(Output::NoMajority),
+            Some(Verdict::HeadersDiffer) if is_again => {
+                self.wish.effort = Effort::Alone;
+                outbox.notify(Notice::StartingOver { members_differ: true });
+            }
+            Some(Verdict::Unproven | Verdict::Tied | Verdict::HeadersDiffer) => {
+                self.wish.effort = self.wish.effort.max(Effort::Census);
+            }
+            Some(Verdict::Agreed(_)) | None => {
+                self.failures += 1;
+                let cycle = if self.doubts.is_disputed { 2 } else { FAILURES_IN_A_CYCLE };
+                self.wish.effort = match self.failures.is_multiple_of(cycle) {
+                    true => Effort::Whole,
+                    false => self.wish.effort.min(Effort::Census),
+                };
+                outbox.notify(Notice::StartingOver { members_differ: false });
+            }
         }
     }
 
@@ -202,6 +235,12 @@ impl Joiner {
             (Request::Chunk { index, .. }, _) => {
                 if let Some(download) = &mut self.download {
                     download.answered(from, (ticket, index), answer, now);
+                }
+            }
+            (Request::Digests { .. }, _) => {
+                if let Some(witnesses) = self.download.as_mut().and_then(|it| it.witnesses.as_mut())
+                {
+                    witnesses.answered(from, ticket, answer, now);
                 }
             }
             (Request::Progress { .. }, _) => {
@@ -281,7 +320,10 @@ impl Joiner {
                 (None, None) if self.search.is_some() && self.wish.avoid != Some(id) => not_yet,
                 _ => Reply::Now(Response::Lacking),
             },
-            Request::Chunk { .. } | Request::Progress { .. } | Request::Release { .. } => {
+            Request::Chunk { .. }
+            | Request::Digests { .. }
+            | Request::Progress { .. }
+            | Request::Release { .. } => {
                 return None;
             }
         })

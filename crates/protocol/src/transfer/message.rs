@@ -1,5 +1,6 @@
 //! What workers say to one another about state.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -115,7 +116,12 @@ impl Chunk {
 
     /// It also covers where the bytes belong.
     pub fn digest(id: u64, index: usize, bytes: &[u8]) -> u64 {
-        xxh3_64_with_seed(bytes, hash([id, index as u64]))
+        xxh3_64_with_seed(bytes, Self::seed(id, index))
+    }
+
+    /// For an XXH3 of the bytes, piece by piece.
+    pub fn seed(id: u64, index: usize) -> u64 {
+        hash([id, index as u64])
     }
 
     pub fn is_intact(&self, id: u64, index: usize) -> bool {
@@ -123,14 +129,33 @@ impl Chunk {
     }
 }
 
+/// What a snapshot asks of the members. Each is for when those before it have not worked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Effort {
+    /// Each keeps its slice, and the spare of another.
+    #[default]
+    Slices,
+    /// Each also hashes all of its state.
+    Census,
+    /// The sponsor also keeps all of its state.
+    Whole,
+    /// Only the sponsor does anything, since the members' states cannot be compared.
+    Alone,
+}
+
 /// Which snapshots would do for a joiner.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Wish {
     pub not_before: u64,
-    /// Slices have not worked, so one member is to keep it all.
-    pub whole: bool,
+    pub effort: Effort,
     /// The id of a snapshot that has lost a chunk.
     pub avoid: Option<u64>,
+}
+
+impl Wish {
+    pub(super) fn is_alone(&self) -> bool {
+        self.effort == Effort::Alone
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -150,6 +175,8 @@ pub enum Request {
         /// The worker is asked to pass on what it fetches, and not as one that keeps the chunk.
         as_relay: bool,
     },
+    /// For those of a member's own state at this round: in a census all, if it can give them.
+    Digests { round: u64, is_census: bool },
     /// Renews the joiner's lease on the snapshot.
     Progress { id: u64, progress: Progress },
     /// Ends the lease on this snapshot.
@@ -170,6 +197,11 @@ pub enum Response {
         relay: Option<Peer>,
     },
     Chunk(Chunk),
+    /// Of the member's outline, and by index, of the chunks that it can speak for.
+    Digests {
+        id: u64,
+        digests: BTreeMap<usize, u64>,
+    },
     /// It is on its way, so ask again.
     NotYet,
     /// Not until this worker's caller makes its next call.
@@ -203,6 +235,8 @@ pub enum Unreachable {
 pub struct Demand {
     /// Every member is to copy its slice before its caller sees the next round.
     pub take: bool,
+    /// It is also to hash all of its state.
+    pub census: bool,
     /// Some member has no room for that, so nobody does. A new sponsor cannot tell from its own.
     pub is_full: bool,
     /// A joiner is reading the models of this round in place. Every member is to copy its slice of
@@ -220,6 +254,13 @@ impl Demand {
         let state_mib = self.state_mib.max(other.state_mib);
         let read_in_place = self.read_in_place.max(other.read_in_place);
         let (take, is_full) = (self.take || other.take, self.is_full || other.is_full);
-        Self { take, is_full, read_in_place, state_mib, keep_from }
+        Self {
+            take,
+            census: self.census || other.census,
+            is_full,
+            read_in_place,
+            state_mib,
+            keep_from,
+        }
     }
 }

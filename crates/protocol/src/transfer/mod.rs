@@ -4,6 +4,7 @@
 //!
 //! - `broadcast`: at the start of a job, rank 0's state spreads to all whose own differs.
 //! - `donor`: for a later joiner, every member copies one slice of its state at an agreed round.
+//! - `snapshot`: what a member keeps of it. `witnesses`: which bytes the members agree on.
 //! - `search`, `download`, `sources`: finding a snapshot, and fetching its chunks.
 //! - `joiner`: joins those three and the broadcast, for a worker that needs a state.
 //! - `layout`: chunks, slices and trees. `message`: what goes over the wire.
@@ -20,7 +21,9 @@ mod joiner;
 mod layout;
 mod message;
 mod search;
+mod snapshot;
 mod sources;
+mod witnesses;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -32,7 +35,8 @@ use self::donor::Donor;
 use self::joiner::Joiner;
 pub use self::layout::Chunks;
 pub use self::message::{
-    Chunk, Demand, Holders, Manifest, Outline, Progress, Request, Response, Unreachable, Wish,
+    Chunk, Demand, Effort, Holders, Manifest, Outline, Progress, Request, Response, Unreachable,
+    Wish,
 };
 use crate::view::{Peer, Position, View};
 
@@ -82,6 +86,8 @@ pub enum Output {
     Notice(Notice),
     /// Everyone that held the first model has died, so the job must start anew.
     FirstModelLost,
+    /// The members' states differ, and no majority says which is right.
+    NoMajority,
 }
 
 /// For the log.
@@ -90,6 +96,7 @@ pub enum Notice {
     Progress { step: u64, progress: Progress },
     Corrupt { source: String },
     StartingOver { members_differ: bool },
+    Outvoted { names: Vec<String> },
     AwaitingHolder { name: String },
 }
 
@@ -100,6 +107,8 @@ pub enum Task {
     Describe,
     /// `Hashed`, over all those bytes.
     Hash(Chunks),
+    /// `Digested`, as by [`Chunk::digest`].
+    Digest { id: u64, chunks: Chunks, indices: Vec<usize> },
     /// `Copied`, to memory that outlasts the call.
     Copy { id: u64, chunks: Chunks, indices: Vec<usize> },
     /// `Read`.
@@ -126,6 +135,10 @@ pub enum Source {
 pub enum Outcome {
     Described(Outline),
     Hashed(u64),
+    Digested {
+        id: u64,
+        digests: Vec<u64>,
+    },
     Copied {
         id: u64,
         chunks: Vec<Chunk>,
@@ -168,6 +181,8 @@ enum Reply {
     Later(Response),
     /// The caller's state must be described first.
     Describe,
+    /// The caller must first hash each chunk of this state.
+    Digest(Arc<Outline>),
     /// The caller can read the chunk in place. A relay sends it with the digest that it came with.
     Read(Chunks, Option<u64>),
 }
@@ -265,7 +280,7 @@ impl Transfer {
     pub fn committed(&mut self, demand: Demand, next_round: u64, view: &Arc<View>, now: Duration) {
         if self.donor.committed(demand, next_round, view, now) && self.donor.held_bytes() == 0 {
             let bytes = 2 * (u64::from(demand.state_mib) << 20) / view.members.len().max(2) as u64;
-            self.outbox.push(Output::Reserve { bytes });
+            self.outbox.outputs.extend((bytes > 0).then_some(Output::Reserve { bytes }));
         }
     }
 
@@ -349,7 +364,7 @@ impl Transfer {
                     Response::Overdue { times: overdue }
                 }
                 Reply::Later(response) => response,
-                Reply::Describe | Reply::Read(..) => Response::NotYet,
+                Reply::Describe | Reply::Digest(_) | Reply::Read(..) => Response::NotYet,
             };
             if matches!(response, Response::Chunk(_)) {
                 self.progressed = Some(now);
@@ -369,8 +384,10 @@ impl Transfer {
         if let Some(reply) = self.joiner.as_ref().and_then(|j| j.reply(from, *request, context)) {
             return reply;
         }
-        if let (Some(call), Request::Offer { .. } | Request::Chunk { .. }) =
-            (&mut self.call, request)
+        if let (
+            Some(call),
+            Request::Offer { .. } | Request::Chunk { .. } | Request::Digests { .. },
+        ) = (&mut self.call, request)
         {
             call.awaits_member |= context.view.rank_of(from.incarnation).is_some();
         }
@@ -379,6 +396,9 @@ impl Transfer {
         // A caller that is being skipped may take long to reach a round that a joiner could use.
         // Any other may have had one round, and have handed in the next, since it last waited.
         let is_late = self.call.as_ref().is_some_and(|c| c.seen.round + 2 < context.position.round);
+        // A caller that polls is in a call only for moments, but is soon back.
+        let polls = |call: &&Call| call.is_recent(context.now) && call.is_stuck(context);
+        let call_or_poll = call.or(self.call.as_ref().filter(polls));
         Reply::Now(match *request {
             Request::Offer { .. } if !context.is_caught_up => Response::Unready,
             Request::Offer { .. } if is_late && self.donor.held_bytes() == 0 => {
@@ -389,10 +409,10 @@ impl Transfer {
             Request::Offer { wish, .. } => return self.donor.offer(from, wish, call, context),
             Request::Chunk { as_relay: true, .. } => Response::Lacking,
             Request::Chunk { id, round, index, .. } => {
-                // A caller that polls is in a call only for moments, but is soon back.
-                let polls = |call: &&Call| call.is_recent(context.now) && call.is_stuck(context);
-                let call = call.or(self.call.as_ref().filter(polls));
-                return self.donor.chunk((id, round, index), call, context);
+                return self.donor.chunk((id, round, index), call_or_poll, context);
+            }
+            Request::Digests { round, is_census } => {
+                return self.donor.digests(round, is_census, call_or_poll, context);
             }
             Request::Progress { id, progress } => {
                 if self.donor.note_progress(from, id, progress, context.now) {
@@ -464,14 +484,21 @@ impl Transfer {
     fn serve(&mut self, context: &Context) -> Option<Task> {
         let mut waiting = std::mem::take(&mut self.waiting);
         let task = (0..waiting.len()).find_map(|at| {
-            let Request::Chunk { id, index, .. } = waiting[at].request else { return None };
-            match self.reply(&waiting[at], context) {
-                Reply::Describe => Some(self.donor.describe()),
-                Reply::Read(chunks, digest) => {
+            let request @ (Request::Chunk { .. } | Request::Digests { .. }) = waiting[at].request
+            else {
+                return None;
+            };
+            match (self.reply(&waiting[at], context), request) {
+                (Reply::Describe, _) => Some(self.donor.describe()),
+                (Reply::Digest(outline), _) => {
+                    let (id, chunks) = (outline.digest(), outline.chunks());
+                    Some(Task::Digest { id, chunks, indices: (0..chunks.count()).collect() })
+                }
+                (Reply::Read(chunks, digest), Request::Chunk { id, index, .. }) => {
                     self.reading = Some((waiting.remove(at).ticket, digest));
                     Some(Task::Read { id, chunks, index })
                 }
-                Reply::Now(_) | Reply::Later(_) => None,
+                _ => None,
             }
         });
         self.waiting = waiting;
@@ -489,6 +516,7 @@ impl Transfer {
                 }
             }
             Outcome::Hashed(digest) => broadcast.into_iter().for_each(|b| b.hashed(digest)),
+            Outcome::Digested { id, digests } => self.donor.digested(id, digests),
             Outcome::Copied { id, chunks } => self.donor.copied(id, chunks),
             Outcome::Read(Chunk { bytes, digest }) => self.send_read(bytes, digest, now),
             Outcome::Prepared => self.donor.close(),

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::message::{Request, Response, Unreachable, Wish};
+use super::witnesses::Doubts;
 use super::{Context, Notice, Outbox};
 use crate::view::{Incarnation, Peer, View};
 
@@ -22,6 +23,7 @@ const LACKING_FOR: Duration = Duration::from_secs(3);
 pub struct Search {
     /// The first view, if it is the first model that we lack.
     founders: Option<Arc<View>>,
+    doubts: Doubts,
     /// Those yet to be asked in this pass. The first is being asked.
     queue: VecDeque<Peer>,
     asked: Option<Incarnation>,
@@ -41,12 +43,14 @@ pub struct Search {
 }
 
 impl Search {
-    pub fn new(founders: Option<Arc<View>>, context: &Context) -> Self {
+    pub fn new(founders: Option<Arc<View>>, doubts: Doubts, context: &Context) -> Self {
+        let retries = doubts.unproven.values().sum::<u32>().saturating_sub(1);
         let mut search = Self {
             founders,
+            doubts,
             queue: VecDeque::new(),
             asked: None,
-            rests_until: context.now,
+            rests_until: context.now + PAUSE * retries.min(1),
             failures: 0,
             given_up: 0,
             is_away: false,
@@ -67,6 +71,7 @@ impl Search {
         let founders = self.founders.iter().flat_map(|first| &first.members).map(|m| &m.worker);
         let evicted = founders.filter(|founder| view.rank_of(founder.incarnation).is_none());
         self.queue = members.chain(evicted).filter(|&peer| peer != *me).cloned().collect();
+        self.queue.make_contiguous().sort_by_key(|it| self.doubts.about(it.incarnation));
     }
 
     fn end_pass(&mut self, context: &Context, outbox: &mut Outbox) {
@@ -105,7 +110,8 @@ impl Search {
         if self.is_away && *now >= self.next_probe {
             (self.probes, self.next_probe) = (self.probes + 1, *now + 2 * PAUSE);
             let other = &view.members[self.probes % view.members.len()].worker;
-            if other != *me && self.queue.front() != Some(other) {
+            let is_sound = other != *me && !self.doubts.outvoted.contains(&other.incarnation);
+            if is_sound && self.queue.front() != Some(other) {
                 outbox.ask(other, Request::Offer { wish, if_stuck: true });
             }
         }

@@ -9,6 +9,10 @@ use super::output::{Level, Outbox, Output};
 use crate::error::Error;
 use crate::transfer::{self, Notice, Progress, TICK, Transfer};
 
+const NO_MAJORITY: &str = "this worker takes no copy, since the members' states differ and no \
+    majority says which is right. Keep what differs between workers out of the state; if it holds \
+    no such thing, suspect a member's memory, and start the job again from a checkpoint";
+
 pub(super) struct Snapshots {
     pub machine: Transfer,
     /// The codec's state before each commit that the caller has yet to see, while a joiner may ask.
@@ -33,6 +37,7 @@ impl Snapshots {
                 }
                 transfer::Output::Reserve { bytes } => Output::ReserveSlice { bytes },
                 transfer::Output::Notice(notice) => log(notice),
+                transfer::Output::NoMajority => return Err(Error::Join(NO_MAJORITY.to_owned())),
                 transfer::Output::FirstModelLost => {
                     let line = "the first model has died with its holders, so the job is bootstrapped anew";
                     outbox.say(Level::Warning, line);
@@ -67,6 +72,14 @@ fn log(notice: Notice) -> Output {
             "the members' states have different headers, so one member must copy all of its \
              own; keep what differs between workers out of the shared state"
                 .to_owned(),
+        ),
+        Notice::Outvoted { names } => (
+            Level::Warning,
+            format!(
+                "the state of {} differs from most members', so this worker copies theirs; restart \
+                 what differs, and suspect its memory or its kernels",
+                names.join(", ")
+            ),
         ),
         Notice::AwaitingHolder { name } => {
             (Level::Warning, format!("waiting for {name}, which may hold the first model"))

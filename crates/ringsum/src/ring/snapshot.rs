@@ -97,6 +97,16 @@ impl Ring {
                 }
                 Outcome::Hashed(hasher.digest())
             }
+            Task::Digest { id, chunks, indices } => {
+                let digest = |index| {
+                    let mut hasher = Xxh3::with_seed(Chunk::seed(id, index));
+                    model.read(chunks.bytes(index), &mut |piece| hasher.update(piece))?;
+                    Ok(hasher.digest())
+                };
+                let digests =
+                    indices.into_iter().map(digest).collect::<Result<_, CallerError>>()?;
+                Outcome::Digested { id, digests }
+            }
             Task::Copy { id, chunks, ref indices } => Outcome::Copied {
                 id,
                 chunks: copy(model, &self.node.slice_memory, id, chunks, indices)?,

@@ -464,6 +464,10 @@ impl Process {
                 Outcome::Described(Outline::new(seen, Bytes::new(), codec, bytes, true))
             }
             Task::Hash(_) => Outcome::Hashed(0),
+            Task::Digest { id, indices, .. } => {
+                let digests = indices.into_iter().map(|index| read(id, index).digest).collect();
+                Outcome::Digested { id, digests }
+            }
             Task::Copy { id, indices, .. } => {
                 Outcome::Copied { id, chunks: indices.into_iter().map(|i| read(id, i)).collect() }
             }

@@ -11,9 +11,10 @@ mod worker;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ringsum_protocol::transfer::{Request, Response, TICK, Unreachable};
+use ringsum_protocol::transfer::{Chunks, Request, Response, TICK, Unreachable};
 use ringsum_protocol::{Incarnation, Peer};
 
+use self::model::Flaw;
 use self::ring::Ring;
 pub use self::scenario::{Fault, Scenario};
 use self::worker::Worker;
@@ -38,6 +39,7 @@ pub struct Figures {
     pub busiest_uplink_bytes: u64,
     pub restarted_downloads: u64,
     pub corrupt_chunks: u64,
+    pub outvoted: u64,
     pub restarted_jobs: u64,
 }
 
@@ -87,6 +89,11 @@ pub fn simulate_large(seed: u64, trace: Trace) -> Figures {
     run(Scenario::draw_large(&mut Rng::new(seed)), seed, trace)
 }
 
+/// The same, while a minority of the members hold other models.
+pub fn simulate_flawed(seed: u64, trace: Trace) -> Figures {
+    run(Scenario::draw_flawed(&mut Rng::new(seed)), seed, trace)
+}
+
 pub fn run(scenario: Scenario, seed: u64, trace: Trace) -> Figures {
     let mut world = World {
         rng: Rng::new(!seed),
@@ -109,6 +116,7 @@ pub fn run(scenario: Scenario, seed: u64, trace: Trace) -> Figures {
         world.figures.bytes_sent_at_start = std::mem::take(&mut world.uplink_bytes).values().sum();
         world.run_until(|world| world.ring.position.round > 1);
     }
+    (0..scenario.flawed).for_each(|_| world.spoil_a_model());
     for &fault in &scenario.faults {
         let delay = world
             .rng
@@ -193,8 +201,38 @@ impl World {
         self.after(arrival - self.now + LATENCY, Event::Response(call, Ok(response)));
     }
 
+    fn spoil_a_model(&mut self) {
+        let chunks = Chunks { total_bytes: self.scenario.state_bytes(1) }.count();
+        let one = Flaw::Chunk(self.rng.within(0..=chunks.saturating_sub(1)));
+        let flaw = self.rng.one_of([one, one, Flaw::AllChunks, Flaw::Header]);
+        // The first member is the sponsor, whose flaws are the most dangerous.
+        let host = self.rng.within(0..=self.workers.len() - 1) * usize::from(self.rng.percent(70));
+        self.note(format_args!("w{host} differs in {flaw:?}"));
+        let worker = self.workers[host].as_mut().expect("the job is whole");
+        worker.model.flaw = Some((flaw, self.rng.bits() | 1));
+    }
+
+    /// Whether a fault that took so many sound members could leave the flawed ones no minority.
+    fn endangers_majority(&self, taken: usize) -> bool {
+        let workers = || self.members().filter_map(|host| self.workers[host].as_ref());
+        let flawed = self.workers.iter().flatten().filter(|it| it.model.flaw.is_some()).count();
+        let sound = workers().filter(|it| {
+            let can_speak =
+                it.wanted.is_none() && it.paused.end <= self.now && !it.is_short_of_memory;
+            it.model.flaw.is_none() && can_speak
+        });
+        flawed > 0 && sound.count() <= flawed + taken
+    }
+
     fn strike(&mut self, fault: Fault) {
         let host = self.rng.within(0..=self.workers.len() - 1);
+        if self.endangers_majority(if fault == Fault::RestartRack {
+            self.scenario.rack_size
+        } else {
+            1
+        }) {
+            return;
+        }
         self.note(format_args!("{fault:?} at w{host}"));
         let rack = host - host % self.scenario.rack_size;
         let pause = self.rng.any_scale_up_to(Duration::from_secs(60)).max(TICK);
@@ -207,7 +245,9 @@ impl World {
             (_, None) => {}
             (Fault::Restart, _) => self.restart(host),
             (Fault::Pause, Some(worker)) => worker.paused = self.now..self.now + pause,
-            (Fault::OutOfMemory, Some(worker)) => worker.model.copies_to_fail = 2,
+            (Fault::OutOfMemory, Some(worker)) => {
+                (worker.model.copies_to_fail, worker.is_short_of_memory) = (2, true);
+            }
             (Fault::Corrupt, Some(worker)) => worker.corrupts_next = true,
             (Fault::Interrupt, Some(worker)) => worker.is_interrupted = true,
             (Fault::FallBehind, Some(_)) => self.fall_behind(host),

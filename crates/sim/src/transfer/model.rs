@@ -24,6 +24,15 @@ pub struct Model {
     is_in_place: bool,
     is_described: bool,
     pub copies_to_fail: u32,
+    /// Where it differs from the job's model, and how, until it is given a copy.
+    pub flaw: Option<(Flaw, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Flaw {
+    Chunk(usize),
+    AllChunks,
+    Header,
 }
 
 /// The seed, round, salt and index of a chunk.
@@ -47,6 +56,7 @@ impl Model {
             is_in_place: scenario.is_in_place,
             is_described: false,
             copies_to_fail: 0,
+            flaw: None,
         }
     }
 
@@ -67,7 +77,10 @@ impl Model {
             Some(incoming) if !self.is_described => incoming[&index],
             _ => {
                 assert!(self.is_described, "a state is read outside the call that described it");
-                [self.seed, self.seen.round, self.salt, index as u64]
+                let is_here =
+                    |&(flaw, _): &_| [Flaw::Chunk(index), Flaw::AllChunks].contains(&flaw);
+                let flipped = self.flaw.filter(is_here).map_or(0, |(_, bits)| bits);
+                [self.seed, self.seen.round, self.salt, index as u64 ^ flipped]
             }
         };
         Chunk::new(id, index, encode(word))
@@ -81,11 +94,20 @@ impl Model {
                 promise!("a whole model", !self.is_half_loaded(), "half a model is described");
                 (self.is_described, self.salt) = (true, if self.is_in_place { 0 } else { luck });
                 let (bytes, none) = (scenario.state_bytes(self.seen.round), Bytes::new);
-                let outline = Outline::new(self.seen, none(), none(), bytes, self.is_in_place);
+                let header = match self.flaw {
+                    Some((Flaw::Header, bits)) => encode([bits; 4]),
+                    _ => none(),
+                };
+                let outline = Outline::new(self.seen, header, none(), bytes, self.is_in_place);
                 (Outcome::Described(outline), scenario.callback)
             }
             Task::Hash(Chunks { total_bytes }) => {
                 (Outcome::Hashed(mix(self.seed) ^ self.salt), pass_over(total_bytes))
+            }
+            Task::Digest { id, chunks, indices } => {
+                let digests = indices.iter().map(|&index| self.read(id, index).digest).collect();
+                let bytes = indices.iter().map(|&index| chunks.len(index)).sum();
+                (Outcome::Digested { id, digests }, pass_over(bytes))
             }
             Task::Copy { .. } if self.copies_to_fail > 0 => {
                 self.copies_to_fail -= 1;
@@ -130,6 +152,7 @@ impl Model {
                 (incoming.get(&index), [seed, outline.position.round, salt, index as u64]);
             promise!("a whole model", held == Some(&due), "chunk {index} is {held:?}, not {due:?}");
         }
-        self.seed = seed;
+        promise!("a whole model", outline.header.is_empty(), "the header is a minority's");
+        (self.seed, self.flaw) = (seed, None);
     }
 }

@@ -85,7 +85,7 @@ impl World {
         self.workers[host].as_ref().is_some_and(|worker| worker.wanted.is_none())
     }
 
-    fn members(&self) -> impl Iterator<Item = usize> {
+    pub(super) fn members(&self) -> impl Iterator<Item = usize> {
         let members = self.ring.view.iter().flat_map(|view| &view.members);
         members.filter_map(|member| self.host_of(member.worker.incarnation))
     }

@@ -26,6 +26,8 @@ pub struct Scenario {
     pub fault_gap: Duration,
     /// The faults begin once the job is training.
     pub starts_calmly: bool,
+    /// How many members' models go wrong by then, each in its own way.
+    pub flawed: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,6 +78,7 @@ impl Scenario {
             faults: Vec::new(),
             fault_gap: Duration::ZERO,
             starts_calmly: true,
+            flawed: 0,
         }
     }
 
@@ -113,6 +116,15 @@ impl Scenario {
             callback: rng.any_scale_up_to(Duration::from_secs(60)),
             ..small
         }
+    }
+
+    /// A minority of the members have models that differ from the rest.
+    pub fn draw_flawed(rng: &mut Rng) -> Self {
+        let mut usual = Self::draw(rng);
+        let workers = usual.workers + 2;
+        usual.faults.insert(0, Fault::Restart);
+        let flawed = rng.within(1..=workers / 2 - 1);
+        Self { workers, flawed, is_in_place: true, starts_calmly: true, ..usual }
     }
 
     pub fn state_bytes(&self, round: u64) -> u64 {

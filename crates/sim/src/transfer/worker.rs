@@ -38,6 +38,7 @@ pub struct Worker {
     pub is_evicted: bool,
     pub is_interrupted: bool,
     pub corrupts_next: bool,
+    pub is_short_of_memory: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -64,6 +65,7 @@ impl Worker {
             is_evicted: false,
             is_interrupted: false,
             corrupts_next: false,
+            is_short_of_memory: false,
         }
     }
 
@@ -219,10 +221,12 @@ impl World {
                 Output::Notice(notice) => {
                     self.figures.corrupt_chunks +=
                         u64::from(matches!(notice, Notice::Corrupt { .. }));
+                    self.figures.outvoted += u64::from(matches!(notice, Notice::Outvoted { .. }));
                     let starts_over = matches!(notice, Notice::StartingOver { .. });
                     self.figures.restarted_downloads += u64::from(starts_over);
                     self.note(format_args!("w{host} says {notice:?}"));
                 }
+                Output::NoMajority => panic!("no needless failure: w{host} finds no majority"),
                 Output::FirstModelLost => {
                     self.note(format_args!("w{host} finds the first model lost"));
                     self.restart(host);

@@ -10,6 +10,7 @@ mod exit;
 mod fork;
 mod observer;
 mod outputs;
+mod panics;
 mod plan;
 mod ring;
 mod state;
@@ -19,6 +20,7 @@ use pyo3::prelude::*;
 
 #[pymodule]
 fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    panics::report_without_hanging();
     // The first array runs Python code to find NumPy, and would panic if a signal handler raised.
     numpy::PyArray1::<f32>::zeros(module.py(), 0, false);
     module.add("VERSION", ringsum::VERSION)?;

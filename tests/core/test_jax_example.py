@@ -7,7 +7,7 @@ from pathlib import Path
 
 from ringsum.lab import Fleet
 
-EXAMPLE = Path(__file__).parents[1] / "examples" / "frameworks" / "with_jax.py"
+EXAMPLE = Path(__file__).parents[2] / "examples" / "frameworks" / "with_jax.py"
 
 
 def test_the_jax_example_learns_through_a_restart():

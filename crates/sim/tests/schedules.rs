@@ -1,6 +1,8 @@
 //! A share of the schedules. `make simulate` runs a million.
 
-use ringsum_sim::{FIRST_ROUGH_SEED, FIRST_WIDE_SEED, Harm, Trace, simulate, sweep};
+use ringsum_sim::{
+    FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_WIDE_SEED, Harm, Ordeal, Trace, simulate, sweep,
+};
 
 #[test]
 fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
@@ -34,6 +36,15 @@ fn no_promise_is_broken_though_work_is_late_or_stuck_and_residuals_rot() {
     assert!(stats.stuck.len() == 3 && stats.stuck.values().all(|&count| count > 10), "{stats:?}");
     assert!(stats.late_work > 100_000 && stats.rings_beyond_workers > 10_000, "{stats:?}");
     assert!(stats.faults[&Harm::Rot] > 300 && stats.faults[&Harm::Crowd] > 300, "{stats:?}");
+}
+
+#[test]
+fn a_job_in_lockstep_waits_a_fault_out_or_ends_with_one_true_culprit() {
+    let (stats, failures) = sweep(FIRST_LOCKSTEP_SEED..FIRST_LOCKSTEP_SEED + 4_000, None, 4, 1);
+    assert_eq!(failures, []);
+    assert!(Ordeal::ALL.iter().all(|ordeal| stats.ordeals[ordeal] > 100), "{stats:?}");
+    assert!(stats.collectives > 50_000 && stats.relaunches > 1_000, "{stats:?}");
+    assert_eq!((stats.replays, stats.abstentions), (0, 0));
 }
 
 #[test]

@@ -135,13 +135,7 @@ impl Decision<'_> {
             }
         }
         // A store that has forgotten is given even a short ring, so that absent workers find us.
-        // So is a collective, which may be what keeps the members from admitting anyone. But the other
-        // side of a cut may have enough for a whole ring, and has had its chance by now.
-        let frees_collective = self.reports.gathers
-            && self.absent_had_time
-            && !evicted.is_empty()
-            && check_acks(view, &self.standing(), &self.likely_acks()).is_ok();
-        if is_short(&evicted) && self.memory != StoreState::Lost && !frees_collective {
+        if is_short(&evicted) && self.memory != StoreState::Lost {
             return Err(Blocked::too_few(view, size(&evicted), evicted.into_keys()));
         }
         check_acks(view, &self.standing(), &self.likely_acks())?;
@@ -392,7 +386,6 @@ pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
     let mut view = View {
         run,
         launch: Launch::default(),
-        must_resume: false,
         is_lockstep: false,
         ring: RingId { number: 1, nonce: fingerprint([run]) },
         quorum,

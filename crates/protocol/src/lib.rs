@@ -22,7 +22,6 @@
 //! - `traffic`, `slow_link`: which flow, if any, held a round up, and whether our link is to blame.
 //! - [`Consensus`] joins these, and leaves by a flush.
 //! - [`CatchUp`] brings a worker back into the ring, from the members' [`History`].
-//! - [`collective`]: small exact collectives between rounds.
 //! - [`lockstep`]: a run that waits for every worker, or ends. [`gather`] is its collective.
 //! - [`transfer`] brings a worker the model.
 //! - `frame`, `refusal`: a chunk as it travels, and what may travel in its place.
@@ -33,7 +32,6 @@ mod backoff;
 mod blocked;
 mod breaks;
 mod catch_up;
-pub mod collective;
 mod commit_tree;
 pub mod consensus;
 mod decide;
@@ -99,6 +97,6 @@ pub use view::{
     ResidualVersion, ResultDigest, RingId, Split, View, WriteOff,
 };
 pub use worker::{
-    Call, Checkpoint, ChunkJob, Done, Goal, Level, MessageId, Milestone, Outcome, Output,
-    Performed, Rates, Record, Replay, Settings, Settle, Settled, Task, Turn, WaitLimit, Worker,
+    Call, Checkpoint, ChunkJob, Done, Goal, Level, Milestone, Outcome, Output, Performed, Rates,
+    Record, Replay, Settings, Settle, Settled, Task, Turn, Worker,
 };

@@ -78,8 +78,6 @@ pub struct Reports {
     pub wanted: bool,
     /// In lockstep, once members have closed: the fewest collectives that any had an answer to.
     pub answered: Option<u64>,
-    /// A collective is, and will do with one that is too short to step.
-    pub gathers: bool,
 }
 
 impl Reports {
@@ -93,7 +91,6 @@ impl Reports {
             self.norms.entry(key).or_insert(norm);
         }
         self.wanted |= other.wanted;
-        self.gathers |= other.gathers;
 
         let mut grew = self.proposers.merge(&other.proposers) | self.merge_gone(other);
         grew |= self.overdue.merge(&other.overdue) | self.lapsed.merge(&other.lapsed);
@@ -155,7 +152,7 @@ impl Reports {
     }
 
     fn entries(&self) -> usize {
-        self.excused.len() + self.norms.len() + usize::from(self.wanted) + usize::from(self.gathers)
+        self.excused.len() + self.norms.len() + usize::from(self.wanted)
     }
 
     /// About how many bytes its lists take. The rest is a few bits for each member.

@@ -279,8 +279,6 @@ pub struct View {
     pub run: u64,
     /// Of the workers that bootstrapped it.
     pub launch: Launch,
-    /// It took the place of an unfinished run that had a checkpoint.
-    pub must_resume: bool,
     /// See [`lockstep`](crate::lockstep).
     pub is_lockstep: bool,
     pub ring: RingId,

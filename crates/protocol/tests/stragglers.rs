@@ -158,18 +158,6 @@ fn the_wait_runs_from_when_the_last_of_the_others_began() {
 }
 
 #[test]
-fn a_spared_member_is_waited_for_while_another_is_skipped() {
-    let mut ring = Ring::new(8, StragglerWait::After(Duration::from_secs(1)));
-    ring.workers[3].set_spared(true);
-    ring.hand_in_over(TICK, &[3, 5]);
-    ring.wait(Duration::from_secs(30));
-    assert_eq!(ring.commit(), None);
-    ring.workers[3].hand_in(ring.now);
-    ring.wait(TICK * 2);
-    assert_eq!(ring.commit(), Some(vec![5]));
-}
-
-#[test]
 fn a_member_that_is_still_away_keeps_nobody_waiting_again() {
     let mut ring = Ring::new(8, StragglerWait::After(Duration::from_secs(1)));
     ring.hand_in_over(TICK, &[5]);
@@ -275,7 +263,7 @@ fn gradients_that_are_taken_back_part_way_restart_the_attempt_however_often() {
 #[test]
 fn a_gradient_that_has_all_left_stands_though_it_is_taken_back() {
     let mut ring = Ring::new(8, StragglerWait::After(TICK));
-    ring.workers[3].set_spared(true);
+    ring.workers[3].set_can_abstain(false);
     ring.workers[3].supply(1, 1, 10, ring.now);
     ring.workers[5].hand_in(ring.now);
     ring.tick();

@@ -1,8 +1,6 @@
 //! What crosses between a blocking call and Python: interrupts, the model's state, and errors.
 
-use std::cell::OnceCell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use pyo3::prelude::*;
 use pyo3::{PyTraverseError, PyVisit};
@@ -57,31 +55,6 @@ impl Callbacks {
     }
 }
 
-thread_local! {
-    static CANCEL: OnceCell<Arc<AtomicBool>> = const { OnceCell::new() };
-}
-
-/// Ends the calls of a thread that no signal reaches.
-#[pyclass(frozen, module = "ringsum._core")]
-#[derive(Default)]
-pub struct Cancel(Arc<AtomicBool>);
-
-#[pymethods]
-impl Cancel {
-    #[new]
-    fn new() -> Self {
-        Self::default()
-    }
-
-    fn apply_to_this_thread(&self) {
-        CANCEL.with(|cancel| _ = cancel.set(self.0.clone()));
-    }
-
-    fn set(&self) {
-        self.0.store(true, Relaxed);
-    }
-}
-
 struct Interpreter<'a, S> {
     state: S,
     cancel: Option<&'a Py<PyAny>>,
@@ -89,9 +62,6 @@ struct Interpreter<'a, S> {
 
 impl<S: SharedState> Caller for Interpreter<'_, S> {
     fn check_interrupt(&mut self) -> Result<(), CallerError> {
-        if CANCEL.with(|cancel| cancel.get().is_some_and(|is_set| is_set.load(Relaxed))) {
-            return Err(Arc::new(exceptions::Error::new_err("the call was cancelled")));
-        }
         let is_cancelled = attached(|py| {
             py.check_signals()?;
             self.cancel.map_or(Ok(false), |it| it.bind(py).call_method0("is_set")?.is_truthy())

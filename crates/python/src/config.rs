@@ -92,7 +92,7 @@ impl Config {
             lockstep: settings.lockstep.then_some(lockstep),
             launch: Launch { id, generation, restarts },
             name: settings.name,
-            rank: settings.rank,
+            has_launcher: settings.rank.is_some(),
             rack: settings.rack,
             listen: address(settings.listen)?,
             advertise: address(settings.advertise)?,

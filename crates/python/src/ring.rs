@@ -9,9 +9,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyTuple};
 use pyo3::{PyTraverseError, PyVisit};
-use ringsum::{
-    Absence, Caller, Checkpoint, Error, Floats, Gradient, Key, Place, Report, Step, Wait,
-};
+use ringsum::{Caller, Checkpoint, Error, Floats, Gradient, Report, Step};
 use ringsum_protocol::Round;
 use ringsum_protocol::gather::{Contribution, Fold, MOST_BYTES};
 
@@ -56,7 +54,6 @@ pub struct RawError {
     counted: Option<bool>,
 }
 
-type RawAnswer = (Vec<(String, Vec<u8>)>, Vec<(String, &'static str)>);
 type Gathered<'py> = (Vec<(Vec<String>, Bound<'py, PyBytes>)>, Option<Bound<'py, PyBytes>>);
 type Names = (Arc<Vec<String>>, Py<PyTuple>);
 
@@ -196,24 +193,12 @@ impl Ring {
         self.callbacks.block(py, |caller| self.ring.restore(&checkpoint, caller))
     }
 
-    fn note_checkpoint(&self, py: Python<'_>, is_on_disk: bool) {
-        py.detach(|| self.ring.note_checkpoint(is_on_disk));
-    }
-
-    fn withdraw_checkpoint(&self, py: Python<'_>) -> bool {
-        py.detach(|| self.ring.withdraw_checkpoint())
-    }
-
     fn run(&self, py: Python<'_>) -> u64 {
         py.detach(|| self.ring.run())
     }
 
     fn is_replaced(&self, py: Python<'_>) -> Option<bool> {
         py.detach(|| self.ring.is_replaced())
-    }
-
-    fn must_resume(&self, py: Python<'_>) -> bool {
-        py.detach(|| self.ring.must_resume())
     }
 
     fn write_off(&self, py: Python<'_>, worker: String, norm: f64, why: &str) {
@@ -260,50 +245,12 @@ impl Ring {
         self.ring.payload_received()
     }
 
-    fn collective_place(&self, py: Python<'_>) -> (u64, Option<u64>, Option<String>) {
-        let Place { round, copied_at, leader } = py.detach(|| self.ring.collective_place());
-        (round, copied_at, leader)
+    fn copied_at(&self, py: Python<'_>) -> Option<u64> {
+        py.detach(|| self.ring.copied_at())
     }
 
     fn has_copy(&self, py: Python<'_>) -> bool {
         py.detach(|| self.ring.has_copy())
-    }
-
-    fn rounds_known(&self, py: Python<'_>) -> u64 {
-        py.detach(|| self.ring.rounds_known())
-    }
-
-    /// No `index` stands for the last. Returns the contributions, and who made none and why.
-    fn gather(
-        &self,
-        py: Python<'_>,
-        round: u64,
-        index: Option<u64>,
-        bytes: &[u8],
-        for_behind: bool,
-        timeout: f64,
-    ) -> PyResult<RawAnswer> {
-        let key = index.map_or(Key::last_of(round), |index| Key { round, index });
-        let wait = Wait::new(for_behind, seconds(timeout)?);
-        let all =
-            self.callbacks.block(py, |caller| self.ring.gather(key, bytes.into(), wait, caller))?;
-        let (mut given, mut missing) = RawAnswer::default();
-        for one in all.iter() {
-            match &one.bytes {
-                Ok(bytes) => given.push((one.worker.clone(), bytes.to_vec())),
-                Err(why) => missing.push((one.worker.clone(), name_of(*why))),
-            }
-        }
-        Ok((given, missing))
-    }
-
-    fn publish_set_up_log(&self, py: Python<'_>, log: &[u8]) {
-        py.detach(|| self.ring.publish_set_up_log(log.into()));
-    }
-
-    fn fetch_set_up_log(&self, py: Python<'_>) -> Vec<(Vec<u8>, bool)> {
-        let logs = py.detach(|| self.ring.fetch_set_up_log());
-        logs.into_iter().map(|log| (log.bytes, log.is_complete)).collect()
     }
 
     /// Each distinct part with the workers that gave it, and the values if all gave the like.
@@ -366,7 +313,6 @@ impl Ring {
     }
 
     fn close(&self, py: Python<'_>, finished: bool) {
-        crate::exit::watch_exit_code();
         py.detach(|| self.ring.close_as(finished));
     }
 
@@ -454,14 +400,5 @@ impl Ring {
             tensors,
         };
         Ok(Py::new(py, step)?.into_any())
-    }
-}
-
-fn name_of(absence: Absence) -> &'static str {
-    match absence {
-        Absence::Late => "late",
-        Absence::Behind => "behind",
-        Absence::Passed => "passed",
-        Absence::Gone => "gone",
     }
 }

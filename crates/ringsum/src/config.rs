@@ -29,8 +29,8 @@ pub struct Config {
     pub launch: Launch,
 
     pub name: String,
-    /// As the launcher numbers its workers.
-    pub rank: Option<u32>,
+    /// A launcher has numbered this worker.
+    pub has_launcher: bool,
     pub rack: String,
     /// By default, any port of the address that routes to the coordinator.
     pub listen: Option<SocketAddr>,

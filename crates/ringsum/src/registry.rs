@@ -1,5 +1,5 @@
-//! A job's keys in the store: its ring's view, the worker that newcomers should call, the note on
-//! how its run fares, and what has started and joined under each worker's name.
+//! A job's keys in the store: its ring's view, the worker that newcomers should call, and the note
+//! on how its run fares.
 //!
 //! etcd keeps them for good, under the secret of the run that wrote them. Once that run has
 //! finished, or Slurm has requeued it, a worker with another secret takes them for deleted. It
@@ -29,19 +29,13 @@ const KNOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Registry {
     pub store: Store,
-    job: String,
     secret: Secret,
     launch: Launch,
     keys: Keys,
     /// The ended run of another secret that we found last.
     followed: Mutex<Option<u64>>,
-    /// That run has left a checkpoint, and did not finish.
-    must_resume: AtomicBool,
     has_joined: AtomicBool,
 }
-
-/// Each program that has started under a worker's name, and the worker that it last came after.
-pub type Starts = Vec<(String, Option<Incarnation>)>;
 
 struct Keys {
     ring: String,
@@ -61,12 +55,10 @@ impl Registry {
     pub fn open(url: &str, job: &str, secret: &Secret, launch: Launch) -> Result<Self, StoreError> {
         Ok(Self {
             store: Store::open(url, secret)?,
-            job: job.to_owned(),
             secret: secret.clone(),
             launch,
             keys: Keys::of(job),
             followed: Mutex::new(None),
-            must_resume: AtomicBool::new(false),
             has_joined: AtomicBool::new(false),
         })
     }
@@ -74,11 +66,6 @@ impl Registry {
     /// Whether we have found an ended run of this job whose secret was not ours.
     pub fn follows_another_secret(&self) -> bool {
         self.followed.lock().is_some()
-    }
-
-    /// Whether a run from step 0 would overwrite that one's checkpoint.
-    pub fn follows_an_unfinished_run(&self) -> bool {
-        self.must_resume.load(Relaxed)
     }
 
     pub fn note_joined(&self) {
@@ -110,15 +97,12 @@ impl Registry {
         let note = postcard::from_bytes::<RunNote>(&note).unwrap_or_default();
         // The members of a large ring do not all get to note their close.
         let open = Vec::from_iter(note.open(&view).map(|member| member.address));
-        let must_resume = note.must_be_resumed(&view, self.launch);
         let has_ended = self.launch.follows(view.launch)
             || (open.len() < view.members.len()
-                && !must_resume
                 && open.iter().all(|address| self.secret.suffices_for(address.ip()))
                 && all_have_gone(open, &self.secret).await);
         if has_ended {
             *self.followed.lock() = Some(view.run);
-            self.must_resume.store(must_resume, Relaxed);
         }
         Ok(has_ended.then_some(version))
     }
@@ -237,41 +221,6 @@ impl Registry {
         let mut new = old.clone();
         amend(&mut new);
         Ok(new == old || self.store.swap(key, version, &encode(&new)).await?)
-    }
-
-    pub async fn starts(&self, name: &str) -> Result<(u64, Starts), StoreError> {
-        let key = self.starts_key(name);
-        let entry = self.store.find(&key).await?.or_missing();
-        Ok((entry.version, decode(&key, entry.value)?.unwrap_or_default()))
-    }
-
-    pub async fn swap_starts(
-        &self,
-        name: &str,
-        version: u64,
-        starts: &Starts,
-    ) -> Result<bool, StoreError> {
-        self.store.swap(&self.starts_key(name), version, &encode(starts)).await
-    }
-
-    /// The version and value of what workers of this name have noted about the jobs they joined.
-    pub async fn career(&self, name: &str) -> Result<(u64, Vec<u8>), StoreError> {
-        let entry = self.store.find(&self.career_key(name)).await?.or_missing();
-        Ok((entry.version, entry.value.unwrap_or_default()))
-    }
-
-    pub async fn write_career(&self, name: &str, career: &[u8]) -> Result<(), StoreError> {
-        let key = self.career_key(name);
-        while !self.store.swap(&key, self.career(name).await?.0, career).await? {}
-        Ok(())
-    }
-
-    fn career_key(&self, name: &str) -> String {
-        format!("ringsum/{}/career/{name}", self.job)
-    }
-
-    fn starts_key(&self, name: &str) -> String {
-        format!("ringsum/{}/started/{name}", self.job)
     }
 
     async fn read_note(&self) -> Result<(u64, Option<RunNote>), StoreError> {

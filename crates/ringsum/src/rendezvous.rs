@@ -93,7 +93,6 @@ impl Driver<'_> {
     async fn search(&self) -> Result<Arc<View>, Error> {
         let (registry, mut event) = (self.registry, Event::Waited);
         loop {
-            self.rendezvous.lock().note_unreadable_run(registry.follows_an_unfinished_run());
             let action = self.rendezvous.lock().advance(event, self.epoch.elapsed());
             let outcome = match action {
                 Action::PeekView => registry.peek_view().await.map(Event::View),

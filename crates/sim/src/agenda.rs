@@ -11,7 +11,7 @@ use ringsum_protocol::{
 
 use crate::checker::promise;
 use crate::packet::Packet;
-use crate::process::{CollectiveCall, LockstepInput, StateCall};
+use crate::process::{LockstepInput, StateCall};
 use crate::store::Call;
 
 const MOST_PENDING: usize = 1 << 20;
@@ -42,7 +42,6 @@ pub enum Input {
     Reply(CallId, Result<Reply<Shard>, CallError>),
     StateRequest(Box<StateCall>),
     StateResponse(Box<(StateCall, Result<Response, Unreachable>)>),
-    Collective(Box<CollectiveCall>),
     Lockstep(Box<LockstepInput>),
     /// The trainer's time outside a call, which has this id, is over.
     Computed(u64),

@@ -18,8 +18,6 @@
 
 mod agenda;
 mod checker;
-#[cfg(test)]
-mod collectives;
 mod env;
 mod harm;
 mod network;

@@ -165,9 +165,6 @@ impl World {
                     let is_alive = matches!(self.earlier, Some((Earlier::Hidden { .. }, _)));
                     let is_in_it = view.run == EARLIER_RUN;
                     promise!("one side", is_in_it == is_alive, "a worker is in the wrong run");
-                    let earlier = self.earlier.as_ref().map(|(earlier, _)| earlier);
-                    let has_died = earlier.is_some() && !is_alive && self.note.closed.is_empty();
-                    promise!("checkpoint", view.must_resume == has_died, "after {earlier:?}");
                     self.figures.found_it_alive |= is_alive;
                 }
                 Err(why) => promise!("recovery", self.misfit.is_some(), "refused: {why:?}"),
@@ -216,7 +213,6 @@ impl World {
             }
             earlier => earlier,
         };
-        self.note.checkpoint = Some(ROUNDS);
         let closed = match earlier {
             Earlier::Finished => size,
             Earlier::Closing { .. } => size - 1,

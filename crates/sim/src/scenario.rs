@@ -9,9 +9,9 @@ use crate::harm::Harm;
 use crate::rng::Rng;
 use crate::script::Script;
 
-/// From this seed on, callers make collectives, and in most schedules firewalls refuse connections.
+/// From this seed on, in most schedules firewalls refuse connections.
 pub const FIRST_WIDE_SEED: u64 = 1 << 32;
-/// From this one on, work may also be late or never end, a launcher's rank 0 is spared, absent
+/// From this one on, work may also be late or never end, absent
 /// workers are written off in time, and newcomers come in crowds.
 pub const FIRST_ROUGH_SEED: u64 = 2 << 32;
 /// From this one on, the job is in lockstep.
@@ -46,13 +46,10 @@ pub struct Scenario {
     pub refuses: bool,
     /// The same, for a job in lockstep, which may name the dead after the faults are over.
     pub ever_refuses: bool,
-    /// Until then, callers make a collective before some rounds.
-    pub gathers: bool,
     /// Until then, so much of all work ends late.
     pub late_percent: usize,
     /// Members of different epochs cannot read one another's frames.
     pub widens: bool,
-    pub has_launcher: bool,
     pub join_timeout: Duration,
     pub write_off_after: Duration,
     /// If the job is in lockstep.
@@ -104,10 +101,8 @@ impl Scenario {
             fault_count: rng.within(1..=10),
             refuses: false,
             ever_refuses: false,
-            gathers: false,
             late_percent: 0,
             widens: false,
-            has_launcher: false,
             join_timeout: NEVER,
             write_off_after: NEVER,
             patience: None,
@@ -116,7 +111,7 @@ impl Scenario {
 
     /// Refusals and a store that forgets are together beyond the promises: see docs/guarantees.md.
     pub fn draw_wide(rng: &mut Rng) -> Self {
-        let mut scenario = Self { refuses: rng.percent(60), gathers: true, ..Self::draw(rng) };
+        let mut scenario = Self { refuses: rng.percent(60), ..Self::draw(rng) };
         if scenario.refuses {
             scenario.harms.retain(|harm| !matches!(harm, Harm::StoreForgets | Harm::OldStore));
             scenario.harms.push(rng.one_of([Harm::Split, Harm::PairPartition, Harm::Flap]));
@@ -127,7 +122,6 @@ impl Scenario {
     pub fn draw_rough(rng: &mut Rng) -> Self {
         let mut scenario = if rng.percent(40) { Self::draw_wide(rng) } else { Self::draw(rng) };
         scenario.late_percent = rng.one_of([0, 3, 10, 60]);
-        scenario.has_launcher = rng.percent(50);
         if rng.percent(40) {
             scenario.write_off_after = rng.up_to(4 * scenario.timing.heartbeat_timeout);
         }
@@ -198,7 +192,6 @@ impl Scenario {
             harms: Vec::new(),
             fault_count: 0,
             refuses: script.refuses,
-            gathers: script.gathers,
             widens: script.widens,
             ..Self::draw(rng)
         }

@@ -3,7 +3,7 @@
 //! A script takes the place of a schedule's random faults. The seed still draws the latencies and
 //! the plan, and the job must heal afterwards as from any other faults. `heartbeat_timeout` is
 //! 500 ms, and `step_timeout` 3 s. With `skipping`, the last worker is always late. With `refusing`,
-//! a dial across a cut is refused. With `gathering`, callers make collectives. With `widening`,
+//! a dial across a cut is refused. With `widening`,
 //! members of different epochs cannot read one another's frames.
 //!
 //! ```text
@@ -25,7 +25,6 @@
 //! poison W                     its gradients are not finite, until it is evicted
 //! corrupt W                    all the history that it sends from now on fails its digest
 //! damage W                     each chunk that it is sent breaks its link, until the script's end
-//! block-dials W                its calls about collectives time out, until the script's end
 //! flip W                       a bit of its residual; after `swell W` that overflows the sum
 //! suspect W                    all others find that their link to it has broken
 //! write-off W                  it proposes to write off an absent worker
@@ -61,7 +60,6 @@ pub struct Script {
     pub(crate) skips: bool,
     pub(crate) shares_model: bool,
     pub(crate) refuses: bool,
-    pub(crate) gathers: bool,
     pub(crate) widens: bool,
     /// Each with its text.
     pub(crate) lines: Vec<(String, Line)>,
@@ -101,7 +99,6 @@ pub(crate) enum Deed {
     Corrupt,
     Damage,
     Rot(u32),
-    BlockDials,
     Stall(Stuck),
     Suspect,
     WriteOff,
@@ -130,8 +127,6 @@ pub enum State {
     Faulty,
     /// It has acknowledged a successor that it has yet to enter.
     Acknowledges,
-    /// Its caller waits in a collective.
-    Gathers,
     /// The store has just served it, and the answer is on its way.
     Served,
     /// Its gradient is in a step that began after the script came to this line.
@@ -205,7 +200,6 @@ impl Script {
             [who @ .., "overdue"] => (who, State::Overdue),
             [who @ .., "stopped"] => (who, State::Stopped),
             [who @ .., "acknowledges"] => (who, State::Acknowledges),
-            [who @ .., "gathers"] => (who, State::Gathers),
             [who @ .., "served"] => (who, State::Served),
             [who @ .., "counts"] => (who, State::Counts),
             _ => return None,
@@ -231,13 +225,12 @@ impl Script {
 
 fn header(words: &[&str]) -> Option<Script> {
     let ["ring", workers, "min", min_workers, options @ ..] = words else { return None };
-    let known = ["skipping", "no-model", "refusing", "gathering", "widening"];
+    let known = ["skipping", "no-model", "refusing", "widening"];
     options.iter().all(|option| known.contains(option)).then_some(Script {
         quorum: Quorum { workers: workers.parse().ok()?, min_workers: min_workers.parse().ok()? },
         skips: options.contains(&"skipping"),
         shares_model: !options.contains(&"no-model"),
         refuses: options.contains(&"refusing"),
-        gathers: options.contains(&"gathering"),
         widens: options.contains(&"widening"),
         lines: Vec::new(),
     })
@@ -260,7 +253,6 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("poison", None) => Deed::Poison,
         ("corrupt", None) => Deed::Corrupt,
         ("damage", None) => Deed::Damage,
-        ("block-dials", None) => Deed::BlockDials,
         ("flip", None) => Deed::Rot(0),
         ("swell", None) => Deed::Rot(3),
         ("stall", None) => Deed::Stall(Stuck::Job),

@@ -68,8 +68,6 @@ pub struct Stats {
     pub resumable_calls: u64,
     /// Counted once for each caller that is given the answer, or is told that nobody has it.
     pub collectives: u64,
-    pub collectives_of_short_rings: u64,
-    pub collectives_forgotten: u64,
     /// Writes to a store that had lost the view, or could not vouch for it.
     pub restorations: u64,
     /// Restarts of the job, since every member that held the latest step was dead.
@@ -121,8 +119,6 @@ impl Stats {
         self.refused_calls += other.refused_calls;
         self.resumable_calls += other.resumable_calls;
         self.collectives += other.collectives;
-        self.collectives_of_short_rings += other.collectives_of_short_rings;
-        self.collectives_forgotten += other.collectives_forgotten;
         self.write_offs += other.write_offs;
         self.restorations += other.restorations;
         self.dead_ends += other.dead_ends;

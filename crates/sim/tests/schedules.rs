@@ -23,10 +23,10 @@ fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
 }
 
 #[test]
-fn collectives_have_one_answer_and_jobs_heal_though_firewalls_refuse() {
+fn jobs_heal_though_firewalls_refuse() {
     let (stats, failures) = sweep(FIRST_WIDE_SEED..FIRST_WIDE_SEED + 4_000, None, 4, 1);
     assert_eq!(failures, []);
-    assert!(stats.collectives > 50_000 && stats.collectives_of_short_rings > 100, "{stats:?}");
+    assert!(stats.faults[&Harm::Split] > 1_000, "{stats:?}");
 }
 
 #[test]

@@ -87,20 +87,14 @@ class Ring:
         self._patience = settings.step_timeout if wait is None else min(wait, settings.step_timeout)
         """The longest that a step may wait for a live worker."""
         self._run = core.run()
-        self._must_resume = core.must_resume() and not self.joined_late
-        self._has_given_state = False
-        self._draft_is_checkpoint: bool | None = None
-        """None unless a save is writing its draft."""
-        self._has_withdrawn_note = False
-        """A save has taken back the note of the first checkpoint, so any whole save gives it."""
-        self._is_first = core.collective_place()[1] is None and not core.has_copy()
+        self._is_first = core.copied_at() is None and not core.has_copy()
         self._state = state
         """The model, until it is known that the script's set-up has not put it out of step."""
         self._access = state and weakref.ref(state)
         self._at_join = None if self._is_first or state is None else state.digest()
         self._is_starting = state is not None and not self._is_first
         """It has been given a copy, and has since begun no gradient that may count."""
-        self._copied_at = core.collective_place()[1]
+        self._copied_at = core.copied_at()
         self._at_rest: int | None = None
         """Meanwhile, the state's digest at the end of `catch_up`, or of a second copy."""
         self._is_load_unproven = False
@@ -190,10 +184,6 @@ class Ring:
         """
         with self._call(self._pending):
             return self._core.all_gather(part, timeout, fold, values)
-
-    def is_replaced(self) -> bool | None:
-        """Whether another run has taken this one's place. None if the coordinator is silent."""
-        return self._core.is_replaced()
 
     def request_flush(self, step: int | None = None) -> None:
         """Asks that step number `step` be sent as float32, and so deliver every residual.
@@ -288,7 +278,7 @@ class Ring:
                     if not self._read_missed():
                         continue
                     if self._core.unclaimed is None:
-                        copied_at = self._core.collective_place()[1]
+                        copied_at = self._core.copied_at()
                         self._is_starting |= copied_at != self._copied_at
                         self._copied_at = copied_at
                         self._note_rest()
@@ -373,7 +363,6 @@ class Ring:
             )
         self._check_nothing_unclaimed()
         codec, exact = self._core.checkpoint()
-        self._note_checkpoint()
         return {"step": self.next_step, "codec": codec, "exact": exact}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
@@ -401,9 +390,8 @@ class Ring:
         is_of_now = state.get("step", self.next_step) == self.next_step
         with self._call():
             self._is_load_unproven = is_of_now and self._model is not None
-            self._copy_before_load = self._core.collective_place()[1]
+            self._copy_before_load = self._core.copied_at()
             self._core.restore(state["codec"], bool(state["exact"]))
-        self._note_checkpoint(is_loaded=True)
         self._state = None  # Any other load says which step its weights are of.
         self._is_starting = self._may_be_resuming = self._has_said_stale = False
         self._at_rest = None
@@ -463,36 +451,8 @@ class Ring:
         with self._call():
             self._core.reload()
 
-    def _note_checkpoint(self, is_loaded: bool = False) -> None:
-        """Unless this run finishes, the job's next one will have to load a checkpoint."""
-        self._must_resume &= not is_loaded
-        is_the_scripts = os.getpid() == self._pid and not self._is_in_call  # Else it is a donor's.
-        self._has_given_state |= is_the_scripts
-        if is_the_scripts and (is_loaded or self._core.next_step()):
-            if is_loaded or self._draft_is_checkpoint is None:
-                self._core.note_checkpoint(is_loaded)
-            else:
-                self._draft_is_checkpoint = True
-
-    def _begin_draft(self) -> None:
-        """A job that dies while its first checkpoint is only a draft has none to resume from."""
-        self._has_withdrawn_note |= self._core.withdraw_checkpoint()
-        self._draft_is_checkpoint = self._has_withdrawn_note
-
-    def _end_draft(self, is_whole: bool) -> None:
-        is_checkpoint, self._draft_is_checkpoint = self._draft_is_checkpoint, None
-        if is_checkpoint and is_whole:
-            self._core.note_checkpoint(True)
-
     def _check_start(self) -> None:
         """Before a gradient is handed in."""
-        if self._must_resume:
-            raise Error(
-                f"{self.name}: the job's last run took a checkpoint and did not finish, and this "
-                "one would start from step 0 and overwrite it. Load that checkpoint before the "
-                "first step (under PyTorch, model.step must then be its step). To start afresh, "
-                "launch it anew with RINGSUM_START_OVER=1, or give the job another name"
-            )
         self._may_be_resuming = False
         if self._end_set_up() or self._undo_change():
             self._has_said_stale = True
@@ -564,7 +524,7 @@ class Ring:
         if not is_unknown or (step := self._unclaimed_step()) is None:
             return False
         is_idle = has_abstained and self.name in step.skipped and not self._core.behind()
-        is_copy = self._core.collective_place()[1] != self._copy_before_load
+        is_copy = self._core.copied_at() != self._copy_before_load
         if is_copy or is_idle or self.name in step.members or not step.members:
             self._state, self._is_load_unproven = None, False
             return False

@@ -411,8 +411,7 @@ impl<S: Kept> CatchUp<S> {
         view.is_short() && has_all && worker.rank().is_none() && !worker.is_leaving()
     }
 
-    /// Not while a firewall may only be reloading. Nor unless our caller waits to step: members that
-    /// live behind one could then finish no collective, and we could answer none.
+    /// Not while a firewall may only be reloading. Nor unless our caller waits to step.
     fn take_over(&self, worker: &mut Consensus, local: &impl Local) {
         if self.tracker.is_refused_for(worker.timing().heartbeat_timeout)
             && self.is_caller_present(self.outbox.now)
@@ -505,8 +504,7 @@ impl<S: Kept> CatchUp<S> {
         let is_fit = ring.blocked.is_some() || !local.is_slow();
         let is_present = self.is_caller_present(now);
         let checker = self.tracker.contact.as_ref().filter(|_| !(ring.stalled && is_present));
-        // A short ring may die before our caller's next step, and its answers to collectives with it.
-        // But it may be busy with those, so we pass every check first.
+        // A short ring may die before our caller's next step, so we do not wait for that.
         let is_needed =
             self.could_fill_short_ring(worker) && worker.is_rested(now) && checker.is_some();
         if is_close && is_rested && is_fit && (is_present || is_needed) {

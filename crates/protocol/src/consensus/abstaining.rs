@@ -53,12 +53,6 @@ impl Consensus {
         self.skipping.attendance.generation
     }
 
-    /// Whether the ring is to wait for this worker, and never skip or bypass it. That is for one
-    /// whose script does what no other's does.
-    pub fn set_spared(&mut self, is_spared: bool) {
-        self.skipping.participation.is_spared = is_spared;
-    }
-
     /// Says whether the driver could run an attempt without the caller, and keep its result.
     pub fn set_can_abstain(&mut self, can_abstain: bool) {
         self.skipping.participation.can_abstain = can_abstain;

@@ -78,26 +78,6 @@ impl Consensus {
         self.stop(now);
     }
 
-    /// A collective waits for every member of a ring that has stopped.
-    ///
-    /// It is not given a short ring at once, since a firewall that refuses may only be reloading.
-    pub fn hold_up_a_collective(&mut self, now: Duration) {
-        let Phase::Stopped(change) = &mut self.phase else { return };
-        let reports = &mut change.reports;
-        change.gossip.has_news |= !std::mem::replace(&mut reports.wanted, true);
-        if now >= change.stopped_at + self.timing.heartbeat_timeout {
-            change.gossip.has_news |= !std::mem::replace(&mut reports.gathers, true);
-        }
-    }
-
-    /// Whether our ring has stopped, and some member is, or may be, out of reach.
-    pub fn lacks_a_member(&self) -> bool {
-        let Phase::Stopped(change) = &self.phase else { return false };
-        let reports = &change.reports;
-        reports.reporters().len() < self.view.members.len()
-            || reports.suspects().len() + reports.dead().len() > 0
-    }
-
     /// Whether our ring is blocked, and each of its members is dead or has yet to catch up.
     pub fn has_lost_its_last_round(&self) -> bool {
         let Phase::Stopped(change) = &self.phase else { return false };
@@ -413,14 +393,6 @@ impl Consensus {
                 if change.is_spreading(now.saturating_sub(self.timing.heartbeat_timeout / 2)) => {}
             Err(why) if view.rank_of(self.me.incarnation).is_some() => self.block(why),
             Err(_) => self.block(Blocked::Evicted),
-        }
-    }
-
-    /// A worker has spoken to us from the ring of this `number`, and not over a link. If it has missed
-    /// its eviction and waits in a collective, it sends nothing else that we could answer.
-    pub fn hear_from_ring(&mut self, from: Incarnation, number: u32) {
-        if number < self.view.ring.number && self.view.rank_of(from).is_none() {
-            self.reply(from, Body::Announce);
         }
     }
 

@@ -39,8 +39,7 @@ impl Consensus {
     }
 
     fn send_heartbeats(&mut self) {
-        let Some(mut heartbeat) = self.detector.heartbeat() else { return };
-        heartbeat.is_spared = self.skipping.participation.is_spared;
+        let Some(heartbeat) = self.detector.heartbeat() else { return };
         let Some(group) = self.detector.group() else { return };
         let dead = self.dead();
         for rank in Vec::from_iter(group.ranks().filter(|&rank| !dead.contains(rank))) {

@@ -48,7 +48,7 @@ impl Consensus {
         self.lease.set_replace_after(time);
     }
 
-    /// That time, if we hold the ring's lease and it is over. No round commits without rank 0.
+    /// That time, if we hold the ring's lease and it is over. No round commits without the root.
     pub fn lapsed_lease(&self, now: Duration) -> Option<Duration> {
         (self.rank() == Some(0) && self.lease.is_over(now)).then_some(self.lease.replace_after)
     }
@@ -278,7 +278,7 @@ mod tests {
         assert!(writes_at(13 * second), "it may be the only one that reaches the store");
     }
 
-    /// A ring that waits in a collective is cut in two. First d and e have the store, which then
+    /// A ring that waits to step is cut in two. First d and e have the store, which then
     /// loses what they wrote, and comes back to a, b and c empty or with the first view.
     fn both_sides_go_on(min_workers: usize, fault: Fault, is_empty: bool) -> bool {
         let founders = ["a", "b", "c", "d", "e"].into_iter().zip(0..);
@@ -295,6 +295,7 @@ mod tests {
                 let me = founders[rank].worker.clone();
                 let mut member = Consensus::new(me, timing, view.clone(), Duration::ZERO);
                 member.meet(0..5);
+                member.hand_in(Duration::ZERO);
                 for other in (0..5).filter(|other| !side.contains(other)) {
                     member.suspect(founders[other].worker.incarnation, fault, Duration::ZERO);
                 }
@@ -304,7 +305,6 @@ mod tests {
             for now in (0..500).map(|tick| Duration::from_millis(20 * tick)) {
                 for index in 0..members.len() {
                     let from = members[index].me.incarnation;
-                    members[index].hold_up_a_collective(now);
                     members[index].tick(now);
                     while let Some(output) = members[index].poll() {
                         match output {
@@ -343,11 +343,16 @@ mod tests {
         assert!((1..=3).all(|min_workers| !both_sides_go_on(min_workers, Fault::Silent, true)));
     }
 
+    #[test]
+    fn only_a_majority_goes_on_though_a_cut_refuses_and_the_store_forgets() {
+        assert!(!both_sides_go_on(3, Fault::Gone, true), "both sides have gone on");
+    }
+
     /// Expected to fail: see journal/bugs/refusals-while-the-store-forgets.md.
     #[test]
     #[should_panic(expected = "both sides")]
     fn one_side_of_a_cut_that_refuses_goes_on_though_the_store_forgets() {
-        assert!(!both_sides_go_on(3, Fault::Gone, true), "both sides have gone on");
+        assert!(!both_sides_go_on(2, Fault::Gone, true), "both sides have gone on");
     }
 
     /// Expected to fail: see journal/bugs/an-etcd-member-with-an-old-disk.md.

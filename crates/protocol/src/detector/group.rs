@@ -21,8 +21,6 @@ pub struct Heartbeat {
     pub overdue: MemberSet,
     /// How many heartbeats the sender will leave out before its next.
     pub omits: u8,
-    /// The sender is never overdue, and so is waited for until it is silent.
-    pub is_spared: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -60,9 +58,9 @@ impl Group {
 
     /// The members that may be overdue, each with its rank and its last heartbeat.
     pub fn watched(&self) -> impl Iterator<Item = (usize, Incarnation, &Heartbeat)> {
-        self.others.iter().filter_map(|(&rank, other)| {
-            Some((rank, other.incarnation, other.last.as_ref().filter(|last| !last.is_spared)?))
-        })
+        self.others
+            .iter()
+            .filter_map(|(&rank, other)| Some((rank, other.incarnation, other.last.as_ref()?)))
     }
 
     /// Those of the `overdue` that all the others miss too, if with us they are half of the group.

@@ -135,7 +135,7 @@ impl Detector {
         let interval = self.step_jitter.timeout() / HEARTBEATS_PER_TIMEOUT;
         let looks = interval.div_duration_f32(HEARTBEAT_INTERVAL).round() as u8;
         self.heartbeats_to_omit = looks.saturating_sub(1).min(MOST_OMITTED);
-        Some(Heartbeat { overdue, omits: self.heartbeats_to_omit, is_spared: false })
+        Some(Heartbeat { overdue, omits: self.heartbeats_to_omit })
     }
 
     pub fn ping_interval(&self) -> Duration {

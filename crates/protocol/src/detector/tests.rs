@@ -212,15 +212,6 @@ fn a_member_is_bypassed_only_once_the_rest_of_its_group_miss_it() {
 }
 
 #[test]
-fn a_spared_member_is_never_overdue_but_is_still_found_silent() {
-    let mut watcher = Watcher::in_group();
-    watcher.detector.hear_heartbeat(1, Heartbeat { is_spared: true, ..Heartbeat::default() });
-    watcher.run(ms(2_000), &[1]);
-    assert_eq!(watcher.detector.overdue().len(), 0);
-    assert!(watcher.time_until_silent() < TIMEOUT);
-}
-
-#[test]
 fn a_member_that_hears_nobody_bypasses_nobody() {
     let mut watcher = Watcher::in_group();
     watcher.run(ms(1_000), &[1, 2, 3]);

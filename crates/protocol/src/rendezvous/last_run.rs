@@ -33,10 +33,6 @@ pub struct RunNote {
     pub closed: Vec<Incarnation>,
     /// The members that closed at `round` on their way to an error.
     pub failed: Vec<Incarnation>,
-    /// One that closed at `round` has since exited with an error.
-    pub has_error: bool,
-    /// The first round at which a script took a checkpoint, or 0 if one is known to be on a disk.
-    pub checkpoint: Option<u64>,
     /// The furthest that a member had come when it closed. Others may have missed that commit.
     pub last_commit: Option<LastCommit>,
     /// What has ended it, if it was in lockstep.
@@ -66,7 +62,6 @@ impl RunNote {
     pub fn reach(&mut self, round: u64) {
         if round > self.round {
             (self.round, self.closed, self.failed) = (round, Vec::new(), Vec::new());
-            self.has_error = false;
         }
     }
 
@@ -89,27 +84,9 @@ impl RunNote {
         self.is_closing(view) && closer.is_none()
     }
 
-    /// It changes nothing in the note of a run that has gone on, or in a new one.
-    pub fn exit_with_error(&mut self, round: u64) {
-        self.has_error |= round == self.round && round > 0;
-    }
-
-    pub fn add_checkpoint(&mut self, round: u64) {
-        self.checkpoint = Some(self.checkpoint.map_or(round, |first| first.min(round)));
-    }
-
     /// Whether the last that is known of this run is that it was being closed.
     pub fn is_closing(&self, view: &View) -> bool {
         self.run == view.run && !self.closed.is_empty()
-    }
-
-    /// Whether the run leaves a checkpoint that a run from step 0 would overwrite.
-    pub fn must_be_resumed(&self, view: &View, next: Launch) -> bool {
-        // A script that is preempted may save and end as cleanly as one that has finished.
-        let is_cut_short = self.has_error || next.follows(view.launch);
-        let is_finished = self.is_closing(view) && self.round > 0 && !is_cut_short;
-        let has_checkpoint = self.run == view.run && self.checkpoint.is_some();
-        !is_finished && (has_checkpoint || view.must_resume)
     }
 
     /// The members that are not known to have closed.
@@ -127,26 +104,11 @@ pub struct Orders {
     pub is_lockstep: bool,
     /// Of silence, before a run is taken for ended.
     pub replace_after: Duration,
-    pub starts_over: StartsOver,
-}
-
-/// When a new run need not resume from the checkpoint of an unfinished one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum StartsOver {
-    Never,
-    /// A requeue only inherits the leave, and would discard its own job's checkpoints.
-    UnlessRequeued,
-    Always,
 }
 
 impl Default for Orders {
     fn default() -> Self {
-        Self {
-            launch: Launch::default(),
-            is_lockstep: false,
-            replace_after: SILENT_FOR,
-            starts_over: StartsOver::Never,
-        }
+        Self { launch: Launch::default(), is_lockstep: false, replace_after: SILENT_FOR }
     }
 }
 
@@ -287,10 +249,6 @@ impl LastRun {
 
     pub fn has_finished_without(&self, name: &str) -> bool {
         self.note.has_finished_without(&self.view, name)
-    }
-
-    pub fn must_be_resumed(&self, next: Launch) -> bool {
-        self.note.must_be_resumed(&self.view, next)
     }
 
     /// Why it has not ended.

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::last_run::{Heard, LastRun};
-pub use self::last_run::{LastCommit, Orders, REFUSED_FOR, RunNote, SILENT_FOR, StartsOver};
+pub use self::last_run::{LastCommit, Orders, REFUSED_FOR, RunNote, SILENT_FOR};
 pub use self::messages::{Action, Closed, Doubt, Event, JobConfig, Query, Refusal, Reply};
 use self::roster::Roster;
 use crate::decide::{Founder, bootstrap};
@@ -46,8 +46,6 @@ pub struct Rendezvous {
     /// The last view that we saw in the store. None of its members has taken us in.
     last_run: Option<LastRun>,
     is_waiting_out: bool,
-    /// Slurm has requeued an unfinished run with a checkpoint, whose secret was another.
-    follows_unreadable_run: bool,
     is_hosting: bool,
     roster: Roster,
     waiting_for: String,
@@ -101,7 +99,6 @@ impl Rendezvous {
             closed: None,
             last_run: None,
             is_waiting_out: false,
-            follows_unreadable_run: false,
             is_hosting: false,
             roster: Roster::default(),
             most_present: 1,
@@ -127,11 +124,6 @@ impl Rendezvous {
     /// For a worker that has already had to wait for the store.
     pub fn after_an_outage(self) -> Self {
         Self { has_missed_store: true, ..self }
-    }
-
-    /// A run of another secret reads as no run, but a requeue must still resume it.
-    pub fn note_unreadable_run(&mut self, must_be_resumed: bool) {
-        self.follows_unreadable_run = must_be_resumed;
     }
 
     /// Whether all have arrived, and only wait for the last run to be heard or given up.
@@ -286,18 +278,9 @@ impl Rendezvous {
     fn propose_view(&mut self, founders: &[Founder], version: u64) -> Action {
         // A swap that seems to have failed may yet take effect, so no two share a run.
         self.run = self.run.wrapping_add(1);
-        let Orders { launch, starts_over, is_lockstep, .. } = self.orders;
-        let (is_unfinished, is_requeue) = match &self.last_run {
-            Some(last) => (last.must_be_resumed(launch), launch.follows(last.view.launch)),
-            None => (self.follows_unreadable_run, true),
-        };
-        let must_resume = match starts_over {
-            StartsOver::Never => is_unfinished,
-            StartsOver::UnlessRequeued => is_unfinished && is_requeue,
-            StartsOver::Always => false,
-        };
+        let Orders { launch, is_lockstep, .. } = self.orders;
         let first = bootstrap(founders, self.quorum, self.run);
-        let view = Arc::new(View { launch, is_lockstep, must_resume, ..first });
+        let view = Arc::new(View { launch, is_lockstep, ..first });
         self.then(State::ProposingView(view.clone()), Action::SwapView { version, view })
     }
 
@@ -510,12 +493,12 @@ mod tests {
     use crate::consensus::Stored;
     use crate::decide::tests::candidate;
 
-    /// When a lone newcomer replaces a run that stays silent, and whether it must resume.
-    fn replacement(store_forgets_at: Duration) -> (Duration, bool) {
+    /// When a lone newcomer replaces a run that stays silent.
+    fn replacement(store_forgets_at: Duration) -> Duration {
         let quorum = Quorum { workers: 1, min_workers: 1 };
         let [old, me] = [0, 1].map(|id| candidate("a", id, &[]).worker);
         let last = Arc::new(bootstrap(&[old.into()], quorum, 1));
-        let note = RunNote { run: 1, checkpoint: Some(5), ..RunNote::default() };
+        let note = RunNote { run: 1, ..RunNote::default() };
         let mut rendezvous = Rendezvous::new(me.clone().into(), quorum, JobConfig([].into()), 7);
         let (mut event, mut now) = (Event::Waited, Duration::ZERO);
         loop {
@@ -531,7 +514,7 @@ mod tests {
                 }
                 Action::ReadNote if remembers => Event::Note(note.clone()),
                 Action::ReadNote => Event::Note(RunNote::default()),
-                Action::SwapView { view, .. } => return (now, view.must_resume),
+                Action::SwapView { .. } => return now,
                 Action::Wait(time) => {
                     now += time;
                     Event::Waited
@@ -632,7 +615,7 @@ mod tests {
     #[test]
     fn newcomers_go_on_waiting_for_a_silent_run_when_the_store_forgets_it() {
         let minute = Duration::from_secs(60);
-        assert_eq!(replacement(Duration::MAX), (SILENT_FOR, true));
-        assert_eq!(replacement(minute), (SILENT_FOR, true));
+        assert_eq!(replacement(Duration::MAX), SILENT_FOR);
+        assert_eq!(replacement(minute), SILENT_FOR);
     }
 }

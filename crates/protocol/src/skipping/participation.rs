@@ -35,8 +35,6 @@ pub struct Participation {
     pub role: Role,
     /// The driver could run an attempt without the caller, and keep its result.
     pub can_abstain: bool,
-    /// We never abstain for being late.
-    pub is_spared: bool,
     round: ThisRound,
     /// We may abstain from this attempt without a cutoff.
     rests: bool,
@@ -206,7 +204,7 @@ impl Participation {
     fn allowed(&self, at: Duration) -> Option<Duration> {
         let insist_until = self.active_at + 2 * self.longest_absence + INSIST_SLACK;
         let at = if self.insists() { at.max(insist_until) } else { at };
-        (self.can_abstain && !self.is_spared && !self.round.needs_all).then_some(at)
+        (self.can_abstain && !self.round.needs_all).then_some(at)
     }
 
     /// Settles our role in the attempt, if it is time.

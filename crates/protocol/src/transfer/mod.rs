@@ -289,7 +289,7 @@ impl Transfer {
         self.is_half_loaded
     }
 
-    /// Whether the caller has loaded a donor's state, which has been through that script's set-up.
+    /// Whether the caller has loaded a donor's state.
     pub fn has_copy(&self) -> bool {
         self.has_copy
     }

@@ -5,7 +5,6 @@
 //! driver asks for a [`Turn`] at each [`Output::Wake`](super::Output::Wake) and at least every
 //! [`Call::POLL_EVERY`], carries out the worker's outputs after each, and always calls [`Call::end`].
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,7 +15,6 @@ use super::{Level, Outcome, Worker};
 use crate::backend::Backend;
 use crate::blocked::Blocked;
 use crate::catch_up::Unreplayable;
-use crate::collective::{Answer, Contribution, Key};
 use crate::error::{CallerError, Error};
 use crate::history::shard::{Round, Shard, verified_result};
 use crate::notes::Notes;
@@ -112,8 +110,7 @@ impl Replay {
             let is_partial = !round.skipped.is_empty();
             let sums = round.refusal.is_none().then(|| backend.replay(at, &result, is_partial));
             let notes = Notes(result[HELD_CHUNK].clone());
-            let (summary, attempts, took_part) = (None, 0, false);
-            Ok(Box::new(Outcome { at, round, notes, sums, summary, attempts, took_part }))
+            Ok(Box::new(Outcome { at, round, notes, sums, summary: None, attempts: 0 }))
         }))
     }
 }
@@ -244,10 +241,6 @@ impl Call {
                 worker.delivery.untold = self.has_loaded.then_some(self.round);
                 worker.interrupt(now);
             }
-            (Goal::Finish, Some(Error::StepAborted(_))) => {
-                worker.courier.machine.note_aborted();
-                worker.withdraw(now);
-            }
             (Goal::Finish, _) => worker.withdraw(now),
             (Goal::Leave { .. }, Some(error)) if holds_residual => {
                 let why = format!("it left with no flush: {error}");
@@ -343,8 +336,6 @@ impl Call {
                     worker.consensus.await_commit(now);
                     None
                 }
-                // Until then we could answer no collective, if the others were lost.
-                None if worker.courier.machine.awaits_testimony(now) => None,
                 None if worker.is_caught_up() && !is_gradient_in_doubt(worker) => Some(Ok(())),
                 None => limit.reached(worker, now).map(Err),
             },
@@ -429,15 +420,7 @@ fn next_round<B: Backend>(worker: &mut Worker<B>, now: Duration) -> Option<Turn<
             }
         }
     }
-    let outcome = worker.delivery.give()?;
-    let (round, me) = (&outcome.round, &worker.consensus.me().name);
-    let counted = round.refusal.is_none().then(|| outcome.took_part || round.members.contains(me));
-    let collectives = &mut worker.courier.machine;
-    let roll = worker.settings.roll(&round.members, &round.skipped);
-    collectives.note_delivered(round.number, roll, counted);
-    let is_spared = worker.settings.is_spared(me, collectives.place().leader.as_deref());
-    worker.consensus.set_spared(is_spared);
-    Some(Turn::Return(Ok(Some(outcome))))
+    Some(Turn::Return(Ok(Some(worker.delivery.give()?))))
 }
 
 fn take_skipped<B: Backend>(worker: &mut Worker<B>, now: Duration) {
@@ -467,9 +450,11 @@ fn take_replayed<B: Backend>(
 fn adopt<B: Backend>(worker: &mut Worker<B>, position: Position) -> bool {
     let is_believed = catch_up_to(worker, position);
     if is_believed {
+        if position.round != worker.delivery.seen.round {
+            worker.copied_at = Some(position.round);
+        }
         worker.delivery.jump_to(position);
         worker.catch_up.snapshot_loaded(position);
-        worker.courier.machine.note_copied(position.round);
     }
     is_believed
 }
@@ -571,72 +556,17 @@ impl<B: Backend> Worker<B> {
         let codec = codec.unwrap_or_else(|| backend.save_codec(seen.step));
         Some(Ok(Checkpoint { codec, exact: seen.is_exact(backend.epoch()) }))
     }
-
-    /// The answer to a collective that the caller has contributed to.
-    pub fn gathered(
-        &self,
-        key: Key,
-        limit: &mut WaitLimit,
-        now: Duration,
-    ) -> Option<Result<Arc<Vec<Contribution>>, Error>> {
-        match self.courier.machine.answer(key) {
-            Some(Answer::Gathered(all)) => Some(Ok(all.clone())),
-            Some(Answer::Forgotten) => Some(Err(Error::TooFarBehind(format!(
-                "no member still holds the answer to a collective before step {}; restart this \
-                 worker",
-                self.seen().step
-            )))),
-            None if self.failure.is_some() => None,
-            None => limit.reached_in_collective(self, key, now).map(|why| {
-                Err(Error::StepAborted(format!("a collective has no answer yet: {why}")))
-            }),
-        }
-    }
 }
 
 /// Decides when a call has waited long enough, and what it then says.
-pub struct WaitLimit {
+struct WaitLimit {
     began: Duration,
     troubled_since: Option<Duration>,
-    /// When we first saw that a collective's timeout had run out, which a pause may delay.
-    overdue_since: Option<Duration>,
 }
 
 impl WaitLimit {
-    pub fn new(now: Duration) -> Self {
-        Self { began: now, troubled_since: None, overdue_since: None }
-    }
-
-    /// A ring that cannot step can still answer, as long as all its members are within reach.
-    fn reached_in_collective<B: Backend>(
-        &mut self,
-        worker: &Worker<B>,
-        key: Key,
-        now: Duration,
-    ) -> Option<String> {
-        let patience = (2 * worker.settings.timing.heartbeat_timeout).max(LEAST_REFUSE_AFTER);
-        let is_held_up = match worker.consensus.rank() {
-            Some(_) => worker.consensus.lacks_a_member(),
-            None => worker.catch_up.is_alone(),
-        };
-        let trouble = trouble(worker).filter(|_| is_held_up);
-        self.troubled_since = trouble.as_ref().map(|_| self.troubled_since.unwrap_or(now));
-        let is_overdue = worker.courier.machine.is_overdue(key, now);
-        self.overdue_since = is_overdue.then(|| self.overdue_since.unwrap_or(now));
-        // Members agree that a call has timed out, which may take a view change or two.
-        if self.overdue_since.is_some_and(|at| now - at >= 3 * patience) {
-            let why = "its timeout has run out, and the members cannot agree even on that; check \
-                       that every worker can open connections to the others";
-            return trouble.or(Some(why.to_owned()));
-        }
-        // A store that is down is likely to be back soon.
-        let limit = match worker.consensus.blocked() {
-            Some(Blocked::StoreUnreachable(_)) if !is_overdue => {
-                worker.settings.timing.step_timeout.max(patience)
-            }
-            _ => patience,
-        };
-        trouble.filter(|_| self.troubled_since.is_some_and(|at| now - at >= limit))
+    fn new(now: Duration) -> Self {
+        Self { began: now, troubled_since: None }
     }
 
     fn reached<B: Backend>(&mut self, worker: &Worker<B>, now: Duration) -> Option<Error> {

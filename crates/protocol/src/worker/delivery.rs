@@ -69,8 +69,6 @@ pub struct Outcome<B: Backend> {
     pub summary: Option<Summary>,
     /// How often the caller's gradient was tried.
     pub attempts: u32,
-    /// We were neither late for it nor absent.
-    pub(super) took_part: bool,
 }
 
 struct Skipped<B: Backend> {

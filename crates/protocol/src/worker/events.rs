@@ -6,11 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use ringsum_engine::Routing;
 
-use super::courier::MessageId;
 use super::{ChunkJob, Outcome, Rates, Settle, Settled, Worker};
 use crate::backend::Backend;
 use crate::catch_up::{CallError, CallId, CatchUp, Query, Reply};
-use crate::collective::{self, Collectives, Contribution, Key};
 use crate::consensus::{Consensus, Stored};
 use crate::decide::Proposal;
 use crate::error::Error;
@@ -128,54 +126,6 @@ impl<B: Backend> Worker<B> {
         let (machine, context) = self.transfer_in_context(now);
         machine.answered(asked, answer, &context);
         self.outbox.wake();
-    }
-
-    pub fn receive_collective(
-        &mut self,
-        from: Incarnation,
-        message: collective::Message,
-        now: Duration,
-    ) {
-        let (_, view, _) = message.id();
-        self.consensus.hear_from_ring(from, view);
-        self.courier.stir().receive(from, message, now);
-    }
-
-    /// For a contribution of the caller's, or another worker's query or answer.
-    pub fn collectives_mut(&mut self) -> &mut Collectives {
-        self.courier.stir()
-    }
-
-    /// Our part in these collectives, for the root that asks while we are evicted.
-    pub fn report(&self, keys: &[Key]) -> Vec<(Key, Contribution)> {
-        self.courier.machine.report(keys, self.progress())
-    }
-
-    /// A refusal has not `timed_out`: the ring's own link finds out what it means.
-    pub fn collective_sent(
-        &mut self,
-        to: Incarnation,
-        id: MessageId,
-        timed_out: bool,
-        now: Duration,
-    ) {
-        let (_, view, _) = id;
-        if self.courier.sent(to, id, timed_out, now) && view == self.consensus.view().ring.number {
-            self.consensus.accuse(to, now);
-        }
-    }
-
-    pub fn absentee_reported(
-        &mut self,
-        from: Incarnation,
-        report: Result<Vec<(Key, Contribution)>, Unreachable>,
-        now: Duration,
-    ) {
-        self.courier.reported(from, report, now);
-    }
-
-    pub fn collectives_queried(&mut self, now: Duration) {
-        self.courier.queried(now);
     }
 }
 
@@ -363,8 +313,9 @@ impl<B: Backend> Worker<B> {
         &self.snapshots.machine
     }
 
-    pub fn collectives(&self) -> &Collectives {
-        &self.courier.machine
+    /// The round at which this worker came to a running job, or to which a copy last moved it.
+    pub fn copied_at(&self) -> Option<u64> {
+        self.copied_at
     }
 
     /// `None` while we are not a member.
@@ -421,10 +372,5 @@ impl<B: Backend> Worker<B> {
     /// Whether the backend holds the residual that the view names.
     pub fn is_settled(&self) -> bool {
         self.settling.is_done()
-    }
-
-    /// Others may be waiting for us to pass on the answer to the job's last collective.
-    pub fn is_passing_on_a_decision(&self) -> bool {
-        self.failure.is_none() && self.courier.is_passing_on_a_decision()
     }
 }

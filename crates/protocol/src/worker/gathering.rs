@@ -9,6 +9,8 @@ use crate::gather::{Contribution, Gatherer, Message};
 use crate::lockstep::Loss;
 use crate::view::Incarnation;
 
+const MOST_AWAITED: usize = 32;
+
 impl<B: Backend> Worker<B> {
     /// See [`Consensus::lockstep_patience`](crate::Consensus::lockstep_patience).
     pub fn set_lockstep_patience(&mut self, patience: Duration) {
@@ -21,6 +23,13 @@ impl<B: Backend> Worker<B> {
 
     pub fn gatherer(&self) -> &Gatherer {
         &self.gatherer
+    }
+
+    /// Some of the members that a slow collective is known to be waiting for.
+    pub fn awaited_in_collective(&self) -> Vec<&str> {
+        let members = &self.consensus.view().members;
+        let awaited = self.gatherer.awaited().into_iter().filter_map(|rank| members.get(rank));
+        awaited.take(MOST_AWAITED).map(|member| member.worker.name.as_str()).collect()
     }
 
     /// The caller then waits for [`Gatherer::answer`], or a failure.

@@ -15,11 +15,10 @@
 //! This file makes the vote, acts on each commit and each new view, and passes word between the
 //! parts. Each of those owns its state: [`Consensus`], [`CatchUp`], `exchange` (the attempt under
 //! way), `delivery` (the caller's rounds), `settling` (the residual's version), `snapshots` (state
-//! transfer), `courier` (collectives), `inquiry` (a slow link), `watchdog` (work that hangs) and
+//! transfer), `gathering` (collectives), `inquiry` (a slow link), `watchdog` (work that hangs) and
 //! `watch` (the log). `events` is what a driver may tell them and ask.
 
 mod call;
-mod courier;
 mod delivery;
 mod events;
 mod exchange;
@@ -40,9 +39,7 @@ use parking_lot::RwLock;
 use ringsum_engine::{HELD_CHUNK, Shape};
 use ringsum_plan::Schedule;
 
-pub use self::call::{Call, Checkpoint, Goal, Performed, Replay, Task, Turn, WaitLimit};
-use self::courier::Courier;
-pub use self::courier::MessageId;
+pub use self::call::{Call, Checkpoint, Goal, Performed, Replay, Task, Turn};
 use self::delivery::Delivery;
 pub use self::delivery::Outcome;
 use self::exchange::{Membership, Ready, Reduction};
@@ -58,7 +55,6 @@ use self::watch::Watch;
 use self::watchdog::Watchdog;
 use crate::backend::{Backend, Sums};
 use crate::catch_up::{Action, CatchUp, Local};
-use crate::collective::{Collectives, Limits, Progress};
 use crate::commit_tree::{Summary, Vote};
 use crate::consensus::{self, Commit, Consensus, Timing};
 use crate::decide::Proposal;
@@ -76,17 +72,11 @@ use crate::traffic::Traffic;
 use crate::transfer::{Context, Transfer};
 use crate::view::{Peer, Reason, ResidualVersion, RingId, Split, View, WriteOff};
 
-/// Of the answers to collectives that are kept for workers that replay.
-const ANSWERS_KEPT_BYTES: usize = 64 << 20;
-/// The largest call, of `exchanges.MAX_BYTES`, with room to spare.
-const ANSWERS_OF_A_ROUND_BYTES: usize = 320 << 20;
 /// However short `step_timeout` is, a busy machine may keep a thread from its work for a while.
 const LEAST_STUCK_AFTER: Duration = Duration::from_secs(6);
 
 pub struct Settings {
     pub job: String,
-    /// As the launcher numbers its workers.
-    pub launcher_rank: Option<u32>,
     pub shape: Box<dyn Shape + Send>,
     /// Of a whole gradient in float32.
     pub gradient_bytes: usize,
@@ -101,22 +91,6 @@ pub struct Settings {
     pub same_start: bool,
 }
 
-impl Settings {
-    /// Rank 0 is never skipped or bypassed. Nor is a leader that stands in for it, which takes the
-    /// launcher's names, or it would be replaying by the time that it came to save.
-    fn is_spared(&self, me: &str, leader: Option<&str>) -> bool {
-        let leads = |rank| leader == Some(me) && me == format!("w{rank}");
-        self.launcher_rank.is_some_and(|rank| rank == 0 || leads(rank))
-    }
-
-    /// Those who may lead after a round, and those who may if there are none. Under a launcher rank 0
-    /// is never late, so if it abstained it only had no gradient, and leads all the same.
-    fn roll<'a>(&self, members: &'a [String], skipped: &'a [String]) -> [&'a [String]; 2] {
-        let idle = skipped.iter().find(|name| self.launcher_rank.is_some() && *name == "w0");
-        [idle.map_or(members, std::slice::from_ref), skipped]
-    }
-}
-
 pub struct Worker<B: Backend> {
     settings: Settings,
     /// Shared with the threads that perform jobs. We wait for it only where none can hold it long.
@@ -127,7 +101,6 @@ pub struct Worker<B: Backend> {
     delivery: Delivery<B>,
     settling: Settling,
     snapshots: Snapshots,
-    courier: Courier,
     gatherer: Gatherer,
     inquiry: Inquiry,
     watch: Watch,
@@ -137,6 +110,7 @@ pub struct Worker<B: Backend> {
     advanced: Duration,
     /// The ring in which we have been found caught up.
     caught_up_in: Option<RingId>,
+    copied_at: Option<u64>,
     /// Why we cannot go on. It is never cleared.
     failure: Option<Error>,
 }
@@ -166,11 +140,10 @@ impl<B: Backend> Worker<B> {
         history: History<Shard>,
         now: Duration,
     ) -> Self {
-        let mut consensus = Consensus::new(me.clone(), settings.timing, view.clone(), now);
+        let mut consensus = Consensus::new(me, settings.timing, view.clone(), now);
         if consensus.rank().is_some() {
             consensus.caught_up(view.start);
         }
-        consensus.set_spared(settings.is_spared(&me.name, None));
         let gatherer = Gatherer::new(consensus.rank().unwrap_or(0), view.members.len());
         let mut catch_up = CatchUp::new(&consensus, settings.shares_model, history);
         let founder = consensus.rank().filter(|_| settings.same_start && view.members.len() > 1);
@@ -178,20 +151,12 @@ impl<B: Backend> Worker<B> {
             catch_up.want_snapshot(view.start.round);
             Transfer::founder(view.clone(), rank, settings.join_timeout, now)
         });
-        let Timing { step_timeout, heartbeat_timeout, .. } = settings.timing;
-        transfer.limit_tasks_to(step_timeout);
-        let limits = Limits {
-            step_timeout,
-            heartbeat_timeout,
-            kept_bytes: ANSWERS_KEPT_BYTES,
-            round_bytes: ANSWERS_OF_A_ROUND_BYTES,
-        };
+        transfer.limit_tasks_to(settings.timing.step_timeout);
         Self {
             exchange: Reduction::new(settings.gradient_bytes),
             delivery: Delivery::new(consensus.position(), settings.gradient_bytes),
             settling: Settling::default(),
             snapshots: Snapshots::new(transfer),
-            courier: Courier::new(Collectives::new(me, view, limits)),
             gatherer,
             inquiry: Inquiry::default(),
             watch: Watch::default(),
@@ -200,6 +165,7 @@ impl<B: Backend> Worker<B> {
             ticked: now,
             advanced: now,
             caught_up_in: None,
+            copied_at: consensus.rank().is_none().then_some(view.start.round),
             failure: None,
             settings,
             backend,
@@ -216,17 +182,10 @@ impl<B: Backend> Worker<B> {
     pub fn deadline(&self) -> Duration {
         let usual = self.consensus.next_look().min(self.ticked + self.consensus.tick_interval());
         let (ours, catch_up) = (self.consensus.deadline(), self.catch_up.deadline());
-        [
-            ours,
-            catch_up,
-            self.snapshots.deadline,
-            self.courier.deadline,
-            self.inquiry.deadline,
-            self.gatherer.deadline(),
-        ]
-        .into_iter()
-        .flatten()
-        .fold(usual, Duration::min)
+        [ours, catch_up, self.snapshots.deadline, self.inquiry.deadline, self.gatherer.deadline()]
+            .into_iter()
+            .flatten()
+            .fold(usual, Duration::min)
     }
 
     /// The event of time. `sample` is told whether a flush is under way, and gives one sample for
@@ -248,8 +207,7 @@ impl<B: Backend> Worker<B> {
         if !self.inquiry.link.is_slow() {
             catch_up.announce_return(consensus.view(), self.settings.write_off_after / 8, now);
         }
-        // A collective may be waiting for an absentee, and would take it for gone.
-        if consensus.rank() == Some(0) && !self.courier.machine.is_active() {
+        if consensus.rank() == Some(0) {
             watch.write_off_the_long_absent(consensus, self.settings.write_off_after, now);
         }
     }
@@ -290,9 +248,6 @@ impl<B: Backend> Worker<B> {
         self.inquiry.advance(&mut self.consensus, is_awaited, &mut self.outbox, now);
         self.report_on_caller(now);
         self.advance_gatherer(now);
-        if self.consensus.is_stopped() && self.courier.machine.needs_every_member(now) {
-            self.consensus.hold_up_a_collective(now);
-        }
         self.advance_consensus(now)?;
         let had_applicants = self.catch_up.has_applicants();
         self.advance_catch_up(now)?;
@@ -308,10 +263,6 @@ impl<B: Backend> Worker<B> {
             self.exchange.start(&mut self.consensus, submission, &self.backend, now);
         }
         self.exchange.send(&mut self.outbox);
-        if self.courier.deadline.is_some_and(|at| at <= now) {
-            self.courier.advance(self.progress(), &mut self.outbox, now);
-            self.outbox.wake();
-        }
         self.advance_transfer(now)
     }
 
@@ -416,23 +367,7 @@ impl<B: Backend> Worker<B> {
         (&mut self.snapshots.machine, context)
     }
 
-    /// What the caller is doing, for the collectives.
-    fn progress(&self) -> Progress {
-        let awaits_copy = self.catch_up.needs_snapshot() && !self.snapshots.machine.is_founding();
-        // All of its gradient has left, so it may count although its call was interrupted.
-        let stands = (self.consensus.in_doubt() && self.consensus.role() == Role::Contributes)
-            || self.delivery.next.as_ref().is_some_and(|next| next.took_part);
-        match &self.delivery.submission {
-            _ if self.consensus.is_leaving() || awaits_copy => Progress::Away,
-            _ if stands => Progress::Awaiting(self.delivery.seen.round),
-            Some(given) if given.finished.is_some() => Progress::Awaiting(given.round),
-            Some(given) => Progress::HandingIn(given.round),
-            None => Progress::Before(self.delivery.seen.round),
-        }
-    }
-
     fn enter_ring(&mut self, view: Arc<View>, now: Duration) -> Result<(), Error> {
-        self.courier.stir().enter(view.clone());
         let was_listed = self.catch_up.enter_view(&self.consensus, &view);
         let me = self.consensus.me();
         // All are about to name the members that such a view leaves out, and so are those.
@@ -546,8 +481,7 @@ impl<B: Backend> Worker<B> {
             }
         }
         let (sums, notes) = (is_step.then_some(sums), Notes(results[HELD_CHUNK].clone()));
-        let outcome =
-            Outcome { at, round, notes, sums, summary, attempts: 0, took_part: !was_late };
+        let outcome = Outcome { at, round, notes, sums, summary, attempts: 0 };
         if was_late {
             self.delivery.keep_skipped(outcome, codec);
             self.watch.warn_if_always_late(&self.consensus, &mut self.outbox, now);

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::catch_up::{CallId, Query};
-use crate::collective::{self, Key, Wait};
 use crate::commit_tree::Summary;
 use crate::frame::Frame;
 use crate::gather;
@@ -82,18 +81,6 @@ pub enum Output {
     },
     /// That memory is not needed.
     FreeSlice,
-    /// `collective_sent`.
-    SendCollective {
-        to: Peer,
-        message: collective::Message,
-    },
-    /// Ask this evicted worker for its part in these collectives, for `absentee_reported`.
-    CallAbsentee {
-        to: Peer,
-        keys: Vec<Key>,
-    },
-    /// Ask any member for the answer to each, for `collectives_queried`.
-    QueryCollectives(Vec<(Key, Wait)>),
     /// `gather_sent`.
     Gather {
         to: Peer,

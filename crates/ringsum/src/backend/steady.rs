@@ -42,7 +42,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> Member {
         secret: Secret::new(None),
         quorum: view.quorum,
         name: view.members[rank].worker.name.clone(),
-        rank: None,
+        has_launcher: false,
         rack: String::new(),
         listen: None,
         advertise: None,

@@ -91,15 +91,12 @@ impl Node {
                 }
                 let stored = stored.map_err(|error| error.to_string());
                 let view = stored.as_ref().ok().and_then(|stored| stored.view.clone());
-                let (ours, watches) = node.update(|State { worker, .. }, now| {
+                let ours = node.update(|State { worker, .. }, now| {
                     worker.store_read(stored, now);
-                    (worker.consensus().view().clone(), worker.consensus().watches_store())
+                    worker.consensus().view().clone()
                 });
                 if view.is_some() {
                     node.look_for_a_missed_commit().await;
-                    if watches {
-                        node.keep_up_the_note().await;
-                    }
                 }
                 // A worker that has slept through several views looks nothing up, since it is still
                 // a member of its own.
@@ -116,9 +113,6 @@ impl Node {
                 failpoint::reach("swapped", view.start.step);
                 let swapped = swapped.map(drop).map_err(|error| error.to_string());
                 node.update(|state, now| state.worker.store_swapped(swapped, now));
-                if view.restored || view.is_put_back {
-                    node.keep_up_the_note().await;
-                }
             }),
             Output::LookUp => {
                 let challenges = state.worker.catch_up().is_challenge_due(consensus, self.now());
@@ -155,15 +149,6 @@ impl Node {
                 });
             }
             Output::FreeSlice => self.slice_memory.clear(),
-            Output::SendCollective { to, message } => {
-                self.spawn(|node| async move { node.send_collective(to, message).await });
-            }
-            Output::CallAbsentee { to, keys } => {
-                self.spawn(|node| async move { node.call_absentee(to, keys).await });
-            }
-            Output::QueryCollectives(keys) => {
-                self.spawn(|node| async move { node.query_collectives(keys).await });
-            }
             Output::Gather { to, id, message } => {
                 self.spawn(|node| async move { node.send_gather(to, id, message).await });
             }

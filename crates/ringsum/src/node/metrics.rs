@@ -164,7 +164,7 @@ impl Node {
             changing: worker.is_stopped(),
             blocked: worker.blocked().map(ToString::to_string),
             awaited: owned(worker.awaited()),
-            awaited_in_collective: state.worker.collectives().awaited(now),
+            awaited_in_collective: owned(state.worker.awaited_in_collective()),
             silent: owned(worker.silent()),
             skips: recent_steps.skips.clone(),
             stragglers_s: recent_steps.stragglers_s,

@@ -4,7 +4,6 @@
 //! its slow work outside the lock, and then gives the worker an event through [`Node::update`].
 
 mod catch_up;
-mod collectives;
 mod compute;
 mod drive;
 mod inbox;
@@ -15,7 +14,7 @@ mod run_note;
 mod serve;
 mod transfer;
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -26,11 +25,9 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
-pub use self::collectives::{CollectiveRequest, SetUpLog, fetch_set_up_log};
 use self::inbox::Inbox;
 use self::metrics::RecentSteps;
-use self::run_note::Noted;
-pub use self::run_note::{is_closed_for_good, last_closed};
+pub use self::run_note::last_closed;
 use self::transfer::TransferLines;
 use crate::Error;
 use crate::backend::{Outputs, Workspace};
@@ -48,7 +45,8 @@ pub struct Node {
     job_config: ringsum_protocol::rendezvous::JobConfig,
     pub rpc: RpcClient,
     pub registry: Registry,
-    noted: Noted,
+    /// The last ring of which the run's note has been told.
+    noted_ring: AtomicU32,
     pub bytes_sent: AtomicU64,
     /// Background traffic: responses to requests, and probes.
     pub background_bytes_sent: AtomicU64,
@@ -84,8 +82,6 @@ pub struct State {
     pub links: Links<Node>,
     /// How often the caller has been woken, so that it misses no news while it is not asleep.
     pub wakes: u64,
-    /// The caller's record of the collectives before the first step.
-    pub set_up_log: Option<Vec<u8>>,
     /// What the timer is set for.
     deadline: Duration,
     /// How many compute threads are at work, or have been woken to it.
@@ -115,7 +111,6 @@ pub fn new_worker(
     let (gradient_bytes, result_bytes) = sizes(workspace.read().codec.layout());
     let settings = Settings {
         job: config.job.clone(),
-        launcher_rank: config.rank,
         shape: Box::new(workspace.read().shape()),
         gradient_bytes,
         schedule: config.schedule,
@@ -153,7 +148,6 @@ impl Node {
                 worker: new_worker(&config, rpc.identity.me.clone(), view, &workspace),
                 links: Links::new(rpc.identity.clone(), this.clone(), Handle::current()),
                 wakes: 0,
-                set_up_log: None,
                 deadline: Duration::ZERO,
                 computing: 0,
                 pitch_in_from: Instant::now(),
@@ -168,7 +162,7 @@ impl Node {
                 layout,
                 rpc,
                 registry,
-                noted: Noted::default(),
+                noted_ring: AtomicU32::new(0),
                 bytes_sent: AtomicU64::new(0),
                 background_bytes_sent: AtomicU64::new(0),
                 bytes_received: AtomicU64::new(0),

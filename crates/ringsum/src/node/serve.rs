@@ -5,7 +5,7 @@ use std::time::Duration;
 use ringsum_protocol::Peer;
 use ringsum_secure::Stream;
 
-use super::{CollectiveRequest, Node, State};
+use super::{Node, State};
 use crate::net::{Acceptor, Purpose};
 use crate::rpc::{Request, Response, answer, next_request};
 
@@ -36,14 +36,6 @@ impl Node {
                 Request::CatchUp(query) => {
                     self.answer_query(&peer, query, &mut line).await?;
                     continue;
-                }
-                Request::Collective(CollectiveRequest::SetUpLog(theirs))
-                    if theirs.follows(self.config.launch) =>
-                {
-                    Response::Later
-                }
-                Request::Collective(request) => {
-                    self.update(|state, now| state.serve_collective(peer.incarnation, request, now))
                 }
                 Request::Probe => self.probe().await.map_or(Response::Later, Response::Rate),
                 request => self.update(|state, now| self.reply(state, &peer, request, now)),

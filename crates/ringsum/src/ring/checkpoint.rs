@@ -15,18 +15,6 @@ impl Ring {
         self.wait(caller, Worker::checkpoint)
     }
 
-    /// The caller has taken or loaded a checkpoint, which the job's next run is to resume from
-    /// unless this one finishes.
-    pub fn note_checkpoint(&self, is_on_disk: bool) {
-        self.node.note_checkpoint(is_on_disk);
-    }
-
-    /// The checkpoint that was just taken has yet to be written. Returns whether it is the first,
-    /// and so must be noted again.
-    pub fn withdraw_checkpoint(&self) -> bool {
-        self.node.withdraw_checkpoint()
-    }
-
     /// What tells this run from any other of its job. Rounds only grow within one.
     pub fn run(&self) -> u64 {
         self.node.state.lock().worker.consensus().view().run
@@ -37,9 +25,9 @@ impl Ring {
         crate::replaced::is_replaced(&self.node.config, self.run())
     }
 
-    /// Whether this run has taken the place of an unfinished one that had a checkpoint.
-    pub fn must_resume(&self) -> bool {
-        self.node.state.lock().worker.consensus().view().must_resume
+    /// See [`Worker::copied_at`].
+    pub fn copied_at(&self) -> Option<u64> {
+        self.node.state.lock().worker.copied_at()
     }
 
     /// See [`Goal::Restore`].

@@ -1,7 +1,6 @@
 //! The worker as its caller sees it. Everything here runs on the caller's thread, and may block.
 
 mod checkpoint;
-mod collective;
 mod join;
 mod lockstep;
 mod outputs;
@@ -161,7 +160,6 @@ impl Ring {
     /// A script that closes on its way to a crash has not `finished`.
     pub fn close_as(&self, finished: bool) {
         self.await_verdict();
-        self.pass_on_decisions();
         self.node.note_closing(finished);
         let healthy = self.node.update(|state, now| {
             state.worker.close(now);

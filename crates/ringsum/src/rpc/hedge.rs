@@ -35,22 +35,3 @@ pub async fn first_response<'a, T, F: Future<Output = Option<T>>>(
     }
     None
 }
-
-/// The answers of all `workers`, but for those that come more than `grace` after the first.
-pub async fn all_responses<'a, T, F: Future<Output = Option<T>>>(
-    workers: Vec<&'a Peer>,
-    grace: Duration,
-    call: impl Fn(&'a Peer) -> F,
-) -> Vec<T> {
-    let mut calls = FuturesUnordered::from_iter(workers.into_iter().map(call));
-    let mut answers = Vec::new();
-    while answers.is_empty() {
-        let Some(answer) = calls.next().await else { return answers };
-        answers.extend(answer);
-    }
-    let deadline = tokio::time::Instant::now() + grace;
-    while let Ok(Some(answer)) = tokio::time::timeout_at(deadline, calls.next()).await {
-        answers.extend(answer);
-    }
-    answers
-}

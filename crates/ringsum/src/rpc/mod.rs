@@ -6,13 +6,11 @@ mod hedge;
 
 use std::sync::Arc;
 
-use ringsum_protocol::collective::{Answer, Contribution, Key};
 use ringsum_protocol::{Query, Reply, View, WireShard, gather, rendezvous};
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{RpcClient, answer, next_request};
-pub use self::hedge::{all_responses, first_response, shuffled};
-use crate::node::{CollectiveRequest, SetUpLog};
+pub use self::hedge::{first_response, shuffled};
 use crate::status::{Metrics, RendezvousStatus, TransferStatus};
 
 #[derive(Serialize, Deserialize)]
@@ -27,7 +25,6 @@ pub enum Request {
     Probe,
     CatchUp(Query),
     Gather(gather::Message),
-    Collective(CollectiveRequest),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,9 +40,4 @@ pub enum Response {
     /// In bits a second.
     Rate(f64),
     CatchUp(Reply<WireShard>),
-    /// With some that follow it.
-    Collective(Answer, Vec<(Key, Answer)>),
-    /// An evicted worker's part in the collectives that wait for it.
-    Report(Vec<(Key, Contribution)>),
-    SetUpLog(SetUpLog),
 }

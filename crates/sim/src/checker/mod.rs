@@ -10,7 +10,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringsum_protocol::collective::{self, Key};
 use ringsum_protocol::encoding::encode;
 use ringsum_protocol::{Attempt, Founder, Incarnation, Position, RingId, View, WriteOff};
 
@@ -52,8 +51,6 @@ pub struct Checker {
     absent_since: BTreeMap<Name, Duration>,
     /// Workers that have been told to leave, and so may hand in nothing.
     leavers: BTreeSet<Name>,
-    /// The first answer that any caller had to each collective of each run.
-    answers: BTreeMap<(u64, Key), Arc<Vec<collective::Contribution>>>,
     /// Those that have dropped a damaged residual, which no view has announced yet.
     pub unannounced: BTreeSet<Incarnation>,
     /// Those that ever handed in a part without theirs.
@@ -75,11 +72,6 @@ impl Checker {
     /// The last sum that any caller saw, and the view of its ring.
     pub fn last_sum(&self) -> Option<(Attempt, &View)> {
         self.last_sum.map(|attempt| (attempt, &*self.views[&attempt.ring]))
-    }
-
-    pub fn gathered(&mut self, run: u64, key: Key, all: Arc<Vec<collective::Contribution>>) {
-        let first = self.answers.entry((run, key)).or_insert_with(|| all.clone());
-        promise!("one answer", *first == all, "{key:?} gave {first:?}, and now {all:?}");
     }
 
     pub fn founders(&self) -> impl Iterator<Item = Incarnation> {

@@ -89,9 +89,6 @@ pub struct Env {
     pub last_round_seen: Duration,
     /// The rounds before which the script loads a checkpoint.
     pub loads: BTreeSet<u64>,
-    /// Whether the script makes a collective before each round, as the first to come there drew.
-    pub gatherings: BTreeMap<u64, bool>,
-    pub has_collectives: bool,
     /// How many collectives the script makes before each round, as the first to come there drew.
     pub calls: BTreeMap<u64, usize>,
     /// The round before which it ends, and the host that then saves the result for so long.
@@ -114,7 +111,6 @@ impl Env {
         Self {
             network: Network::new(scenario.latency, scenario.timing.heartbeat_timeout),
             store: Store::default(),
-            has_collectives: scenario.gathers,
             scenario,
             rng,
             agenda: Agenda::default(),
@@ -133,7 +129,6 @@ impl Env {
             store_calls_hang_until: Duration::ZERO,
             last_round_seen: Duration::ZERO,
             loads: BTreeSet::new(),
-            gatherings: BTreeMap::new(),
             calls: BTreeMap::new(),
             ending: None,
             gradients: 0,

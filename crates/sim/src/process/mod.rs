@@ -1,7 +1,6 @@
 //! One life of a worker: the production [`Worker`] over a [`Toy`], and a driver that decides nothing.
 
 mod calls;
-mod collectives;
 mod failure;
 mod lockstep;
 mod trainer;
@@ -20,8 +19,6 @@ use ringsum_protocol::{
 
 use self::calls::OpenCalls;
 pub use self::calls::StateCall;
-pub use self::collectives::CollectiveCall;
-use self::collectives::Gatherer;
 use self::lockstep::Caller;
 pub use self::lockstep::LockstepInput;
 use self::trainer::Trainer;
@@ -53,7 +50,6 @@ pub struct Process {
     trainer: Trainer,
     calls: OpenCalls,
     caller: Caller,
-    gatherer: Gatherer,
     /// The last that it has acted on.
     ring: RingId,
     /// The last in which it voted.
@@ -78,7 +74,6 @@ impl Process {
         let toy = Arc::new(RwLock::new(toy));
         let settings = Settings {
             job: "simulated".to_owned(),
-            launcher_rank: scenario.has_launcher.then_some(host.name.0 as u32),
             shape: Box::new(Blocks(scenario.blocks)),
             gradient_bytes: 0,
             schedule: scenario.schedule,
@@ -100,7 +95,6 @@ impl Process {
             trainer: Trainer::default(),
             calls: OpenCalls::default(),
             caller: Caller::default(),
-            gatherer: Gatherer::default(),
             ring,
             voted_in: ring,
             unsettled: None,
@@ -143,11 +137,6 @@ impl Process {
         !(doomed || ordered || will_stop || consensus.is_stopped())
     }
 
-    pub fn may_lead(&self) -> bool {
-        self.name == Name(0)
-            || self.worker.collectives().place().leader.as_ref() == Some(&self.me.name)
-    }
-
     pub fn has_counted_since(&self, step: u64) -> bool {
         self.last_counted.is_some_and(|last| last >= step)
     }
@@ -187,7 +176,6 @@ impl Process {
             Input::Reply(id, reply) => self.hear_reply(id, reply, env),
             Input::StateRequest(call) => self.take_state_request(*call, env),
             Input::StateResponse(response) => self.take_state_response(*response, env),
-            Input::Collective(call) => self.take_collective_call(*call, env),
             Input::Lockstep(input) => self.take_lockstep_input(*input, env),
             Input::Computed(id) => self.computed(id, env),
             Input::Worked(id) => self.take_up(id, env),
@@ -205,7 +193,6 @@ impl Process {
         self.follow_up(env);
         self.attend(env);
         self.attend_lockstep(env);
-        self.attend_collective(env);
 
         let due = self.worker.deadline().min(self.trainer.deadline()).max(now);
         if due < self.next_tick {
@@ -299,11 +286,6 @@ impl Process {
                 let error = self.worker.failure().expect("it has failed").clone();
                 self.fail(&error, env);
             }
-            Output::SendCollective { to, message } => self.send_collective(&to, message, env),
-            Output::CallAbsentee { to, keys } if env.has_collectives => {
-                self.call_absentee(&to, keys, env);
-            }
-            Output::QueryCollectives(keys) => self.query_collectives(keys, env),
             Output::Gather { to, id, message } => self.send_gather(&to, id, message, env),
             Output::NoteLoss(loss) => self.note_loss(&loss, env),
             // Links have no queues here.
@@ -315,8 +297,6 @@ impl Process {
         let latest = self.worker.unseen().max_by_key(|outcome| outcome.at.round);
         let outcome = Rc::new(Outcome::of(latest.expect("it has just committed")));
         env.checker.skipped(outcome.attempt, &record.late);
-        let skips_rank_0 = record.late.iter().any(|&rank| record.names[rank] == "w0");
-        promise!("spared", !(env.scenario.has_launcher && skips_rank_0), "{:?}", outcome.attempt);
         promise!("recovery", outcome.attempt.round < MOST_ROUNDS, "rounds multiply without end");
         env.checker.committed(&outcome);
         if outcome.sum.is_some() {

@@ -345,12 +345,6 @@ impl Process {
     fn make(&mut self, next: Move, env: &mut Env) {
         if matches!(next, Move::GoOn { .. })
             && env.now() >= self.trainer.hung_until
-            && self.gather(env)
-        {
-            return;
-        }
-        if matches!(next, Move::GoOn { .. })
-            && env.now() >= self.trainer.hung_until
             && env.scenario.patience.is_some()
             && (self.all_gather(env) || self.end_if_finished(env))
         {

@@ -68,7 +68,6 @@ impl World {
             if !self.director.is_at_work() {
                 self.env.network.heal();
                 self.env.damaged.clear();
-                self.env.cannot_dial.clear();
                 // A connection that lost a message may take this long to break.
                 self.disturb_until(self.env.now() + self.env.scenario.timing.heartbeat_timeout);
             }
@@ -100,7 +99,6 @@ impl World {
             }),
             State::Stopped => worker.is_some_and(|worker| worker.is_stopped()),
             State::Acknowledges => worker.is_some_and(|worker| worker.successor().is_some()),
-            State::Gathers => self.processes.get(&host).is_some_and(|it| it.is_in_a_collective()),
             State::Served | State::Votes => just == Some((host, state)),
             State::Counts => self.env.checker.has_counted_since(name, self.director.next_step),
         }
@@ -181,10 +179,6 @@ impl World {
             Deed::Damage => {
                 self.count(Harm::Storm);
                 self.env.damaged.insert(host);
-            }
-            Deed::BlockDials => {
-                self.count(Harm::Storm);
-                self.env.cannot_dial.insert(host);
             }
             Deed::Rot(overflows) => {
                 self.count(Harm::Rot);

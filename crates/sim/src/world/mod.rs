@@ -175,7 +175,6 @@ impl World {
         let view = Arc::new(View { is_lockstep: env.scenario.patience.is_some(), ..first });
         let resumes = env.stats.faults.contains_key(&Harm::JobRestart) && env.rng.percent(50);
         env.loads = resumes.then_some(0).into_iter().collect();
-        env.gatherings.clear();
         env.calls.clear();
         env.store.backups.clear();
         env.write_view(view.clone());

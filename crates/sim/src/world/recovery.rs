@@ -66,11 +66,7 @@ impl World {
             Act::Healing(watch) => self.inspect_healing(watch),
             Act::LastingFault(fault, watch, bound) => self.inspect_recovery(fault, watch, bound),
             Act::Calming(victim, until) if self.env.now() >= until => {
-                // One that may lead is never bypassed.
-                let is_spared =
-                    self.env.scenario.has_launcher && self.processes[&victim].may_lead();
-                let fault = if is_spared { Lasting::Pause } else { Lasting::Freeze };
-                self.await_recovery(fault, &BTreeSet::from([victim]));
+                self.await_recovery(Lasting::Freeze, &BTreeSet::from([victim]));
                 self.env.hosts[victim].paused = self.env.now()..Duration::MAX / 2;
             }
             Act::Faults | Act::Calming(..) | Act::Over => {}
@@ -102,7 +98,7 @@ impl World {
         let hung = self.processes.iter().filter(|(_, p)| p.threads.stuck == Some(Stuck::Callback));
         Vec::from_iter(hung.map(|(&host, _)| host)).into_iter().for_each(|host| self.kill(host));
         self.staff();
-        (self.env.scenario.refuses, self.env.scenario.gathers) = (false, false);
+        self.env.scenario.refuses = false;
         self.act = match self.env.scenario.patience {
             Some(patience) => Act::Lockstep(self.begin_healing_in_lockstep(patience)),
             None => Act::Healing(self.watch()),
@@ -161,7 +157,6 @@ impl World {
         self.env.store.vouches_for(view.ring)
             && self.env.now() > self.env.store_calls_hang_until
             && self.env.loads.last().is_none_or(|&round| round <= sum.round)
-            && self.env.gatherings.range(sum.round + 1..).all(|(_, &is_made)| !is_made)
             && !self.env.checker.unannounced.iter().any(|&it| self.env.is_alive(it))
             && view.absent.is_empty()
             && view.members.len() == staff.len()

@@ -381,7 +381,7 @@ def _relaunch(
     scene.step = launch.Launch.announce_next(scene.folder, checkpoint).first_step
     for name in names:
         failpoint = _failpoint(scene, scene.step) if name == doomed else {}
-        env = {"RINGSUM_WORKERS": str(len(names)), "RINGSUM_START_OVER": "" if checkpoint else "1"}
+        env = {"RINGSUM_WORKERS": str(len(names))}
         scene.fleet.workers[name].start(env | failpoint)
     scene.until_steps()
 

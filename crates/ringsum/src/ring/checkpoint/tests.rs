@@ -49,7 +49,7 @@ fn with_two_workers(test: impl FnOnce(&Ring, &dyn Fn() -> bool)) {
             secret: secret.clone(),
             quorum: Quorum { workers: 2, min_workers: 1 },
             name: name.into(),
-            rank: None,
+            has_launcher: false,
             rack: String::new(),
             listen: None,
             advertise: None,

@@ -22,6 +22,9 @@ impl Consensus {
             self.backoff.note_pause(now);
         }
         self.outputs.push_back(Output::Ping { idle_for: findings.ping_if_idle_for });
+        if self.view.is_lockstep {
+            self.lockstep.found_silent.extend(&findings.silent);
+        }
         self.outputs.extend(findings.silent.into_iter().map(Output::Silent));
         // This only names them, in case a slow round wonders why.
         if let Some(lateness) = &mut self.lateness {

@@ -61,13 +61,15 @@ impl Consensus {
         if reports.has_closed(self.rank) {
             return;
         }
-        let (patience, collective) = (self.lockstep.patience, self.lockstep.collective);
+        let collective = self.lockstep.collective;
         let awaited = Awaited { step: self.awaited_round().is_some(), collective };
-        let (head_start, store) =
-            (self.timing.heartbeat_timeout / 2, self.timing.step_timeout.max(patience));
-        let limits = Limits { patience, head_start, store };
+        let patience = self.lockstep.patience;
+        let limits = Limits { patience, store: self.timing.step_timeout.max(patience) };
         let vigil = &mut self.lockstep.vigil;
         let vigil = vigil.get_or_insert_with(|| Vigil::new(self.rank, members, limits, now));
+        for rank in self.lockstep.found_silent.drain(..).filter_map(|it| self.view.rank_of(it)) {
+            vigil.note_silence(rank, self.timing.heartbeat_timeout);
+        }
         if let Some(Finding { cause, culprits }) = vigil.look(reports, awaited, now) {
             // A few that reach neither the rest nor the store are themselves the ones cut off.
             let is_outnumbered = cause == Cause::Silent && 2 * culprits.len() > members;
@@ -129,6 +131,7 @@ impl Consensus {
     /// We are entering a view. Only a member that computed other bits is ever left out of one.
     pub(super) fn enter_in_lockstep(&mut self) {
         (self.lockstep.vigil, self.lockstep.has_overslept) = (None, false);
+        self.lockstep.found_silent.clear();
         let view = self.view.clone();
         if let Some(first) = view.absent.first() {
             let names = view.absent.iter().map(|absentee| absentee.worker.name.as_str());

@@ -14,6 +14,7 @@ use std::time::Duration;
 pub use self::loss::{Cause, Loss};
 pub(crate) use self::vigil::{Awaited, Finding, Limits, Vigil};
 use crate::set::MemberSet;
+use crate::view::Incarnation;
 
 pub const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -23,6 +24,8 @@ pub(crate) struct Lockstep {
     pub patience: Duration,
     /// While the ring is stopped.
     pub vigil: Option<Vigil>,
+    /// By our own detector, since the vigil last looked.
+    pub found_silent: Vec<Incarnation>,
     pub verdict: Verdict,
     /// The index of the collective that our caller waits in.
     pub collective: Option<u64>,

@@ -37,9 +37,6 @@ pub struct Finding {
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     pub patience: Duration,
-    /// How much of a silence is taken to have passed, when it stops the ring. The rest of what has
-    /// passed is left for dialling again.
-    pub head_start: Duration,
     /// For a ring that has all its members, and no store.
     pub store: Duration,
 }
@@ -49,7 +46,6 @@ pub struct Vigil {
     me: usize,
     limits: Limits,
     looked: Duration,
-    lasted: Duration,
     /// For how long each member has been unheard, or at one end of a partition.
     troubled_for: Vec<Duration>,
     whole_for: Duration,
@@ -58,9 +54,14 @@ pub struct Vigil {
 
 impl Vigil {
     pub fn new(me: usize, members: usize, limits: Limits, now: Duration) -> Self {
-        let (lasted, whole_for, found_for) = Default::default();
+        let (whole_for, found_for) = Default::default();
         let troubled_for = vec![Duration::ZERO; members];
-        Self { me, limits, looked: now, lasted, troubled_for, whole_for, found_for }
+        Self { me, limits, looked: now, troubled_for, whole_for, found_for }
+    }
+
+    /// Our own link shows that this member has been silent for so long, before the ring stopped too.
+    pub fn note_silence(&mut self, rank: usize, time: Duration) {
+        self.troubled_for[rank] = time.max(self.troubled_for[rank]);
     }
 
     /// The loss, once it is this member's turn to declare it.
@@ -76,9 +77,8 @@ impl Vigil {
     }
 
     fn count(&mut self, reports: &Reports, ran_for: Duration) {
-        let (reporters, suspects) = (reports.reporters(), reports.suspects());
+        let reporters = reports.reporters();
         let ends = MemberSet::from_iter(reports.partitions(|it| reporters.contains(it)).flatten());
-        self.lasted += ran_for;
         self.whole_for += ran_for;
         for (rank, time) in self.troubled_for.iter_mut().enumerate() {
             if reporters.contains(rank) && !ends.contains(rank) {
@@ -86,9 +86,6 @@ impl Vigil {
                 continue;
             }
             (*time, self.whole_for) = (*time + ran_for, Duration::ZERO);
-            if self.lasted <= SETTLE && (suspects.contains(rank) || ends.contains(rank)) {
-                *time = self.limits.head_start.max(*time);
-            }
         }
     }
 
@@ -147,7 +144,10 @@ impl Vigil {
     fn turn(&self, reports: &Reports, finding: &Finding) -> Duration {
         let (dead, reporters) = (reports.dead(), reports.reporters());
         let judges = reporters.iter().filter(|&it| !dead.contains(it));
-        let judges = Vec::from_iter(judges.filter(|&it| !finding.culprits.contains(it)));
+        let mut judges = Vec::from_iter(judges.filter(|&it| !finding.culprits.contains(it)));
+        // Only those that found a silence know when it began.
+        let witnesses = MemberSet::from_iter(reports.suspicions.standing().map(|it| it.observer));
+        judges.sort_by_key(|&it| !witnesses.contains(it));
         let ahead = judges.iter().position(|&it| it == self.me).unwrap_or(judges.len());
         let is_outnumbered = 2 * judges.len() < self.troubled_for.len()
             && matches!(finding.cause, Cause::Died | Cause::Silent);

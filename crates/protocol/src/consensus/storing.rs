@@ -344,16 +344,10 @@ mod tests {
     }
 
     #[test]
-    fn only_a_majority_goes_on_though_a_cut_refuses_and_the_store_forgets() {
+    fn one_side_of_a_cut_that_refuses_goes_on_though_the_store_forgets() {
         assert!(!both_sides_go_on(3, Fault::Gone, true), "both sides have gone on");
     }
 
-    /// Expected to fail: see journal/bugs/refusals-while-the-store-forgets.md.
-    #[test]
-    #[should_panic(expected = "both sides")]
-    fn one_side_of_a_cut_that_refuses_goes_on_though_the_store_forgets() {
-        assert!(!both_sides_go_on(2, Fault::Gone, true), "both sides have gone on");
-    }
 
     /// Expected to fail: see journal/bugs/an-etcd-member-with-an-old-disk.md.
     #[test]

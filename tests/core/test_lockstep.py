@@ -120,6 +120,18 @@ def test_a_job_that_is_suspended_whole_for_longer_than_the_patience_goes_on(crew
     assert answers(workers) == unbroken
 
 
+@pytest.mark.parametrize("call", ["steps(1)[0][1]", "barrier(5)"])
+def test_the_time_for_which_a_job_is_suspended_makes_no_busy_worker_late(crew, call):
+    workers = crew.launch(3, step_timeout=5)
+    tell(workers[1:], call)
+    for sign, seconds in ((signal.SIGCONT, 2), (signal.SIGSTOP, 5), (signal.SIGCONT, 1)):
+        for worker in workers:
+            worker.send_signal(sign)
+        time.sleep(seconds)
+    workers[0].tell(call)
+    assert answers(workers) == [3] * 3
+
+
 def test_a_worker_that_wakes_after_the_patience_names_itself_as_the_others_did(crew):
     workers = crew.launch(4, patience=3)
     ask(workers, "steps(1)")

@@ -115,7 +115,8 @@ impl Lateness {
         if now < self.quiet_until {
             return Vec::new();
         }
-        let repeats = now >= self.last_sent + repeat.max((self.last_sent - self.since) / 2);
+        let repeats =
+            now >= self.last_sent + repeat.max(self.last_sent.saturating_sub(self.since) / 2);
         let (round, sequence, age) = (self.round, self.sequence + 1, now - self.since);
         let (mut notices, mut has_news) = (Vec::new(), false);
         for neighbour in Vec::from_iter(self.edges.keys().copied()) {

@@ -99,10 +99,12 @@ impl Harm {
 pub enum Ordeal {
     /// Before that: what the random faults have left.
     Aftermath,
-    /// These four must be waited out.
+    /// These five must be waited out.
     ShortPause,
     ShortCut,
     Resets,
+    /// Two spells of those, with steps between them for longer than the patience.
+    Relapse,
     Busy,
     /// All close after one step. One goes on for long before it does, and another pauses.
     End,
@@ -120,10 +122,10 @@ pub enum Ordeal {
 
 impl Ordeal {
     #[rustfmt::skip]
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::ShortPause, Self::ShortCut, Self::Resets, Self::Busy, Self::End, Self::Death,
         Self::DeathWithStore, Self::Vanishing, Self::LongPause, Self::LongCut, Self::BadCard,
-        Self::Hang, Self::EarlyClose,
+        Self::Hang, Self::EarlyClose, Self::Relapse,
     ];
 
     pub(crate) fn is_a_cut(self) -> bool {

@@ -36,6 +36,21 @@ impl Consensus {
         (self.handed_in.is_some() || self.in_doubt()).then_some(self.position.round)
     }
 
+    /// Our own pause counts against the patience, and not against our caller or our links.
+    pub(super) fn wake_in_lockstep(&mut self, pause: Duration, now: Duration) {
+        let slow_since = self.lateness.as_mut().map(|lateness| &mut lateness.since);
+        if slow_since.is_none() {
+            self.kept_waiting = self.kept_waiting.saturating_sub(pause);
+        }
+        for since in slow_since.into_iter().chain(&mut self.lockstep.spoilt_since) {
+            *since = now.min(*since + pause);
+        }
+        if pause >= self.lockstep.patience {
+            self.lockstep.has_overslept = true;
+            self.stop(now);
+        }
+    }
+
     pub(super) fn tick_lockstep(&mut self, now: Duration) {
         match &self.lockstep.verdict {
             Verdict::None => self.keep_vigil(now),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::{Consensus, Output, Phase, StoreCall, Stored};
 use crate::blocked::Blocked;
 use crate::decide::{Candidate, Decision, StoreState, take_over};
+use crate::lockstep::LEAST_PAUSE;
 use crate::rendezvous::{REFUSED_FOR, SILENT_FOR};
 use crate::set::MemberSet;
 use crate::succession::{Standing, Successor};
@@ -34,11 +35,13 @@ impl Consensus {
     /// This process has stood still for `pause`. If the whole ring has, a new run may have taken its
     /// place. So after a long one it stops, since the next ring must come through the store.
     pub fn wake(&mut self, pause: Duration, now: Duration) {
+        if self.view.is_lockstep && pause >= LEAST_PAUSE {
+            self.wake_in_lockstep(pause, now);
+        }
         if pause > (2 * self.timing.heartbeat_timeout).clamp(REFUSED_FOR, SILENT_FOR / 2) {
             self.stop(now);
         }
-        self.lockstep.has_overslept |= self.lockstep_patience().is_some_and(|it| pause >= it);
-        if self.lapsed_lease(now).is_some() || self.lockstep.has_overslept {
+        if self.lapsed_lease(now).is_some() {
             self.stop(now);
         }
     }
@@ -347,7 +350,6 @@ mod tests {
     fn one_side_of_a_cut_that_refuses_goes_on_though_the_store_forgets() {
         assert!(!both_sides_go_on(3, Fault::Gone, true), "both sides have gone on");
     }
-
 
     /// Expected to fail: see journal/bugs/an-etcd-member-with-an-old-disk.md.
     #[test]

@@ -167,6 +167,15 @@ impl Gatherer {
         self.post.sent(id, was_delivered, now);
     }
 
+    /// This process has stood still, which is the fault of no caller and no link.
+    pub(crate) fn postpone(&mut self, pause: Duration) {
+        let own = self.open.unannounced.iter_mut().map(|(wait, _)| wait);
+        for wait in self.slow.values_mut().chain(own) {
+            wait.until = wait.until.saturating_add(pause);
+        }
+        self.post.forgive();
+    }
+
     pub(crate) fn deadline(&self) -> Option<Duration> {
         self.post.deadline().into_iter().chain(self.open.unannounced.map(|(_, at)| at)).min()
     }

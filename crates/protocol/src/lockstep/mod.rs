@@ -17,6 +17,8 @@ use crate::set::MemberSet;
 use crate::view::Incarnation;
 
 pub const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
+/// A worker that runs ticks twice in this time.
+pub(crate) const LEAST_PAUSE: Duration = Duration::from_millis(500);
 
 /// One member's part. `consensus/losing.rs` has its rules.
 #[derive(Clone, Debug, Default)]

@@ -64,6 +64,7 @@ use crate::frame::Frame;
 use crate::gather::Gatherer;
 use crate::history::History;
 use crate::history::shard::Shard;
+use crate::lockstep::LEAST_PAUSE;
 use crate::notes::Notes;
 use crate::refusal::Grounds;
 use crate::reports::Fault;
@@ -239,7 +240,11 @@ impl<B: Backend> Worker<B> {
     }
 
     fn notice_pause(&mut self, now: Duration) {
-        self.consensus.wake(now.saturating_sub(self.advanced), now);
+        let pause = now.saturating_sub(self.advanced);
+        self.consensus.wake(pause, now);
+        if pause >= LEAST_PAUSE {
+            self.gatherer.postpone(pause);
+        }
         self.advanced = now;
     }
 

@@ -3,6 +3,7 @@
 //! out, or else all must end in time, and name those that it struck.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use ringsum_protocol::lockstep::Cause;
@@ -29,6 +30,7 @@ pub struct Trial {
     /// It is over by then, and the ring has this long to get over it.
     until: Duration,
     deadline: Duration,
+    respite: Range<Duration>,
     /// The first step that no attempt begun by then can have become.
     step: u64,
 }
@@ -38,7 +40,7 @@ impl World {
         let (until, limit) = (self.env.now(), self.env.scenario.timing.step_timeout);
         let deadline = until + patience + limit + HEALING_BOUND;
         let (ordeal, victims) = (Ordeal::Aftermath, BTreeSet::new());
-        Trial { ordeal, victims, until, deadline, step: self.next_step() }
+        Trial { ordeal, victims, until, deadline, respite: until..until, step: self.next_step() }
     }
 
     pub(super) fn launch_again_if_over(&mut self) -> bool {
@@ -65,10 +67,16 @@ impl World {
         match ordeal {
             Ordeal::Aftermath if steps && self.is_calm() => return Some(self.begin_ordeal()),
             Ordeal::Aftermath => {}
-            Ordeal::ShortPause | Ordeal::ShortCut | Ordeal::Resets | Ordeal::Busy => {
+            Ordeal::ShortPause
+            | Ordeal::ShortCut
+            | Ordeal::Resets
+            | Ordeal::Relapse
+            | Ordeal::Busy => {
                 promise!("patience", is_whole, "{ordeal:?}: {:?}", self.env.checker.losses.told);
-                if now >= trial.until {
+                if now >= trial.until || trial.respite.contains(&now) {
                     self.env.damaged.clear();
+                } else if ordeal == Ordeal::Relapse {
+                    self.env.damaged.extend(trial.victims.first());
                 }
                 if steps {
                     return None;
@@ -116,6 +124,8 @@ impl World {
         env.checker.losses.disturbed_for =
             if ordeal.outlasts_patience() { FOREVER } else { Duration::ZERO };
 
+        let spell = short.saturating_sub(2 * timing.heartbeat_timeout);
+        let respite = now + spell..now + spell + silence + step;
         let (lasts, bound) = match ordeal {
             Ordeal::Aftermath => unreachable!("it is not drawn"),
             Ordeal::ShortPause | Ordeal::LongPause => {
@@ -127,9 +137,10 @@ impl World {
                 self.isolate(side, now..now + short, one_way);
                 (short, HEALING_BOUND)
             }
-            Ordeal::Resets => {
+            Ordeal::Resets | Ordeal::Relapse => {
                 env.damaged.insert(first);
-                (short.saturating_sub(2 * timing.heartbeat_timeout), HEALING_BOUND)
+                let last_began = if ordeal == Ordeal::Relapse { respite.end } else { now };
+                (last_began + spell - now, HEALING_BOUND)
             }
             Ordeal::Busy | Ordeal::Hang => {
                 let is_busy = ordeal == Ordeal::Busy;
@@ -185,7 +196,7 @@ impl World {
             }
         };
         let until = now + lasts;
-        Trial { ordeal, victims, until, deadline: until + bound, step: self.next_step() }
+        Trial { ordeal, victims, until, deadline: until + bound, respite, step: self.next_step() }
     }
 
     fn neighbours_of(&self, host: usize) -> Vec<usize> {

@@ -16,7 +16,7 @@ by a ring which lacks the store: they see a job that was killed, which must resu
 **Fix.** Of what followed. Each ring took the other's view for one that the store had brought back, and put its own back, for ever and in silence.
 A view that is put back now says so, and a ring that reads such a rival of its own number ends.
 
-**Test.** `one_side_of_a_cut_that_refuses_goes_on_though_the_store_forgets` is expected to fail. Its twin with silence passes, as does
+**Test.** `one_side_of_a_cut_that_refuses_goes_on_though_the_store_forgets` passes since no collective goes on without the dead. It does not cover restarted workers, for which this still holds. Its twin with silence passes, as does
 `of_two_rivals_that_have_both_taken_effect_one_ends`.
 
 **Cost.** The view has one more field.

@@ -27,8 +27,8 @@ impl Losses {
         self.disturbed_for = self.disturbed_for.saturating_add(time);
     }
 
-    pub fn ended(&mut self, worker: Name) {
-        if !self.told.contains_key(&worker) && !self.closed.contains(&worker) {
+    pub fn ended(&mut self, worker: Name, was_closing: bool) {
+        if !self.told.contains_key(&worker) && (was_closing || !self.closed.contains(&worker)) {
             self.died.insert(worker);
         }
     }
@@ -41,9 +41,12 @@ impl Losses {
         // One that is cut off as the others go, from the store too, can only say what it finds.
         let some_have_gone = self.told.len() + self.died.len() + self.closed.len() > 0;
         let has_missed_the_end = is_disturbed && some_have_gone;
+        // The goodbye of one that has closed may die with the worker that was to pass it on.
+        let ended = BTreeSet::from_iter(self.died.union(&self.closed).copied());
+        let are_dead = are_all(&ended) && !named.is_disjoint(&self.died);
         let is_true = match loss.cause {
             Cause::Died => {
-                are_all(&self.died) || has_missed_the_end || (is_disturbed && scenario.ever_refuses)
+                are_dead || has_missed_the_end || (is_disturbed && scenario.ever_refuses)
             }
             Cause::Silent | Cause::Partitioned | Cause::NoStore => self.disturbed_for >= patience,
             Cause::Idle | Cause::Late => {

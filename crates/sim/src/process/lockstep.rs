@@ -77,10 +77,14 @@ impl Process {
             self.caller.is_waiting = false;
             self.go_on_after_collective(env);
         }
-        if self.caller.lingers_until.is_some_and(|until| self.worker.may_go() || env.now() >= until)
-        {
+        let may_go = |until: &mut Duration| self.worker.may_go() || env.now() >= *until;
+        if !self.is_dead() && self.caller.lingers_until.take_if(may_go).is_some() {
             self.exit();
         }
+    }
+
+    pub fn is_lingering(&self) -> bool {
+        self.caller.lingers_until.is_some()
     }
 
     pub(super) fn send_gather(&mut self, to: &Peer, id: u64, message: Message, env: &mut Env) {

@@ -95,6 +95,7 @@ impl World {
     fn is_calm(&self) -> bool {
         let (sum, view) = self.env.checker.last_sum().expect("it has stepped");
         self.env.store.vouches_for(view.ring)
+            && !self.processes.values().any(|it| it.consensus().knows_of_a_loss())
             && self.env.now() > self.env.store_calls_hang_until
             && self.env.breaking.iter().all(|&(end, _)| !self.env.is_alive(end))
             && self.env.loads.last().is_none_or(|&round| round <= sum.round)
@@ -144,7 +145,11 @@ impl World {
             }
             Ordeal::Busy | Ordeal::Hang => {
                 let is_busy = ordeal == Ordeal::Busy;
-                let lasts = if is_busy { timing.step_timeout * 9 / 10 } else { FOREVER };
+                let lasts = if is_busy {
+                    timing.step_timeout * 9 / 10 - env.scenario.compute
+                } else {
+                    FOREVER
+                };
                 victims.iter().for_each(|&host| self.hang(host, now + lasts));
                 if is_busy {
                     (lasts, HEALING_BOUND)

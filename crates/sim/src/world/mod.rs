@@ -106,7 +106,7 @@ impl World {
         for neighbour in process.consensus().neighbours() {
             self.notice_death(neighbour.incarnation, process.id(), Fault::Broken);
         }
-        self.env.checker.losses.ended(self.env.hosts[host].name);
+        self.env.checker.losses.ended(self.env.hosts[host].name, process.is_lingering());
         self.after_death(host);
     }
 

@@ -74,6 +74,7 @@ impl Node {
             Output::Disconnect(peer) => links.disconnect(peer),
             Output::Ring { sinks, .. } => {
                 self.pool.clear();
+                self.roster.lock().follow(consensus.view());
                 links.enter_ring(sinks.into_iter().collect());
                 state.stopped_since = None;
             }

@@ -35,6 +35,7 @@ use crate::config::Config;
 use crate::job_config::JobConfig;
 use crate::net::{Acceptor, Inbound, Links};
 use crate::registry::Registry;
+use crate::residual::Roster;
 use crate::rpc::RpcClient;
 use crate::slice_memory::SliceMemory;
 use crate::timeline::Timeline;
@@ -56,6 +57,7 @@ pub struct Node {
     pub slice_memory: SliceMemory,
     pub inbox: Inbox,
     pub outputs: Arc<Outputs>,
+    roster: Arc<Mutex<Roster>>,
     /// Taken after `state`, if both are. While `state` is held, only for a moment.
     pub workspace: Arc<RwLock<Workspace>>,
     pub state: Mutex<State>,
@@ -141,6 +143,8 @@ impl Node {
         let (gradient_bytes, result_bytes) = sizes(&layout);
         let compute_threads = compute::thread_count(&config, &layout);
         workspace.threads = compute_threads.max(1);
+        let roster = workspace.residual.roster.clone();
+        roster.lock().follow(&view);
         let workspace = Arc::new(RwLock::new(workspace));
 
         let node = Arc::new_cyclic(|this: &Weak<Self>| {
@@ -170,6 +174,7 @@ impl Node {
                 slice_memory: SliceMemory::default(),
                 inbox: Inbox::default(),
                 outputs,
+                roster,
                 workspace,
                 state: Mutex::new(state),
                 news: Condvar::new(),

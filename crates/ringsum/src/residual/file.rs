@@ -44,6 +44,25 @@ impl Backing {
         Ok(backing)
     }
 
+    /// A file that another worker of this user has made. It is not locked.
+    pub fn find(path: PathBuf) -> io::Result<Self> {
+        let found = fs::symlink_metadata(&path)?;
+        if !found.is_file() || found.uid() != rustix::process::geteuid().as_raw() {
+            return Err(ErrorKind::PermissionDenied.into());
+        }
+        let file = options().open(&path).inspect(ringsum_secure::close_on_fork)?;
+        Ok(Self { file, path, draft: None, was_found: true })
+    }
+
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
+    /// It fails if a live worker holds the file.
+    pub fn try_lock(&self) -> bool {
+        self.file.try_lock().is_ok()
+    }
+
     pub fn map(&mut self, len: usize) -> io::Result<Floats> {
         let found = self.file.metadata()?.len();
         // Another model's file stays whole until we are admitted, if there is room for both.

@@ -3,21 +3,26 @@
 //! The protocol's [`Holdings`] decides which counts. This only reads and writes them.
 
 mod file;
+mod folder;
+pub mod leftovers;
 mod pieces;
+mod roster;
 mod slot;
 
 use std::borrow::Cow;
-use std::fs::{self, DirBuilder};
+use std::fs;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::PathBuf;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
+use parking_lot::Mutex;
 use ringsum_codec::{Codec, Encoded};
 use ringsum_protocol::{Attempt, Holdings, ResidualVersion, Settlement, Stamp};
 
+use self::folder::{check_room, shared_memory};
 use self::pieces::Piece;
+pub use self::roster::Roster;
 use self::slot::{Home, Slot, UNWRITTEN};
 use crate::config::Config;
 use crate::floats::Floats;
@@ -34,6 +39,8 @@ pub struct Residual {
     /// As in [`Position::epoch`](ringsum_protocol::Position::epoch), but counting a load that has
     /// yet to commit. Loading a checkpoint changes only this, and leaves the files alone.
     pub epoch: u64,
+    /// Of the latest view. It goes into the files with each version.
+    pub roster: Arc<Mutex<Roster>>,
     log: Log,
 }
 
@@ -42,7 +49,7 @@ impl Residual {
         let open = |stem, store| {
             let (values, blocks) = (codec.layout().buffer_len(), codec.layout().block_count());
             let owner = digest(&(&config.name, &config.tensors));
-            Self::open_in(&Home { stem, values, blocks, owner, store }, codec, &config.log)
+            Self::open_in(&Home { stem, values, blocks, owner, store }, codec, config)
         };
         let file =
             |tag: &str| format!("{}.{}{tag}.residual", escape(&config.job), escape(&config.name));
@@ -61,7 +68,16 @@ impl Residual {
             }
             return open(Some(dir.join(tagged)), None);
         }
-        shared_memory().and_then(|dir| open(Some(dir.join(tagged)), None)).or_else(|error| {
+        let in_shared_memory = |dir: PathBuf| {
+            let stem = dir.join(tagged);
+            if file::with_suffix(&stem, "0").exists() {
+                return open(Some(stem), None);
+            }
+            check_room(&dir, (2 * size_of::<f32>() * codec.layout().buffer_len()) as u64)?;
+            // Other workers may have been starting too.
+            open(Some(stem), None).and_then(|residual| check_room(&dir, 0).map(|()| residual))
+        };
+        shared_memory().and_then(in_shared_memory).or_else(|error| {
             let line = format!(
                 "shared memory cannot hold the residual ({error}), so it will be written off if \
                  this process dies; set state_dir, or enlarge /dev/shm"
@@ -71,7 +87,7 @@ impl Residual {
         })
     }
 
-    fn open_in(home: &Home, codec: &Codec, log: &Log) -> io::Result<Self> {
+    fn open_in(home: &Home, codec: &Codec, config: &Config) -> io::Result<Self> {
         let open = |suffix| Slot::open(home, suffix);
         let first = open("0")?;
         let second = open("1").inspect_err(|_| {
@@ -79,8 +95,13 @@ impl Residual {
                 first.remove();
             }
         })?;
-        let mut residual =
-            Self { slots: [first, second], current: None, epoch: 0, log: log.clone() };
+        let (slots, roster) =
+            ([first, second], Roster { job: config.job.clone(), workers: Vec::new() });
+        for slot in slots.iter().filter(|slot| slot.is_blank()) {
+            slot.write_roster(&roster.to_bytes());
+        }
+        let (roster, log) = (Arc::new(Mutex::new(roster)), config.log.clone());
+        let mut residual = Self { slots, current: None, epoch: 0, roster, log };
         residual.recall(codec);
         Ok(residual)
     }
@@ -155,7 +176,7 @@ impl Residual {
                 self.current = kept;
                 self.begin_staging();
                 self.slots[self.spare()].set_loss(loss);
-                self.slots[self.spare()].seal(stamp, UNWRITTEN);
+                self.seal(stamp, UNWRITTEN);
                 self.commit();
             }
             Settlement::Wait => self.current = None,
@@ -301,7 +322,13 @@ impl Residual {
         let stamp = Stamp { version, ..stamp };
         let staged = &self.slots[self.spare()];
         staged.set_loss(staged.follows_loss().then_some(attempt.ring.number).or(self.loss()));
-        staged.seal(stamp, checksum);
+        self.seal(stamp, checksum);
+    }
+
+    fn seal(&self, stamp: Stamp, checksum: u64) {
+        let roster = self.roster.lock().to_bytes();
+        self.slots.iter().for_each(|slot| slot.write_roster(&roster));
+        self.slots[self.spare()].seal(stamp, checksum);
     }
 
     /// Swaps the staged version in.
@@ -342,17 +369,6 @@ impl Drop for Residual {
 
 fn zeros(len: usize) -> Cow<'static, [f32]> {
     ZEROS.get(..len).map_or_else(|| vec![0.0; len].into(), Cow::from)
-}
-
-/// This user's own folder in shared memory.
-fn shared_memory() -> io::Result<PathBuf> {
-    let user = rustix::process::geteuid().as_raw();
-    let dir = PathBuf::from(format!("/dev/shm/ringsum-{user}"));
-    DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
-    if fs::symlink_metadata(&dir)?.uid() != user {
-        return Err(io::Error::other(format!("{} belongs to another user", dir.display())));
-    }
-    Ok(dir)
 }
 
 /// Makes any name safe as part of a file's, and keeps different names different.

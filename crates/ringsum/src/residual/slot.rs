@@ -6,14 +6,15 @@
 //!
 //! A piece that a step leaves unchanged is not copied, and so a version may *borrow* pieces of the
 //! other slot's file. A file has values, then a list of where its version crosses from one file to
-//! the other, and then the seal's page.
+//! the other, the roster's page, and the seal's.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, fence};
+use std::time::SystemTime;
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use ringsum_codec::Codec;
@@ -22,11 +23,13 @@ use ringsum_store::is_another_live_store;
 
 use super::file::{Backing, with_suffix};
 use super::pieces::{Piece, Pieces};
+use super::roster::Roster;
 use crate::floats::Floats;
 use ringsum_protocol::encoding::{digest, encode};
 
 /// A file that an earlier life has left is cut into pieces of at most this many blocks.
 const BLOCKS_IN_A_PIECE: usize = 1024;
+const ROSTER_FLOATS: usize = 1024;
 /// The seal comes last, and has a page to itself.
 const SEAL_FLOATS: usize = 1024;
 /// Where in that page one word marks the version as committed. It is apart from the seal, so that
@@ -116,7 +119,7 @@ impl Slot {
     fn read_pieces(&mut self, other: &mut Self, codec: &Codec) -> Pieces {
         let (files, Home { values, blocks, .. }) =
             ([&*self.floats.all_mut(), other.floats.all_mut()], &self.home);
-        let list: &[u32] = bytemuck::cast_slice(&files[0][*values..self.home.seal_at()]);
+        let list: &[u32] = bytemuck::cast_slice(&files[0][*values..self.home.roster_at()]);
         let crossings = list[1..].iter().take(list[0] as usize).map(|&block| block as usize);
         let (mut pieces, mut start) = (Vec::new(), 0);
         for (crossed, end) in crossings.chain([*blocks]).enumerate() {
@@ -204,7 +207,7 @@ impl Slot {
         let mut pieces = self.pieces.write();
         pieces.sort();
         // SAFETY: through `&self`, the list is reached only under the lock of the pieces.
-        let list = unsafe { self.floats.slice_mut(self.home.values..self.home.seal_at()) };
+        let list = unsafe { self.floats.slice_mut(self.home.values..self.home.roster_at()) };
         let list: &mut [u32] = bytemuck::cast_slice_mut(list);
         list[0] = 0;
         for block in pieces.crossings() {
@@ -230,6 +233,14 @@ impl Slot {
             unsafe { self.floats.slice_mut(self.home.seal_at()..self.home.seal_at() + LOSS_AT) };
         bytemuck::cast_slice_mut(page)[..bytes.len()].copy_from_slice(&bytes);
         *current = stamp;
+    }
+
+    pub fn write_roster(&self, bytes: &[u8]) {
+        let _page = self.stamp.lock();
+        // SAFETY: through `&self`, the roster's page is reached only under the lock.
+        let page = unsafe { self.floats.slice_mut(self.home.roster_at()..self.home.seal_at()) };
+        // Only a job whose name is too long to have files can fail to fit.
+        _ = bytemuck::cast_slice_mut::<_, u8>(page).write_all(bytes);
     }
 
     pub fn is_committed(&mut self) -> bool {
@@ -268,8 +279,12 @@ impl Slot {
 
 impl Home {
     /// Before it come the values, the number of crossings, and room for one at each block.
-    fn seal_at(&self) -> usize {
+    fn roster_at(&self) -> usize {
         self.values + 1 + self.blocks
+    }
+
+    fn seal_at(&self) -> usize {
+        self.roster_at() + ROSTER_FLOATS
     }
 
     pub fn path(&self, suffix: &str) -> Option<PathBuf> {
@@ -277,13 +292,21 @@ impl Home {
     }
 }
 
-/// It is found from the file's end, since another job's model may be of another size.
 fn store_in(file: &File) -> Vec<u8> {
-    let (mut store, len) = (vec![0; STORE_BYTES], file.metadata().map_or(0, |found| found.len()));
-    if let Some(at) = len.checked_sub(4 * (SEAL_FLOATS - STORE_AT) as u64) {
-        _ = file.read_exact_at(&mut store, at);
+    read_near_end(file, SEAL_FLOATS - STORE_AT, STORE_BYTES)
+}
+
+pub fn roster_in(file: &File) -> Option<(Roster, SystemTime)> {
+    Roster::from_bytes(&read_near_end(file, ROSTER_FLOATS + SEAL_FLOATS, 4 * ROSTER_FLOATS))
+}
+
+/// Places count from the file's end, since another job's model may be of another size.
+fn read_near_end(file: &File, floats_before_end: usize, len: usize) -> Vec<u8> {
+    let (mut bytes, end) = (vec![0; len], file.metadata().map_or(0, |found| found.len()));
+    if let Some(at) = end.checked_sub(4 * floats_before_end as u64) {
+        _ = file.read_exact_at(&mut bytes, at);
     }
-    store
+    bytes
 }
 
 fn energy(values: &[f32]) -> f64 {

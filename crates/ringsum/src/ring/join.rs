@@ -19,6 +19,7 @@ use crate::net::{Acceptor, Identity, Patience};
 use crate::node::{Node, Parts};
 use crate::registry::Registry;
 use crate::rendezvous::find_job;
+use crate::residual::leftovers;
 use crate::rpc::RpcClient;
 
 /// Above this many values, sending and receiving each need a thread to fill a fast link.
@@ -33,10 +34,15 @@ impl Ring {
     /// this worker has its state, and it may then be behind.
     pub fn join(config: &Config, caller: &mut dyn Caller) -> Result<Self, Error> {
         descriptors::raise_limit();
-        Self::keep_joining(config, caller).map_err(|error| match error {
+        leftovers::remove_those_of_other_jobs(config);
+        let ring = Self::keep_joining(config, caller).map_err(|error| match error {
             Error::Join(why) => Error::Join(descriptors::note_shortage(why)),
             other => other,
-        })
+        })?;
+        let config = config.clone();
+        _ = std::thread::Builder::new()
+            .spawn(move || leftovers::remove_those_of_earlier_runs(&config));
+        Ok(ring)
     }
 
     fn keep_joining(config: &Config, caller: &mut dyn Caller) -> Result<Self, Error> {

@@ -30,12 +30,21 @@ def room(values: int | None) -> Check:
         found = flaw
     elif needed > (free := shutil.disk_usage(existing).free):
         found = f"it needs {decimal(needed)} in {folder}, which has {decimal(free)} free"
+    elif needed + (left := _left_for_others(existing)) > free:
+        found = f"it needs {decimal(needed)} in {folder}, and data loaders {decimal(left)} more"
     else:
         return Check("residual", Grade.OK, f"kept in {folder}, which has {decimal(free)} free")
     if os.environ.get("RINGSUM_STATE_DIR"):
         return Check("residual", Grade.FAILED, found, "Set RINGSUM_STATE_DIR to a place with room.")
     fix = "Enlarge it (Docker: --shm-size) or set RINGSUM_STATE_DIR, or a crash loses the residual."
     return Check("residual", Grade.WARNING, found, fix)
+
+
+def _left_for_others(folder: Path) -> int:
+    """What a worker leaves free of shared memory: see crates/ringsum/src/residual/folder.rs."""
+    if os.environ.get("RINGSUM_STATE_DIR"):
+        return 0
+    return min(shutil.disk_usage(folder).total // 2, 4 << 30)
 
 
 def _flaw(folder: Path) -> str | None:
@@ -71,7 +80,7 @@ def _is_plain(path: Path) -> bool:
 
 
 def leftovers() -> Iterator[Check]:
-    """Only a person can know that no restart will want them, so this removes nothing."""
+    """This removes nothing. The next job that starts here does, if their run has ended."""
     folder = _folder()
     job_bytes: dict[str, int] = defaultdict(int)
     running = set()

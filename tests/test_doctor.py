@@ -68,8 +68,8 @@ def test_each_fault_fails_its_own_check(
 
 
 def test_leftovers_are_named_with_a_command_that_removes_them_and_nothing_else(job: Job) -> None:
-    job.each(job.found(2, job="run.1"), crash)
     crash(job.found(3, job="run")[0])
+    job.each(job.found(2, job="run.1"), crash)
     files = set(job.state_dir.iterdir())
     env = {"RINGSUM_COORDINATOR": job.coordinator.url, "RINGSUM_STATE_DIR": str(job.state_dir)}
 

@@ -4,7 +4,7 @@ import itertools
 import os
 from collections.abc import Iterator
 from datetime import timedelta
-from typing import Any
+from typing import Any, NoReturn
 from urllib.parse import parse_qsl, urlparse
 
 import torch.distributed as dist
@@ -91,15 +91,33 @@ _NO_STORE = "no store"
 
 
 class _NoStore(dist.Store):
-    """Stands in for the store on rank 0, in which another backend would wait for ever."""
+    """Stands in for the store on rank 0. It is enough for a Gloo group of all ranks, as Lightning
+    makes for `prepare_data`: each rank sets its address, and then gets the others'."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._values: dict[str, Any] = {}
+
+    def set(self, key: str, value: Any) -> None:
+        if not isinstance(world := dist.group.WORLD, Group):
+            self._refuse()
+        what = "addresses for a Gloo group, which needs MASTER_ADDR unless it has all ranks"
+        self._values.update(world.collectives.gather_objects((key, value), what=what).values())
+
+    def get(self, key: str) -> Any:
+        return self._values[key] if key in self._values else self._refuse()
+
+    def wait(self, keys: list[str], timeout: timedelta | None = None) -> None:
+        for key in keys:
+            self.get(key)
 
     def check(self, keys: list[str]) -> bool:
         return all(key.endswith(_NO_STORE) for key in keys)
 
-    def _refuse(self, *_: object) -> Any:
+    def _refuse(self, *_: object) -> NoReturn:
         raise Unsupported("this needs PyTorch's own store, so set MASTER_ADDR and MASTER_PORT")
 
-    set = get = add = wait = compare_set = _refuse  # type: ignore[assignment]
+    add = compare_set = _refuse  # type: ignore[assignment]
 
 
 _no_store = _NoStore()

@@ -140,7 +140,7 @@ class Accelerator(accelerate.Accelerator):
         path = Path(input_dir, FILE).expanduser()
         saved = torch.load(path, weights_only=True) if path.exists() else {}
         self.ringsum.load_state_dict(saved)
-        steps = saved.get("steps", [saved["model"]["step"]] if "model" in saved else [])
+        steps = [saved["model"]["step"]] if "loader" in saved else saved.get("steps", [])
         if not any(loader.is_in_epochs for loader in self._loaders):
             for model, step in zip(self._trained, steps, strict=False):
                 vars(model)["step"] = step
@@ -165,8 +165,10 @@ class Accelerator(accelerate.Accelerator):
 
     def _state_dict(self) -> dict[str, Any]:
         unapplied = self.step % self.gradient_accumulation_steps
-        return self.ringsum.state_dict() | {
-            "steps": [vars(model)["step"] for model in self._trained],
+        states = self.ringsum.state_dict()
+        counts = zip(self._trained, states.values(), strict=False)
+        return states | {
+            "steps": [vars(model)["step"] - each.get("is_mid_step", 0) for model, each in counts],
             "places": [loader.place(unapplied) for loader in self._loaders],
         }
 

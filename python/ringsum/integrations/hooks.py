@@ -125,4 +125,4 @@ def _state_of(model: HookState | DataParallel) -> dict[str, Any]:
     try:
         return model.ringsum_state.state_dict()
     except Unsupported:  # It is saved before an update, whose gradient DDP would lose too.
-        return {"exact": False}
+        return {"exact": False, "is_mid_step": True}

@@ -59,9 +59,7 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
             order = {"shuffle": sampler.shuffle, "seed": sampler.seed}
             batches = BalancedBatches(dataloader, self._lengths, dataloader.batch_size, **order)
             dataloader = rebatched(dataloader, batches)
-        if self._place is None or hasattr(dataloader, "load_state_dict"):
-            return dataloader
-        return _Resumed(dataloader, *self._place)
+        return dataloader if self._place is None else _Resumed(dataloader, *self._place)
 
     def on_train_start(self) -> None:
         self._place = None  # A loader that is made from now on is of a later epoch.
@@ -81,9 +79,12 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
 
     def load_model_state_dict(self, checkpoint: Mapping[str, Any], strict: bool = True) -> None:
         super().load_model_state_dict(checkpoint, strict)
-        is_fitting = self.lightning_module.trainer.state.fn == "fit" and "loops" in checkpoint
-        if is_fitting and (old_place(checkpoint.get(KEY, {})) or self._resumes_in_epoch):
-            loop = checkpoint["loops"]["fit_loop"]
+        if self.lightning_module.trainer.state.fn != "fit" or "loops" not in checkpoint:
+            return
+        loop = checkpoint["loops"]["fit_loop"]
+        if is_old := old_place(checkpoint.get(KEY, {})):
+            loop["state_dict"].pop("combined_loader", None)  # That loader was ringsum's.
+        if (is_old or self._resumes_in_epoch) and "combined_loader" not in loop["state_dict"]:
             epochs, batches = loop["epoch_progress"]["current"], loop["epoch_loop.batch_progress"]
             if epochs["started"] > epochs["processed"] and not batches["is_last_batch"]:
                 self._place = epochs["processed"], batches["current"]["processed"]

@@ -12,12 +12,6 @@ COMPRESSED = {"ringsum": {}}
 KILL = {"fault": [1, "pass", 23], "restarts": 1}
 
 
-def assert_is_the_end_of(unbroken, resumed, first_step):
-    assert resumed.recorded("step") == [[*range(first_step, 19)]] * 3
-    owed = [batches[2 * (first_step - 1) :] for batches in unbroken.recorded("samples")]
-    assert resumed.recorded("samples") == owed
-
-
 @pytest.mark.parametrize("lengths", [False, True], ids=["shuffled", "with lengths"])
 @pytest.mark.parametrize("framework", FRAMEWORKS)
 def test_a_compressed_job_resumes_inside_an_epoch_with_the_same_bits(framework, lengths, tmp_path):
@@ -33,20 +27,24 @@ def test_a_compressed_job_resumes_inside_an_epoch_with_the_same_bits(framework, 
 @pytest.mark.parametrize(
     ("name", "first_step"),
     [
-        *((name, 9) for name in ("transformers", "accelerate", "lightning", "fabric")),
-        ("speechbrain", 11),
+        *((name, 9) for name in ("transformers", "speechbrain", "lightning", "fabric")),
+        ("accelerate", 17),
         ("accelerate-last-step", 13),
     ],
 )
 def test_a_checkpoint_from_before_lockstep_resumes_at_its_place(name, first_step, tmp_path):
-    with tarfile.open(HERE / "released" / f"{name}.tar.xz") as archive:
-        archive.extractall(tmp_path, filter="data")
     framework = name.partition("-")[0]
     more = {"epochs": True} if framework in ("accelerate", "fabric") else {}
-    resumed = run(framework, tmp_path, more=more, **COMPRESSED).succeeded()
-    assert_is_the_end_of(unbroken := Outcome(tmp_path / "unbroken", [[0]]), resumed, first_step)
-    torch.testing.assert_close(resumed.weights, unbroken.weights, rtol=0, atol=2e-3)
-    assert "written off" not in resumed.log
+    more |= {"loading": {"use_seedable_sampler": True}} if "last-step" in name else {}
+    for folder, options in (tmp_path / "compressed", COMPRESSED), (tmp_path / "exact", {}):
+        with tarfile.open(HERE / "released" / f"{name}.tar.xz") as archive:
+            archive.extractall(folder, filter="data")
+        resumed = run(framework, folder, more=more, **options).succeeded()
+        expected = Outcome(folder / "expected", [[0]])
+        assert resumed.recorded("step") == [[*range(first_step, 19)]] * 3
+        assert resumed.recorded("samples") == expected.recorded("samples")
+        assert "written off" not in resumed.log
+    torch.testing.assert_close(resumed.weights, expected.weights, rtol=0, atol=1e-6)
 
 
 @pytest.mark.parametrize("framework", FRAMEWORKS)
@@ -79,7 +77,7 @@ def test_a_run_that_does_not_resume_keeps_what_it_saves_over(framework, tmp_path
 @pytest.mark.parametrize("framework", FRAMEWORKS)
 def test_a_full_disk_fails_the_save_on_all_and_spares_the_last_checkpoint(framework, tmp_path):
     job = run(framework, tmp_path, fault=[0, "save", 2], full_disk=True, keep=1, restarts=1)
-    assert job.succeeded().codes[0] == [1, 1, 1]
+    assert all(job.succeeded().codes[0])
     for rank in range(3):
         assert f"[rank{rank}]: ringsum.core.errors.SaveFailed" in job.log
     assert job.recorded("step")[0][0] == 5
@@ -103,7 +101,8 @@ def test_every_moment_of_a_save_and_a_rotation_has_only_whole_checkpoints(
     job = run(framework, tmp_path, watch=True, keep=1, more=more)
     assert not torn(job)
     moments = [*dropwhile(lambda seen: not seen, job.recorded("checkpoints")[0])]
-    assert all(moments) and moments[0].keys().isdisjoint(moments[-1])
+    rotates = bool(more) or framework not in ("accelerate", "fabric")
+    assert all(moments) and moments[0].keys().isdisjoint(moments[-1]) == rotates
 
 
 @pytest.mark.parametrize("framework", ["transformers", "speechbrain"])

@@ -12,11 +12,13 @@ def test_compression_follows_ddp_through_float16s_loss_scale_and_an_overflow(fra
     options = {"float16": True, "width": 1024, "rate": 0.003}
     ours = run(framework, tmp_path / "ours", ringsum={}, **options).succeeded()
     stock = run(framework, tmp_path / "stock", stock=True, **options).succeeded()
-    untrained = run(framework, tmp_path / "untrained", stock=True, **options | {"rate": 0.0})
     assert ours.recorded("scale") == stock.recorded("scale")
     assert len({*ours.recorded("scale")[0]}) > 2 and min(ours.recorded("scale")[0]) < 64
-    error = (ours.weights - stock.weights).norm() / (stock.weights - untrained.weights).norm()
-    assert 0 < error < 0.02
+    options["float16"] = False
+    unscaled = run(framework, tmp_path / "unscaled", ringsum={}, **options).succeeded()
+    exact = run(framework, tmp_path / "exact", stock=True, **options).succeeded()
+    usual_error = (unscaled.weights - exact.weights).norm()
+    assert 0 < (ours.weights - stock.weights).norm() < 1.5 * usual_error
     plain_ring = 2 * (3 - 1) * 4 * len(ours.weights)
     sent = torch.tensor(ours.recorded("bytes")).sum(0).diff().sort().values
     assert plain_ring / sent[len(sent) // 3] > 14  # The larger half or so are flushes.

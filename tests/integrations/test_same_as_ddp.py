@@ -37,7 +37,9 @@ def compare(framework, folder, fault=None, stock_fault=None, **options):
 )
 @pytest.mark.parametrize("framework", FRAMEWORKS)
 def test_a_job_ends_as_under_ddp_with_the_same_kill(framework, fault, tmp_path):
-    compare(framework, tmp_path, fault)
+    # SpeechBrain's rank 0 goes on from a validation into a save, which stock DDP then tears.
+    is_torn = framework == "speechbrain" and fault and "validation" in fault
+    compare(framework, tmp_path, fault, [0, *fault[1:]] if is_torn else None)
 
 
 @pytest.mark.parametrize("framework", FRAMEWORKS)

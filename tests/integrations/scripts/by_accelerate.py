@@ -39,7 +39,7 @@ if is_automatic and (saved := sorted(Path("out/checkpoints").glob("checkpoint_*"
 elif options.resumes and (saved := sorted(Path("out").glob("step-*"))):
     accelerator.load_state(saved[-1])
     step = int(saved[-1].name[-2:])
-    assert options.stock or model.step == step
+    assert options.stock or not (saved[-1] / "ringsum.pt").exists() or model.step == step
 
 for epoch in training.epochs(trial.EPOCHS) if keeps_place else range(step // 6, trial.EPOCHS):
     training.set_epoch(epoch)

@@ -92,7 +92,7 @@ class SGD(torch.optim.SGD):
         super().__init__(parameters, lr=options.rate, momentum=0.9)
 
     def state_dict(self):
-        is_probed = options.fault and options.fault[1] == "save"
+        is_probed = options.fault and options.fault[1] == "save" and _visits["pass"]
         return super().state_dict() | ({"probe": InTheSave()} if is_probed else {})
 
 
@@ -115,7 +115,7 @@ def loss_of(outputs, labels, index):
     overflows = options.float16 and is_training and (rank(), _visits["pass"]) == (1, 10)
     if options.nan and is_training and (rank(), _visits["pass"]) == (1, 6):
         outputs = outputs * torch.nan
-    return (outputs.float().squeeze(1) - labels).square().mean() * (1e30 if overflows else 0.1)
+    return (outputs.float().squeeze(1) - labels).square().mean() * (1e38 if overflows else 0.1)
 
 
 class Scaler(torch.amp.GradScaler):
@@ -202,7 +202,7 @@ def finish(module, owner):
     """`owner` is the integration's object."""
     record("backend", str(dist.get_backend()))
     for state in owner.ringsum.states if hasattr(owner, "ringsum") else ():
-        record("write-offs", len(state.ring.write_offs))
+        record("write-offs", [each.worker for each in state.ring.write_offs if each.worker == "*"])
     if rank() == 0:
         torch.save(module.state_dict(), "out/export.pt")
     torch.save(nn.utils.parameters_to_vector(module.parameters()).detach(), f"weights-{rank()}.pt")

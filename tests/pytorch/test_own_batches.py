@@ -1,287 +1,176 @@
-"""A script's own sampler or stream: DDP's batches without faults, and an account of them with."""
+"""A script's own sampler or stream gives DDP's batches, and resumes where it was."""
 
-import json
-import os
+import itertools
 import random
-from collections import Counter
-from functools import partial
-from unittest import mock
+from contextlib import suppress
 
 import pytest
+import ringsum
 import torch
-from launching import command
-from loader_training import Marks
-from own_batches import EPOCHS, SAMPLES, Numbers, plain_loader, prepare
-from ringsum.lab import Fleet
-from ringsum.torch import DataParallel, Loader, Unsupported
-from ringsum.torch.lanes import LAST, RESTARTED, Lanes, Layout, Task
-from ringsum.torch.reading import Reader
-from torch.utils import data
-
-KINDS = ["whole", "sharded", "lhotse", "webdataset"]
+from ringsum.torch import EvalLoader, Loader, Unsupported
+from test_loader import counting, flat, saved, steps_of
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
 
-@pytest.fixture
-def folder(tmp_path):
-    prepare(tmp_path)
-    return tmp_path
+class Batches:
+    """23 batches of 2, with no `len()`."""
 
-
-def train(kind, folder, what, workers=3, restarts=0, **env):
-    """Each rank's records."""
-    env |= {"OMP_NUM_THREADS": "1", "RINGSUM_BITS": "32"}
-    with Fleet(command("own_batches.py", kind, folder, what), workers, env=env) as fleet:
-        fleet.start()
-        # One that dies in the last steps comes back to a finished job. `ringsum run` excuses it.
-        assert fleet.wait(restarts) == 0 or ("UNREADABLE" in env and fleet.has_succeeded())
-    paths = (folder / f"{what}-{rank}.jsonl" for rank in range(workers))
-    return [[*map(json.loads, path.read_text().splitlines())] for path in paths]
-
-
-def counted(records, epoch):
-    return sorted(
-        sample for each in records if each["epoch"] == epoch for sample in each["counted"]
-    )
-
-
-def under_ddp(kind, folder, size, epoch):
-    """Each rank's batches."""
-    batches = []
-    for rank in range(size):
-        with mock.patch.dict(os.environ, RANK=str(rank), WORLD_SIZE=str(size)):
-            plain = plain_loader(kind.replace("whole", "sharded"), folder, rank, size)
-            if kind == "lhotse":
-                plain.sampler.set_epoch(epoch + 1)
-            batches.append([batch.tolist() for batch in plain])
-    return batches
-
-
-def samples_of(ranks):
-    return sorted(sample for batches in ranks for batch in batches for sample in batch)
-
-
-@pytest.mark.parametrize("kind", KINDS)
-def test_a_rank_gets_the_batches_of_ddp_and_other_workers_resume_with_the_rest(kind, folder):
-    """The lists give rank 0 a batch more than the others."""
-    before, after = train(kind, folder, "stop"), train(kind, folder, "resume", workers=2)
-    first, second = under_ddp(kind, folder, 3, 0), under_ddp(kind, folder, 2, 1)
-    assert [[each["own"] for each in rank] for rank in before] == [rank[:11] for rank in first]
-    assert [[x["own"] for x in rank if x["epoch"] and x["own"]] for rank in after] == second
-    assert counted(after[0], 1) == samples_of(second)
-    if kind != "webdataset":
-        assert counted(before[0] + after[0], 0) == samples_of(first)
-    else:  # Other ranks have other shards, so only the epoch's length is kept.
-        samples = counted(before[0] + after[0], 0)
-        assert len(samples) == SAMPLES
-        assert SAMPLES - len(set(samples)) <= 4 * after[0][-1]["lost"] == SAMPLES - 4 * 3 * 11
-
-
-@pytest.mark.parametrize("kind", KINDS)
-def test_each_sample_counts_once_or_is_reported_through_a_kill_and_a_freeze(kind, folder):
-    w0, w1, w2 = train(kind, folder, "faults", restarts=1)
-    first, second = (samples_of(under_ddp(kind, folder, 3, epoch)) for epoch in range(EPOCHS))
-    assert [each["counted"] for each in w1] == [each["counted"] for each in w2]
-    assert all((folder / f"back in epoch {epoch}").exists() for epoch in range(EPOCHS))
-    assert counted(w2, 1) == second
-    if kind == "webdataset":
-        assert 0 < w2[-1]["lost"] == (len(first) - len(counted(w2, 0))) / 4
-        return
-    assert counted(w2, 0) == first
-    assert w2[-1]["lost"] == 0
-    # The restarted worker reads one batch to replay with, and none of those that it passes over.
-    restarted = [each for each in w0 if each["pid"] != w0[0]["pid"]]
-    back = next(each for each in restarted if each["own"])
-    assert back["reads"] - restarted[0]["reads"] == (1 if kind == "lhotse" else len(back["own"]))
-    away = [each["reads"] for each in w1 if each["epoch"] and "w1" not in each["members"]]
-    assert len(set(away[:6])) == 1
-
-
-def test_a_batch_that_kills_its_reader_is_let_go(folder):
-    batches = plain_loader("whole", folder, 0, 3).batch_sampler
-    records = train("whole", folder, "plain", restarts=20, UNREADABLE=str(batches[40][0]))
-    steps = {each["step"]: each for rank in records for each in rank}
-    assert steps[max(steps)]["lost"] == EPOCHS
-    assert counted(steps.values(), 1) == sorted({*range(SAMPLES)} - {*batches[40]})
-
-
-class Stream(data.IterableDataset):
-    def __init__(self, samples):
-        self.samples, self.epoch, self.reads = samples, 0, 0
+    def __init__(self, rank=0, workers=1):
+        self.epoch = self.passes = 0
+        self.part = slice(rank, None, workers)
 
     def set_epoch(self, epoch):
         self.epoch = epoch
 
     def __iter__(self):
-        self.seed = self.epoch
-        for sample in self.samples:
-            self.reads += 1
-            yield sample
+        self.passes += 1
+        order = random.Random(self.epoch).sample(range(46), 46)
+        return iter([order[at : at + 2] for at in range(0, 46, 2)][self.part])
 
 
-@pytest.fixture
-def models(job):
-    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir, "workers": 2}
-
-    def wrap(rank):
-        optimizer = torch.optim.SGD((module := Marks()).parameters())
-        return DataParallel(module, optimizer, name=f"w{rank}", bits=32, **place)
-
-    yield (models := job.each(range(2), wrap))
-    job.each(models, DataParallel.close)
+class Stream(Batches, IterableDataset):
+    def __iter__(self):
+        refilled = torch.zeros(2, dtype=torch.int64)
+        return (refilled.copy_(torch.tensor(batch)) for batch in super().__iter__())
 
 
-@pytest.mark.parametrize("is_stream", [False, True])
-def test_shards_of_unequal_length_end_together_and_a_late_batch_comes_again(job, models, is_stream):
+def loader_of(model, kind, rank=0, workers=1, **settings):
+    if kind == "stream":
+        inner = DataLoader(source := Stream(rank, workers), batch_size=None)
+    else:
+        source = Batches() if kind == "whole" else Batches(rank, workers)
+        inner = DataLoader(range(46), batch_sampler=source)
+    return Loader(model, inner, is_whole=kind == "whole", **settings), source
+
+
+@pytest.mark.parametrize("accumulation", [1, 3])
+@pytest.mark.parametrize(("kind", "after"), [("own", 3), ("stream", 3), ("whole", 3), ("whole", 2)])
+def test_each_batch_counts_once_and_all_end_together_whichever_step_resumes(
+    job, wrap, kind, after, accumulation
+):
+    def epochs(model, loader, source):
+        for epoch in loader.epochs(2):
+            source.set_epoch(epoch)
+            yield from ((step, saved(loader)) for step in steps_of(model, loader, accumulation))
+
+    def start(rank, workers, name):
+        model = counting(wrap, rank, workers, job=name)
+        return model, *loader_of(model, kind, rank, workers, accumulation=accumulation)
+
+    def first(rank):
+        record = [*epochs(*(parts := start(rank, 3, "first")))]
+        assert parts[2].passes == 2, "nothing is probed"
+        return record
+
+    def resume(rank):
+        parts = start(rank, after, "second")
+        for done, (_, state) in enumerate(record, 1):
+            parts[1].load_state_dict(state)
+            assert flat(step for step, _ in [*record[:done], *epochs(*parts)]) == twice
+            assert parts[1].lost == 0
+
+    record, *others = job.each(range(3), first)
+    assert others == [record] * 2
+    assert flat(step for step, _ in record) == (twice := sorted([*range(46)] * 2))
+    job.each(range(after), resume)
+
+
+def test_a_short_last_step_of_unequal_workers_counts_each_batch_alike(job, wrap):
     def train(rank):
-        model, shard, steps = models[rank], [range(7), range(10, 14)][rank], []
-        plain = data.DataLoader(Stream(shard) if is_stream else shard)
-        loader = Loader(model, plain, accumulation=2, is_whole=False)
-        for index, samples in enumerate(loader):
-            model.require_backward_grad_sync = index % 2
-            model.weigh(1)
-            model._is_idle |= (rank, model.step) == (1, 0)  # As if it were late.
-            model(samples.clone()).backward()
-            samples += 100
-            if index % 2:
-                steps.append(model.module.weight.grad.nonzero()[:, 0].tolist())
-                model._replica.optimizers[0].step()
-                model.zero_grad()
-        return steps, loader.epoch, loader.lost
+        model = counting(wrap, rank, 5)
+        return [*steps_of(model, loader_of(model, "own", rank, 5, accumulation=3)[0], 3)]
 
-    steps = [[0, 1], [2, 3, 10, 11], [4, 5, 12, 13], [6]]
-    assert job.each(range(2), train) == [(steps, 1, 0)] * 2
+    full, short = job.each(range(5), train)[0]
+    assert [*(full | short).values()] == pytest.approx([1 / 30] * 46)
 
 
-class Seeded(Stream):
-    may_begin_again = True
-
-    def __iter__(self):
-        return (sample + self.seed for sample in super().__iter__())
-
-
-def test_a_stream_that_resumes_is_reseeded_and_not_read_up_to_its_place(job, models):
-    def look(rank):
-        loader = Loader(models[rank], data.DataLoader(Seeded(range(1000))))
-        loader.resume_at(500)
-        next(iter(loader))
-        return loader.dataset
-
-    streams = job.each(range(2), look)
-    assert len({0, *(stream.seed for stream in streams)}) == 3
-    assert [stream.epoch for stream in streams] == [0, 0]
-    assert [stream.reads for stream in streams] == [2, 2]
+@pytest.mark.parametrize("inner", [DataLoader(range(46), batch_sampler=Batches()), Stream()])
+def test_a_sampler_or_stream_of_the_scripts_own_must_say_whether_it_is_whole(wrap, inner):
+    with pytest.raises(Unsupported, match="is_whole=False"):
+        Loader(counting(wrap), inner)
 
 
-def test_a_sampler_that_is_the_same_everywhere_and_never_twice_is_refused(job, models):
-    def make(rank):
-        sampler = data.RandomSampler(range(99), generator=torch.Generator().manual_seed(0))
-        batches = data.BatchSampler(sampler, 4, drop_last=False)
-        Loader(models[rank], data.DataLoader(range(99), batch_sampler=batches))
+def test_a_distributed_sampler_has_said_so_itself(job, wrap):
+    def train(rank):
+        sampler = DistributedSampler(range(21), 2, rank, drop_last=True)
+        model, inner = counting(wrap, rank, 2), DataLoader(range(21), 4, sampler=sampler)
+        loader = Loader(model, inner)
+        assert [loader.counted for _ in steps_of(model, loader)] == [*inner.batch_sampler]
+        assert [each.tolist() for each in EvalLoader(model, inner)] == [*inner.batch_sampler]
 
-    assert all(isinstance(error, Unsupported) for error in job.errors(range(2), make))
-
-
-@pytest.mark.parametrize("kind", ["whole", "ranked", "own"])
-@pytest.mark.parametrize("seed", range(20))
-def test_no_batch_counts_twice_and_only_reported_ones_never(kind, seed):
-    """Workers are late, die, restart and are replaced, and lanes are of unknown length."""
-    rng = random.Random(seed)
-    size, accumulation = rng.choice([2, 3, 8, 64]), rng.choice([1, 1, 3])
-    names = [f"w{rank}" for rank in range(size)]
-    lengths = {"": 40 * size + seed} if kind == "whole" else dict.fromkeys(names, 40 + seed)
-    layout = Layout(kind, {name: rank for rank, name in enumerate(names)}, None, {}, 0)
-    lanes, counts, away, new = Lanes(layout, accumulation, False), Counter(), {}, set()
-    while not lanes.epoch:
-        away = {name: steps - 1 for name, steps in away.items() if steps}
-        if rng.random() < 0.1 and len(away) < size - 1:
-            away[name := rng.choice(names)] = rng.choice([1, 10, 1000])
-            new.add(name)
-        present, notes = [name for name in names if name not in away], {}
-        for task in lanes.plan:
-            if task.worker in present and task.worker in lanes.workers and rng.random() > 0.05:
-                left = range(task.next, lengths[task.lane], task.stride)
-                notes[task.worker] = RESTARTED if task.worker in new else 0
-                if task.worker not in new:
-                    counts.update((task.lane, batch) for batch in left[:accumulation])
-                    notes[task.worker] = LAST * (len(left) <= accumulation)
-                new.discard(task.worker)
-        sums = sum((lanes.write(*each) for each in notes.items()), lanes.write(lanes.workers[0], 0))
-        lanes.advance(notes, set(present) - notes.keys(), lanes.read(sums))
-        state, lanes = (
-            json.loads(json.dumps(lanes.state_dict())),
-            Lanes(layout, accumulation, False),
-        )
-        lanes.load_state_dict(state)
-    missing = sum(lengths.values()) - len(counts)
-    assert set(counts.values()) == {1}
-    assert missing == 0 if kind != "own" else missing <= lanes.lost < missing + size * accumulation
+    job.each(range(2), train)
 
 
-@pytest.mark.parametrize(("kind", "seed"), [("ranked", 502), ("whole", 854), ("ranked", 1318)])
-def test_no_good_batch_is_let_go_when_several_workers_return_at_an_epochs_end(kind, seed):
-    test_no_batch_counts_twice_and_only_reported_ones_never(kind, seed)
+def test_shards_that_are_given_as_the_whole_are_refused_before_any_update(job, wrap):
+    def train(rank):
+        model, inner = counting(wrap, rank, 2), DataLoader(range(46), batch_sampler=Batches(rank, 2))
+        with pytest.raises(Unsupported, match="give is_whole=False"):
+            next(steps_of(model, Loader(model, inner, is_whole=True)))
+        assert not model.module.weight.any()
+
+    job.each(range(2), train)
 
 
-class Sampler:
-    """It has a rank, which it looks at only in `set_epoch`."""
+def test_buffers_never_come_from_a_spare_batch(job, wrap):
+    def train(rank):
+        model, batches = counting(wrap, rank, 2), torch.tensor([[[1]], [[2], [3], [4]]][rank])
+        loader = Loader(model, [*batches], is_whole=False)
+        return [([*step], int(model.module.last)) for step in steps_of(model, loader)]
 
-    def __init__(self, rank, is_in_place):
-        self.rank, self.world_size, self.is_in_place = rank, 2, is_in_place
-        self.all = [[sample] for sample in range(40)]
-        self.set_epoch(0)
-
-    def set_epoch(self, epoch):
-        order = self.all if self.is_in_place else self.all[:]
-        random.Random(epoch).shuffle(order) if epoch else None
-        self.batches = order[self.rank :: self.world_size]
-
-    def __iter__(self):
-        return iter(self.batches)
+    assert job.each(range(2), train) == [[([1, 2], 1), ([3], 3), ([4], 4)]] * 2
 
 
-def test_only_a_sampler_that_can_name_anothers_batches_is_asked_to(job, models, folder):
-    import lhotse
+def test_an_overflow_in_an_epochs_last_step_adds_no_step(job, wrap):
+    def train(rank):
+        model = counting(wrap, rank, 2)
+        for batch in (loader := loader_of(model, "own", rank, 2)[0]):
+            with suppress(ringsum.BadInput):
+                (model(batch) * (torch.inf if model.step == 11 else 1)).backward()
+        return model.step, loader.counted, loader.epoch
 
-    def zipped(rank):
-        cuts, place = lhotse.load_manifest(folder / "cuts.jsonl"), {"rank": rank, "world_size": 2}
-        parts = [lhotse.dataset.DynamicCutSampler(cuts, max_cuts=2, **place) for _ in range(2)]
-        return lhotse.dataset.ZipSampler(*parts, merge_batches=False)
-
-    def kind(rank, make):
-        plain = data.DataLoader(Numbers(), sampler=make(rank), batch_size=None)
-        return Reader(plain, 1).agree(models[rank].collectives, 1, None).kind
-
-    for make in (zipped, partial(Sampler, is_in_place=False)):
-        assert job.each(range(2), partial(kind, make=make)) == ["own"] * 2
-    errors = job.errors(range(2), partial(kind, make=partial(Sampler, is_in_place=True)))
-    assert all("Shuffle a copy" in str(error) for error in errors)
+    assert job.each(range(2), train) == [(12, [], 1)] * 2
 
 
-def test_a_webdataset_that_was_reseeded_has_the_others_shards_in_the_next_epoch():
-    import webdataset
-
-    def second_epoch(first_batch):
-        shards = webdataset.SimpleShardList([str(shard) for shard in range(20)])
-        reader = Reader(webdataset.DataPipeline(shards, webdataset.detshuffle(100)), 1)
-        lanes = Lanes(Layout("stream", {"w0": 0}, None, {}, 0), 1, False)
-        reader.look(lanes, Task("w0", "w0", first_batch), 20)
-        lanes.cut_epoch_short()
-        reader.look(lanes, Task("w0", "w0"), 20)
-        return [reader.take(index)[1] for index in range(20)]
-
-    assert second_epoch(0) == second_epoch(5)
+@pytest.mark.parametrize("kind", ["own", "stream"])
+def test_a_resume_in_another_order_counts_the_rest_of_its_epoch_as_lost(wrap, kind, caplog):
+    loader, source = loader_of(model := counting(wrap), kind)
+    states = [saved(loader) for _ in steps_of(model, loader)]
+    source.part = slice(None, None, -1)
+    loader.load_state_dict(states[4])
+    assert len([*steps_of(model, loader)]) == loader.lost == 18
+    assert "may repeat some samples" in caplog.text
 
 
-def test_persistent_workers_are_seeded_once():
-    class Noise:
-        def __getitem__(self, index):
-            return random.random()
+def test_a_sampler_that_counts_its_own_passes_resumes_with_the_jobs_count(wrap):
+    class CountsItself(Batches):
+        def __iter__(self):
+            batches = super().__iter__()
+            self.epoch += 1
+            return batches
 
-    settings = {"num_workers": 1, "persistent_workers": True, "worker_init_fn": random.seed}
-    reader = Reader(data.DataLoader(Noise(), batch_sampler=[[0]], **settings), 1)
-    lanes, seen = Lanes(Layout("own", {"w0": 0}, 1, {}, 0), 1, False), set()
-    for _ in range(2):
-        reader.look(lanes, Task("w0", "w0"), 1)
-        seen.add(reader.take(0)[1].item())
-        lanes.cut_epoch_short()
-    assert len(seen) == 2
+    def run(name, state=None):
+        model = counting(wrap, job=name)
+        loader = Loader(model, DataLoader(range(46), batch_sampler=CountsItself()), is_whole=True)
+        if state:
+            loader.load_state_dict(state)
+        return [(step, saved(loader)) for _ in loader.epochs(3) for step in steps_of(model, loader)]
+
+    record = run("first")
+    for done in (30, 46):
+        assert run(f"after-{done}", record[done - 1][1]) == record[done:]
+
+
+def test_an_endless_stream_that_may_begin_again_is_reseeded_and_not_read_through(wrap):
+    class Endless(Batches):
+        may_begin_again, read = True, 0
+
+        def __iter__(self):
+            draw = random.Random(self.epoch)
+            while True:
+                self.read += 1
+                yield torch.tensor(draw.sample(range(500), 4))
+
+    loader = Loader(model := counting(wrap), stream := Endless(), is_whole=False)
+    first = [*itertools.islice(steps_of(model, loader), 20)]
+    loader.load_state_dict(saved(loader))
+    assert next(steps_of(model, loader)) not in first and stream.read < 25

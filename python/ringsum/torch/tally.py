@@ -33,6 +33,8 @@ class Tally(Follower):
         self.has_begun = self._has_strayed = self._has_warned = False
         self._has_a_pass_each = False
         """The script made a backward pass for each batch of the last step."""
+        self._takes_ahead = False
+        """And it took some of those batches before their turn."""
         self._hooks: list[RemovableHandle] = []
         self.forget_turn()
 
@@ -43,6 +45,7 @@ class Tally(Follower):
     def forget_turn(self) -> None:
         self._turn: Turn | None = None
         self._given = self._passes = self._repeats = self._muted = 0
+        self._is_ahead = False
         while self._hooks:
             self._hooks.pop().remove()
 
@@ -61,6 +64,7 @@ class Tally(Follower):
 
     def after_accumulating(self) -> None:
         self._passes += 1
+        self._is_ahead |= self._given > self._passes
 
     def before_step(self) -> float:
         if self.refusal is not None:
@@ -69,7 +73,9 @@ class Tally(Follower):
             return 1.0
         if self._given < self._count:
             raise self.out_of_step(f"made a step after {self._given}")
-        if self._muted >= self._repeats:
+        if self._repeats and self._has_a_pass_each:
+            self._check_passes(len(turn.own))
+        if self._muted >= self._repeats or self._has_a_pass_each:
             return turn.fullness if turn.own else 0.0
         if self._count % len(turn.own) and not self._has_warned:
             self._has_warned = True
@@ -96,7 +102,9 @@ class Tally(Follower):
         # Only a dealt share can be filled with copies of its own samples.
         self.counted = samples if turn.note else [*dict.fromkeys(samples)]
         self.steps, self.has_begun = self.steps + 1, True
-        self._has_a_pass_each = self._passes + 1 == self._count
+        if not self._repeats:
+            self._has_a_pass_each = self._passes + 1 == self._count
+            self._takes_ahead = self._has_a_pass_each and self._is_ahead
         self._model.progress.in_loop = True
         self.forget_turn()
 
@@ -106,6 +114,15 @@ class Tally(Follower):
             "accumulation= the number of batches in a step, take them from one iterator, sum their "
             "losses in one backward pass or inside no_sync(), and evaluate with another DataLoader"
         )
+
+    def _check_passes(self, real: int) -> None:
+        counted = self._passes + 1 - self._muted
+        if counted > real or (self._takes_ahead and counted < real):
+            raise Unsupported(
+                f"this step has {real} batches, and {self._repeats} repeats that fill it. The "
+                f"script has made {self._passes + 1} backward passes, so which were of repeats "
+                "cannot be told. Make one for each batch, or have an epoch fill whole steps"
+            )
 
     def _notes(self, turn: Turn, step: Step | None) -> list[bytes]:
         """By rank. A step that was refused has carried none."""
@@ -121,7 +138,7 @@ class Tally(Follower):
 
         A script that takes its batches ahead has been given real ones before its first pass.
         """
-        is_early = self._has_a_pass_each and self._passes < self._repeats
+        is_early = self._takes_ahead and self._passes < self._repeats
         if self._given <= self._repeats or is_early:
             self._muted = self._passes + 1
             return torch.zeros_like(gradient)

@@ -1,0 +1,84 @@
+"""`model.steps()` counts as `range` does, and goes on from where a checkpoint was."""
+
+import copy
+
+import pytest
+import torch
+from ringsum.torch import Unsupported
+from torch import nn
+
+
+def backward(model):
+    model(torch.randn(2, 64)).square().mean().backward()
+
+
+def update(model):
+    backward(model)
+    model.optimizer.step()
+    model.optimizer.zero_grad()
+
+
+def test_several_passes_are_one_turn_and_a_flush_comes_at_its_end(wrap):
+    model, flushed = wrap(nn.Linear(64, 64)), []
+    model.flush_every(3)
+    for step in model.steps(7):
+        update(model), update(model)
+        flushed += [step + 1] * model.last_step.flushed
+    assert flushed == [3, 6]
+
+
+def test_a_turn_that_only_accumulates_counts(wrap):
+    model, turns = wrap(nn.Linear(64, 64)), []
+    for step in model.steps(4):
+        model.require_backward_grad_sync = step % 2 == 1
+        update(model) if step % 2 else backward(model)
+        turns.append(step)
+    assert (turns, model.ring.next_step) == ([0, 1, 2, 3], 2)
+
+
+def test_a_dry_run_takes_no_step_from_the_loop(wrap):
+    backward(model := wrap(nn.Linear(64, 64)))
+    model.zero_grad()
+    assert [update(model) or step for step in model.steps(2)] == [0, 1]
+
+
+def test_a_step_that_is_always_left_out_is_refused(wrap):
+    with pytest.raises(Unsupported, match="no backward pass"):
+        [*wrap(nn.Linear(64, 64)).steps(2)]
+
+
+def test_a_loop_that_counts_from_0_in_each_epoch_is_refused(wrap):
+    model = wrap(nn.Linear(64, 64))
+    with pytest.raises(Unsupported, match="step to stop at"):
+        [update(model) for _ in range(2) for _ in model.steps(3)]
+
+
+def optimizer_after_each_step(model):
+    loops = (step for epoch in range(3) for step in model.steps(2 * epoch + 2))
+    return {step: update(model) or copy.deepcopy(model.optimizer.state_dict()) for step in loops}
+
+
+@pytest.mark.parametrize("last", [0, 1, 2, 4])
+def test_a_script_with_a_loop_for_each_epoch_resumes_from_its_optimizer(wrap, last):
+    saved = optimizer_after_each_step(wrap(nn.Linear(64, 64), job="first"))
+    model = wrap(nn.Linear(64, 64))
+    model.optimizer.load_state_dict(saved[last])
+    assert [*optimizer_after_each_step(model)] == [*range(last + 1, 6)]
+
+
+@pytest.mark.parametrize("stop", [3, 100])
+def test_another_loops_optimizer_does_not_shorten_a_loop_in_silence(wrap, stop):
+    saved = optimizer_after_each_step(wrap(nn.Linear(64, 64), job="first"))
+    model = wrap(nn.Linear(64, 64))
+    model.optimizer.load_state_dict(saved[4])
+    with pytest.raises(Unsupported, match=rf"model\.steps\(model\.step, {stop}\)"):
+        next(model.steps(stop))
+    assert next(model.steps(0, stop)) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like a resume")
+def test_a_warm_start_under_the_same_stop_makes_all_its_steps(wrap):
+    first, model = wrap(nn.Linear(64, 64), job="first"), wrap(nn.Linear(64, 64))
+    saved = [update(first) or first.optimizer.state_dict() for _ in first.steps(4)]
+    model.optimizer.load_state_dict(saved[1])
+    assert next(model.steps(4)) == 0

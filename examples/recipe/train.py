@@ -186,7 +186,7 @@ def main():
 
     train_dl, valid_dl = make_loader(args, "train"), make_loader(args, "valid")
     scan_for_oom(model, optimizer, train_dl)
-    train_dl, valid_dl = Loader(model, train_dl), EvalLoader(model, valid_dl)
+    train_dl, valid_dl = Loader(model, train_dl, is_whole=False), EvalLoader(model, valid_dl)
     if checkpoint:
         # Every rank draws all ranks' batches and keeps its own, so rank 0's state serves for all.
         train_dl.sampler.load_state_dict({**checkpoint["sampler"], "rank": rank})

@@ -1,12 +1,16 @@
 """Under DDP and the hook at 2 bits: checks conservation, a resumed run and refusals."""
 
 import copy
+import os
+from functools import partial
+from unittest import TestCase
 
 import pytest
 import torch
 import torch.distributed as dist
-from ringsum.torch import HookState, Unsupported, ddp_hook
+from ringsum.torch import DataParallel, HookState, Unsupported, ddp_hook
 from torch import nn
+from torch.distributed.optim import ZeroRedundancyOptimizer
 from torch.nn.parallel import DistributedDataParallel
 
 
@@ -90,11 +94,32 @@ def a_rank_that_has_run_out_of_data_counts_as_join_says(module):
         torch.testing.assert_close(*seen)
 
 
-def going_on_without_a_rank_is_refused(module):
-    with pytest.raises(Unsupported, match="every rank"):
-        HookState(DistributedDataParallel(module), min_workers=1)
-    with pytest.raises(Unsupported, match="every rank"):
-        HookState(DistributedDataParallel(module), straggler_wait=0.1)
+def an_optimizer_and_a_scaler_that_were_not_named_are_met_when_they_step(module):
+    model, *_ = hooked(module, "untold")
+    optimizer, scaler = torch.optim.Muon([model.module[0].weight]), torch.amp.GradScaler("cpu")
+    with (
+        TestCase().assertLogs("ringsum") as logs,
+        pytest.raises(Unsupported, match="scaler=scaler"),
+    ):
+        for _ in range(2):
+            scaler.scale(model(torch.randn(8, 64)).mean()).backward()
+            scaler.step(optimizer)
+            scaler.update()
+    assert str(logs.output).count("Muon updates matrices that travel at 2 bits") == 1
+
+
+def the_wrapper_takes_the_groups_place_and_a_sharded_optimizer(module):
+    os.environ.update(RANK="0", WORLD_SIZE="1", RINGSUM_WORKERS="1")
+    models = []
+    for is_ours in (False, True):
+        own = copy.deepcopy(module)
+        optimizer = ZeroRedundancyOptimizer(own.parameters(), torch.optim.SGD, lr=1, momentum=0.9)
+        ours = partial(DataParallel, optimizer=optimizer, bits=32)
+        models.append(model := (ours if is_ours else DistributedDataParallel)(own))
+        for step in range(3):
+            gradients(model, step)
+            optimizer.step()
+    torch.testing.assert_close(*(model.state_dict() for model in models))
 
 
 if __name__ == "__main__":
@@ -106,5 +131,6 @@ if __name__ == "__main__":
     the_residual_of_a_parameter_that_nobody_used_waits(layers)
     a_nan_reaches_every_rank_as_under_ddp_and_the_job_goes_on(layers)
     a_rank_that_has_run_out_of_data_counts_as_join_says(layers)
-    going_on_without_a_rank_is_refused(layers)
+    an_optimizer_and_a_scaler_that_were_not_named_are_met_when_they_step(layers)
+    the_wrapper_takes_the_groups_place_and_a_sharded_optimizer(layers)
     dist.destroy_process_group()

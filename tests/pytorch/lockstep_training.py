@@ -57,7 +57,6 @@ optimizer = torch.optim.SGD(module.parameters(), lr=0.1, momentum=0.9)
 scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, STEPS)
 scaler = torch.amp.GradScaler("cpu", 1024, growth_interval=3)
 model, worker = wrap()
-start = nn.utils.parameters_to_vector(module.parameters()).detach().numpy().copy()
 parts = {"module": module, "optimizer": optimizer, "scheduler": scheduler, "scaler": scaler}
 parts |= {"ringsum": worker.ringsum_state} if worker else {}
 first, checkpoint, mean_losses = 0, folder / "checkpoint.pt", []
@@ -78,7 +77,9 @@ for step in range(first, STEPS):
     scaler.update()
     scheduler.step()
     optimizer.zero_grad()
-    total = torch.tensor(float(model.collectives.sum(loss.item())) if model is worker else loss.item())
+    total = torch.tensor(
+        float(model.collectives.sum(loss.item())) if model is worker else loss.item()
+    )
     if model is not worker:
         dist.all_reduce(total)
     mean_losses.append(total / int(os.environ["WORLD_SIZE"]))
@@ -89,8 +90,7 @@ for step in range(first, STEPS):
         draft.replace(checkpoint)
 
 if rank == 0:
-    moved = nn.utils.parameters_to_vector(module.parameters()).detach() - torch.tensor(start)
-    result = {"moved": moved, "losses": torch.stack(mean_losses), "scale": scaler.get_scale()}
+    result = {"losses": torch.stack(mean_losses), "scale": scaler.get_scale()}
     torch.save(module.state_dict() | result, folder / "result.pt")
 if dist.is_initialized():
     dist.destroy_process_group()

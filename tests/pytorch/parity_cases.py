@@ -209,8 +209,8 @@ def descendants(case):
 CASES = {case.__name__: case for case in descendants(Plain)}
 
 
-def wrap(case, optimizer, mode):
-    settings = {"bits": 32, "job": f"{type(case).__name__}-{mode}"}
+def wrap(case, optimizer, scaler, mode):
+    settings = {"bits": 32, "scaler": scaler, "job": f"{type(case).__name__}-{mode}"}
     if mode == "wrapper":
         model = ringsum.torch.DataParallel(case.before_wrapping(), optimizer, **settings)
         return model, model.close
@@ -229,7 +229,7 @@ def train(make_case, mode, rank, device):
     case = make_case().to(device, make_case.dtype)
     optimizer = case.optimizer()
     scaler = torch.amp.GradScaler(device, 1024, growth_interval=2, enabled=case.is_scaled)
-    wrapped, close = wrap(case, optimizer, mode)
+    wrapped, close = wrap(case, optimizer, scaler, mode)
     model = case.after_wrapping(wrapped)
     gradients, scales = [], []
     for step in range(STEPS):

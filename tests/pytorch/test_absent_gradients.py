@@ -4,33 +4,11 @@ import numpy as np
 import pytest
 import test_averages
 import torch
-from launching import assert_identical
-from test_averages import Given, average, backward, gradients
+from test_averages import Given, backward
 from threaded_job import norm_of, total
 from torch import nn
 
 wrap = test_averages.wrap
-
-
-def test_a_worker_that_sat_out_a_step_which_then_needed_it_is_not_a_member(job, wrap):
-    models = wrap(Given(), 4, bits=32, straggler_wait=1.0, min_workers=3)
-    late = models[2]
-
-    def train(rank, step):
-        models[rank].zero_grad()
-        return backward(models[rank], gradients(late, rank, step))
-
-    job.each(range(4), lambda rank: train(rank, 0))
-    job.each([0, 1, 3], lambda rank: train(rank, 1))
-    train(2, 1)
-    late.zero_grad()
-    loss = late(gradients(late, 2, 2))
-    models[3].close()
-    job.each(range(3), lambda rank: loss.backward() if rank == 2 else train(rank, 2))
-
-    (members,) = {model.last_step.members for model in models[:3]}
-    expected = average(late, [int(name[1:]) for name in members], 2)
-    assert_identical([[p.grad for p in late.parameters()], expected])
 
 
 class Droppable(nn.Module):

@@ -96,7 +96,9 @@ def test_a_ranks_own_buffer_stays_if_the_script_wants_no_broadcast(job, wrap):
 
 @pytest.mark.parametrize("size", [10, 100_000])
 @pytest.mark.parametrize("is_persistent", [False, True])
-def test_a_buffer_that_one_worker_resizes_is_its_own_cache_or_refused(job, wrap, size, is_persistent):
+def test_a_buffer_that_one_worker_resizes_is_its_own_cache_or_refused(
+    job, wrap, size, is_persistent
+):
     def run(rank):
         module = nn.Linear(8, 8)
         module.register_buffer("cache", torch.arange(size), persistent=is_persistent)

@@ -30,7 +30,11 @@ def wrap(job):
     def wrap(module, workers, **settings):
         def worker(rank):
             own = copy.deepcopy(module)
-            place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+            place = {
+                "coordinator": job.coordinator.url,
+                "state_dir": job.state_dir,
+                "exit_on_loss": False,
+            }
             optimizer = torch.optim.SGD(own.parameters(), lr=0.1)
             return DataParallel(
                 own, optimizer, name=f"w{rank}", workers=workers, **place, **settings
@@ -177,30 +181,6 @@ def test_averages_reach_the_device_while_the_backward_pass_still_runs(job, wrap,
     job.each(range(2), train)
 
 
-@pytest.mark.parametrize("place", DEVICES)
-@pytest.mark.parametrize("dtype", DTYPES[:2])
-def test_a_retry_starts_from_intact_gradients_though_averages_were_already_written(
-    job, wrap, decodes_again, place, dtype
-):
-    models = wrap(Given().to(place, dtype), 3, bits=32)
-    doomed, sent = models[2], [model.ring.bytes_sent for model in models]
-
-    def die():
-        # Each member sends over half of a gradient only if results have been going round.
-        half = 2 * sum(p.numel() for p in doomed.parameters())
-        until(
-            lambda: all(m.ring.bytes_sent > at + half for m, at in zip(models, sent, strict=True))
-        )
-        crash(doomed.ring)
-
-    dying = job.start(backward, doomed, gradients(doomed, 2), die)
-    for found in job.each(range(2), lambda r: backward(models[r], gradients(models[r], r))):
-        assert_identical([found, average(doomed, range(2))])
-    assert isinstance(dying.exception(), ringsum.Error)
-    assert models[0].last_step.report.attempts > 1
-    assert not decodes_again
-
-
 @pytest.mark.parametrize("place", ACCELERATORS)
 def test_a_step_that_fails_leaves_no_uncommitted_average_in_a_gradient(job, wrap, place):
     model, doomed = wrap(Given().to(place), 2, bits=32, quorum_timeout=0, heartbeat_timeout=1)
@@ -211,7 +191,7 @@ def test_a_step_that_fails_leaves_no_uncommitted_average_in_a_gradient(job, wrap
         crash(doomed.ring)
 
     dying = job.start(backward, doomed, gradients(doomed, 1), die)
-    with pytest.raises(ringsum.StepAborted):
+    with pytest.raises(ringsum.WorkerLost):
         backward(model, gradients(model, 0))
     assert dying.exception()
     for parameter, own in zip(model.parameters(), gradients(model, 0), strict=True):
@@ -253,33 +233,6 @@ def test_a_model_many_times_the_size_of_the_upload_queue_goes_through_it(
     for found in job.each(range(2), lambda r: backward(models[r], gradients(models[r], r))):
         assert_identical([found, average(models[0], range(2))])
     assert not decodes_again
-
-
-@pytest.mark.parametrize("place", ACCELERATORS)
-@pytest.mark.parametrize("dtype", DTYPES)
-def test_the_cpu_a_device_and_a_replay_all_give_the_same_compressed_bits(
-    job, wrap, decodes_again, monkeypatch, place, dtype
-):
-    models = wrap(Given(width=600).to(dtype), 4, min_workers=2, step_timeout=1)
-    for model in models[::2]:
-        model.to(place)._exchange.bridge  # noqa: B018
-    monkeypatch.delenv(simulated.VARIABLE, raising=False)
-    done = threading.Barrier(4)
-
-    def train(rank):
-        model, found = models[rank], []
-        for step in range(3):
-            if rank >= 2 and step == 1:
-                done.wait()
-            model.weigh(3 + rank)
-            found.append([g.cpu().clone() for g in backward(model, gradients(model, rank, step))])
-            model.zero_grad()
-        if rank < 2:
-            done.wait()
-        return found
-
-    assert_identical(job.each(range(4), train))
-    assert len(decodes_again) >= 2
 
 
 @pytest.mark.parametrize("place", [SIMULATED])
@@ -324,7 +277,7 @@ def test_a_compiled_model_yields_gradients_before_its_backward_pass_has_ended(jo
     torch.compiler.reset()
     backend = aot_autograd(fw_compiler=nop, bw_compiler=note_backward)
     inner = module if outside else torch.compile(module, backend=backend)
-    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
+    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir, "exit_on_loss": False}
     model = DataParallel(inner, optimizer, name="w0", workers=1, **place)
     module[-1].weight.register_post_accumulate_grad_hook(lambda _: events.append("gradient"))
     (torch.compile(model, backend=backend) if outside else model)(torch.ones(512)).sum().backward()
@@ -352,19 +305,12 @@ def test_zero_grad_after_an_interrupt_frees_no_gradient_that_the_uploader_may_be
 
 
 def test_a_step_in_which_nobody_has_weight_gives_zeros_that_a_scaler_can_step_on(job, wrap):
-    """As at the end of an epoch, when the worker with the last batch is skipped."""
+    """As when every worker has found its batch unfit."""
     models = wrap(Given(), 2)
     for model in models:
         model.weigh(0)
     for found in job.each(range(2), lambda r: backward(models[r], gradients(models[r], r))):
         assert all(average is not None and not average.any() for average in found)
-
-
-def test_a_step_with_no_member_gives_zeros(wrap):
-    (model,) = wrap(Given(), 1)
-    model._is_idle = True  # As the Loader says of a worker that has no batch.
-    assert [bool(average.any()) for average in backward(model, gradients(model, 0))] == [False] * 4
-    assert model.last_step.members == ()
 
 
 def test_the_simulated_device_keeps_the_order_of_one_uploads_copies():

@@ -1,12 +1,11 @@
 """The garbage collector may take a closed HookState at any allocation, even inside an update."""
 
 import gc
-import weakref
 
 import torch
 import torch.distributed as dist
 from launching import run
-from ringsum.torch import HookState, updates
+from ringsum.torch import HookState
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import optimizer as optimizers
 
@@ -33,27 +32,3 @@ if __name__ == "__main__":
     for when in ("pre", "post"):
         collect_inside_an_update(when)
     dist.destroy_process_group()
-
-
-def test_the_hooks_of_updates_survive_a_collection_at_any_allocation():
-    class Cycle:
-        pass
-
-    thresholds = gc.get_threshold()
-    try:
-        for allocations in range(6):
-            hooks = updates._Hooks()
-            handles = [hooks.add(id) for _ in range(3)]
-            gc.disable()
-            gc.collect(0)
-            cycle = Cycle()
-            cycle.itself = cycle
-            weakref.finalize(cycle, handles[1].remove)
-            del cycle
-            _held = [{} for _ in range(200)]  # So that Python has no spare dicts to reuse.
-            gc.set_threshold(gc.get_count()[0] + allocations)
-            gc.enable()
-            hooks.run(None)
-    finally:
-        gc.set_threshold(*thresholds)
-        gc.enable()

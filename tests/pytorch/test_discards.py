@@ -3,10 +3,8 @@
 import subprocess
 import sys
 
-import numpy as np
 import pytest
 import torch
-from test_replicas import wrap  # noqa: F401
 from torch import nn
 
 WIDTH = 128
@@ -15,8 +13,8 @@ WIDTH = 128
 WAYS = "no step", "cleared before the step", "lasts", "a part is trained"
 
 
-@pytest.mark.parametrize("way", [*WAYS, "zeroed before the step"])
-def test_a_spike_that_the_script_skips_does_not_come_back(job, wrap, way):  # noqa: F811
+@pytest.mark.parametrize("way", [*WAYS, "zeroed before the step", "said"])
+def test_a_spike_that_the_script_skips_does_not_come_back(job, wrap, way):
     spike = range(20, 23 if way == "lasts" else 21)
 
     def train(rank):
@@ -35,6 +33,8 @@ def test_a_spike_that_the_script_skips_does_not_come_back(job, wrap, way):  # no
             elif way.endswith("before the step"):
                 optimizer.zero_grad(set_to_none=way.startswith("cleared"))
                 optimizer.step()
+            elif way == "said":
+                model.discard()
             optimizer.zero_grad()
         return norms, model.ring.write_offs
 
@@ -43,7 +43,7 @@ def test_a_spike_that_the_script_skips_does_not_come_back(job, wrap, way):  # no
 
 
 @pytest.mark.parametrize("case", ["one after the other", "another's spike", "before a flush"])
-def test_what_an_optimizer_has_applied_is_not_written_off(job, wrap, case):  # noqa: F811
+def test_what_an_optimizer_has_applied_is_not_written_off(job, wrap, case):
     def train(rank):
         module, random = nn.Linear(WIDTH, WIDTH), torch.Generator().manual_seed(rank)
         parts = [[module.weight], [module.bias]]
@@ -68,7 +68,7 @@ def test_what_an_optimizer_has_applied_is_not_written_off(job, wrap, case):  # n
 
 
 @pytest.mark.parametrize("case", ["in turn", "together", "no weight"])
-def test_a_gradient_that_was_zero_anyway_is_not_taken_for_a_discarded_one(job, wrap, case):  # noqa: F811
+def test_a_gradient_that_was_zero_anyway_is_not_taken_for_a_discarded_one(job, wrap, case):
     """As that of a critic whose loss is multiplied by 0 while the generator warms up."""
 
     def train(rank):
@@ -90,7 +90,7 @@ def test_a_gradient_that_was_zero_anyway_is_not_taken_for_a_discarded_one(job, w
     assert job.each(range(2), train) == [([], 0)] * 2
 
 
-def critics_errors(job, wrap, is_frozen):  # noqa: F811
+def critics_errors(job, wrap, is_frozen):
     """Of each turn's gradient, and how many turns ended in a flush."""
 
     def train(rank):
@@ -118,12 +118,12 @@ def critics_errors(job, wrap, is_frozen):  # noqa: F811
     return job.each(range(3), train)[0]
 
 
-def test_a_critic_gets_nothing_of_the_generators_gradient(job, wrap):  # noqa: F811
+def test_a_critic_gets_nothing_of_the_generators_gradient(job, wrap):
     errors, _ = critics_errors(job, wrap, is_frozen=False)
     assert max(errors[4:]) < 1e-5
 
 
-def test_a_gan_whose_critic_is_frozen_for_the_generator_stays_compressed(job, wrap):  # noqa: F811
+def test_a_gan_whose_critic_is_frozen_for_the_generator_stays_compressed(job, wrap):
     assert critics_errors(job, wrap, is_frozen=True)[1] == 0
 
 
@@ -156,18 +156,6 @@ def test_the_hook_keeps_a_skipped_spike_out_of_the_next_step(job):
     job.each(range(2), run)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no call says that it was skipped")
-def test_a_spike_that_a_numpy_script_skips_does_not_come_back(job):
-    def train(ring):
-        random = np.random.default_rng(int(ring.name[1:]))
-        values = (random.standard_normal(20_000, np.float32) for _ in range(22))
-        scaled = (each * (1e4 if step == 20 else 1) for step, each in enumerate(values))
-        return [np.linalg.norm(ring.allreduce({"w": each}).sums["w"]) for each in scaled]
-
-    norms = job.each(job.found(3, {"w": (20_000,)}), train)[0]
-    assert norms[21] < 3 * max(norms[:20])
-
-
 OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a block shares its noise")
 
 
@@ -175,7 +163,7 @@ OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a block sha
     ("kind", "bits"),
     [("padding", None), ("padding", 32), pytest.param("mask", None, marks=OPEN), ("mask", 32)],
 )
-def test_a_weight_whose_gradient_is_zero_on_all_stays(job, wrap, kind, bits):  # noqa: F811
+def test_a_weight_whose_gradient_is_zero_on_all_stays(job, wrap, kind, bits):
     def train(rank):
         random = torch.Generator().manual_seed(rank)
         start = torch.randn(50, 96, generator=torch.Generator().manual_seed(9))
@@ -195,7 +183,7 @@ def test_a_weight_whose_gradient_is_zero_on_all_stays(job, wrap, kind, bits):  #
     assert all(job.each(range(2), train))
 
 
-def test_a_padding_row_keeps_a_gradient_that_one_worker_has_for_it(job, wrap):  # noqa: F811
+def test_a_padding_row_keeps_a_gradient_that_one_worker_has_for_it(job, wrap):
     """As through an output layer that is tied to the table."""
 
     def train(rank):

@@ -3,7 +3,6 @@
 import pytest
 import torch
 from ringsum.torch import DataParallel
-from ringsum.torch.widths import watch_optimizers
 from torch import nn
 
 
@@ -91,16 +90,6 @@ def test_an_optimizer_that_the_gate_has_not_seen_gives_one_warning(
 ):
     errors(lambda module: kind(module.parameters()), bits=bits)
     assert caplog.text.count("ringsum compare") == warnings
-
-
-def test_a_ring_that_was_not_told_of_muon_warns_when_it_first_steps(caplog):
-    weight = nn.Parameter(torch.ones(8, 8))
-    weight.grad = torch.ones(8, 8)
-    optimizer = torch.optim.Muon([weight])
-    with watch_optimizers({weight: 2}):
-        optimizer.step()
-        optimizer.step()
-    assert caplog.text.count("Muon updates matrices that travel at 2 bits") == 1
 
 
 @pytest.mark.parametrize(

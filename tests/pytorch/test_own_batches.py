@@ -103,7 +103,10 @@ def test_a_distributed_sampler_has_said_so_itself(job, wrap):
 
 def test_shards_that_are_given_as_the_whole_are_refused_before_any_update(job, wrap):
     def train(rank):
-        model, inner = counting(wrap, rank, 2), DataLoader(range(46), batch_sampler=Batches(rank, 2))
+        model, inner = (
+            counting(wrap, rank, 2),
+            DataLoader(range(46), batch_sampler=Batches(rank, 2)),
+        )
         with pytest.raises(Unsupported, match="give is_whole=False"):
             next(steps_of(model, Loader(model, inner, is_whole=True)))
         assert not model.module.weight.any()

@@ -5,29 +5,11 @@ import copy
 import pytest
 import ringsum
 import torch
-from accelerate import Accelerator
 from launching import assert_identical
-from ringsum.torch import DataParallel, Unsupported
+from ringsum.torch import Unsupported
 from torch import nn
-from torch.optim.lr_scheduler import LambdaLR
 
 WIDTH = 48
-
-
-@pytest.fixture
-def wrap(job):
-    models = []
-
-    def wrap(module, optimizer, rank=0, workers=1, **settings):
-        place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
-        model = DataParallel(
-            module, optimizer, name=f"w{rank}", workers=workers, **place, **settings
-        )
-        models.append(model)
-        return model
-
-    yield wrap
-    job.each(models, DataParallel.close)
 
 
 def network():
@@ -70,61 +52,6 @@ def test_a_closure_that_only_accumulates_cannot_reach_the_weights(wrap):
     assert_identical([before, module.state_dict()])
 
 
-def train_until_joined(job, set_up):
-    """A second worker joins a job under way. Both train until it has counted in three steps."""
-
-    def train(model, step):
-        together = 0
-        while together < 3:
-            step()
-            together += len(model.last_step.members) == 2
-
-    first, step = set_up(0)
-    for _ in range(3):
-        step()
-    running = job.start(train, first, step)
-    second, step = set_up(1)
-    train(second, step)
-    running.result()
-    assert_identical([first.module.state_dict(), second.module.state_dict()])
-
-
-@pytest.mark.parametrize("given", ["bare", "prepared"])
-def test_a_joiner_copies_a_scheduler_that_was_made_on_a_wrapped_optimizer(job, wrap, given):
-    def set_up(rank):
-        module = network()
-        bare = torch.optim.AdamW(module.parameters(), lr=0.01)
-        prepared = Accelerator(cpu=True).prepare(bare)
-        model = wrap(module, {"bare": bare, "prepared": prepared}[given], rank)
-        scheduler = LambdaLR(prepared, lambda step: 1 / (1 + step))
-
-        def step():
-            loss(model, model.step).backward()
-            prepared.step()
-            scheduler.step()
-            prepared.zero_grad()
-
-        return model, step
-
-    train_until_joined(job, set_up)
-
-
-def test_a_worker_that_calls_only_submodules_can_join_a_running_job(job, wrap):
-    def set_up(rank):
-        parts = nn.ModuleDict({"encoder": network(), "head": network()})
-        optimizer = torch.optim.AdamW(parts.parameters())
-        model = wrap(parts, optimizer, rank)
-
-        def step():
-            loss(lambda x: parts.head(parts.encoder(x)), rank).backward()
-            optimizer.step()
-            optimizer.zero_grad()
-
-        return model, step
-
-    train_until_joined(job, set_up)
-
-
 def test_parameters_that_exact_names_are_summed_uncompressed(wrap):
     module = network()
     model = wrap(module, torch.optim.SGD(module.parameters()), exact=["0.weight"])
@@ -141,3 +68,88 @@ def test_a_setting_that_cannot_be_honoured_is_refused(wrap, setting):
     module = network()
     with pytest.raises(ringsum.Error, match=next(iter(setting))):
         wrap(module, torch.optim.SGD(module.parameters()), **setting)
+
+
+def test_parameters_that_ddp_would_keep_local_are_refused(wrap):
+    module = copy.deepcopy(START)
+    nn.parallel.DistributedDataParallel._set_params_and_buffers_to_ignore_for_model(
+        module, ["0.bias"]
+    )
+    with pytest.raises(Unsupported, match="local"):
+        wrap(module, torch.optim.SGD(module.parameters()))
+
+
+def test_a_second_weight_for_one_step_is_refused(wrap):
+    model = (script := Script(wrap, 0, 1)).model
+    with model.no_sync():
+        model.weigh(3)
+        script.backward()
+    model.weigh(3)
+    with pytest.raises(Unsupported, match="one weight"):
+        model.weigh(5)
+
+
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize(
+    "view", [lambda g: g.view(-1), torch.Tensor.detach], ids=["view", "detach"]
+)
+def test_a_view_of_a_gradient_that_was_taken_once_shows_every_average(job, wrap, device, view):
+    inputs = torch.randint(-3, 3, (4, 2, WIDTH), device=device).float()
+
+    def train(rank):
+        module, kept = nn.Linear(WIDTH, WIDTH, device=device), None
+        model = wrap(module, torch.optim.SGD(module.parameters()), rank, 2, bits=32)
+        for both in inputs:
+            with torch.autograd.set_multithreading_enabled(False):
+                model(both[rank]).square().sum().backward()
+            kept = view(module.weight.grad) if kept is None else kept
+            torch.testing.assert_close(kept.view(WIDTH, WIDTH), gradient_of(module, both) / 2)
+            model.zero_grad(set_to_none=False)
+
+    job.each(range(2), train)
+
+
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize("sets_to_none", [True, False])
+def test_an_average_is_not_copied_when_the_script_has_no_view(
+    wrap, device, sets_to_none, monkeypatch
+):
+    """PyTorch counts a real device's uploads as writes, and no other way of placing an average."""
+    uploads, upload = [], CudaDevice.upload
+
+    def noting(self, copies, after):
+        uploads.extend(target.untyped_storage().data_ptr() for _, target in copies)
+        return upload(self, copies, after)
+
+    monkeypatch.setattr(CudaDevice, "upload", noting)
+    module = nn.Linear(WIDTH, WIDTH, device=device)
+    model = wrap(module, torch.optim.SGD(module.parameters()))
+    for _ in range(4):
+        seen = []
+        hook = module.weight.register_post_accumulate_grad_hook(
+            lambda p, seen=seen: seen.append((p.grad, p.grad._version))
+        )
+        model(torch.ones(WIDTH, device=device)).sum().backward()
+        hook.remove()
+        gradient, version = seen[0]
+        assert gradient._version == version + uploads.count(gradient.untyped_storage().data_ptr())
+        uploads.clear()
+        model.zero_grad(sets_to_none)
+
+
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize("calls", ["the wrapper", "the module"])
+def test_a_hook_that_is_added_after_wrapping_changes_what_is_summed(wrap, device, calls):
+    module, x = nn.Linear(WIDTH, WIDTH, device=device), torch.randn(WIDTH, device=device)
+    model = wrap(module, torch.optim.SGD(module.parameters()), bits=32)
+    module.weight.register_post_accumulate_grad_hook(lambda p: setattr(p, "grad", p.grad.tril()))
+    (model if calls == "the wrapper" else module)(x).square().sum().backward()
+    assert torch.equal(module.weight.grad, gradient_of(module, x).tril())
+
+
+def test_an_optimizer_cannot_step_from_a_hook(wrap):
+    module = nn.Linear(WIDTH, WIDTH, bias=False)
+    optimizer = torch.optim.SGD(module.parameters())
+    module.weight.register_post_accumulate_grad_hook(lambda _: optimizer.step())
+    with pytest.raises(Unsupported, match="inside backward"):
+        wrap(module, optimizer)(torch.ones(WIDTH)).sum().backward()

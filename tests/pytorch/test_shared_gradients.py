@@ -6,9 +6,7 @@ import sys
 
 import pytest
 import torch
-from ringsum.torch.memory import as_array
-from ringsum.torch.packing import pack
-from ringsum.torch.support import Unsupported
+from ringsum.torch.memory import lend
 
 # In a process of its own, since the failure is a crash. glibc unmaps or poisons what is freed.
 SCRIPT = """
@@ -56,35 +54,19 @@ def test_averages_stay_right_when_gradients_are_shared(tmp_path):
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 def test_an_array_keeps_the_memory_that_its_tensor_has_left(dtype):
     tensor = torch.ones(1000, dtype=dtype)
-    before = (array := as_array(tensor)).tobytes()
+    before = (array := lend(tensor)).tobytes()
     tensor.share_memory_()
     _reusing = [torch.zeros(1000, dtype=dtype) for _ in range(100)]
     assert array.tobytes() == before and tensor.eq(1).all()
-
-
-def test_a_snapshot_keeps_the_memory_that_its_weights_have_left():
-    weight = torch.ones(1000)
-    _, (buffer,) = pack({"weight": weight})
-    weight.share_memory_()
-    _reusing = [torch.zeros(1000) for _ in range(100)]
-    assert buffer.tobytes() == weight.numpy().tobytes()
-
-
-def test_memory_that_cannot_be_kept_is_not_moved_while_it_is_lent():
-    array = as_array(tensor := torch.frombuffer(bytearray(64), dtype=torch.float32))
-    with pytest.raises(Unsupported, match="clone"):
-        tensor.share_memory_()
-    del array
-    assert tensor.share_memory_().is_shared()
 
 
 def test_an_array_keeps_shared_memory_that_is_shared_again_in_another_way():
     script = """
 import torch
 from multiprocessing.reduction import ForkingPickler
-from ringsum.torch.memory import as_array
+from ringsum.torch.memory import lend
 
-array = as_array(tensor := torch.ones(100_000).share_memory_())
+array = lend(tensor := torch.ones(100_000).share_memory_())
 torch.multiprocessing.set_sharing_strategy("file_system")
 ForkingPickler.dumps(tensor)
 with open("/proc/self/mem", "rb", 0) as memory:  # It fails where a read would crash.
@@ -97,12 +79,12 @@ with open("/proc/self/mem", "rb", 0) as memory:  # It fails where a read would c
 def test_every_array_keeps_its_memory_as_the_way_of_sharing_changes_to_and_fro():
     script = """
 import torch
-from ringsum.torch.memory import as_array
+from ringsum.torch.memory import lend
 
 tensor, arrays = torch.ones(100_000), []
 for strategy in ["file_system", "file_descriptor"] * 2:
     torch.multiprocessing.set_sharing_strategy(strategy)
-    arrays.append(as_array(tensor))
+    arrays.append(lend(tensor))
     address = tensor.share_memory_().data_ptr()
     assert tensor.share_memory_().data_ptr() == address and tensor.is_shared()
     tensor.add_(1)

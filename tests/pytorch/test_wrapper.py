@@ -9,8 +9,7 @@ import pytest
 import ringsum
 import torch
 from launching import DEVICES, assert_identical
-from ringsum.torch import DataParallel, Diverged, Unsupported
-from support import until
+from ringsum.torch import DataParallel, Unsupported
 from torch import nn
 from torch.optim.lr_scheduler import StepLR
 from torch.utils.checkpoint import checkpoint
@@ -19,20 +18,8 @@ WIDTH = 48
 
 
 @pytest.fixture
-def wrap(job):
-    models = []
-
-    def wrap(module, optimizer=None, rank=0, workers=1, **settings):
-        optimizer = optimizer or torch.optim.SGD(module.parameters(), lr=0.1)
-        place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
-        model = DataParallel(
-            module, optimizer, name=f"w{rank}", workers=workers, **place, **settings
-        )
-        models.append(weakref.ref(model))
-        return model, optimizer
-
-    yield wrap
-    job.each(filter(None, (model() for model in models)), DataParallel.close)
+def wrap(wrap):
+    return lambda *args, **settings: ((model := wrap(*args, **settings)), model.optimizer)
 
 
 def one_thread_each(worker):
@@ -199,88 +186,6 @@ def test_a_backward_pass_that_goes_round_the_wrapper_is_not_summed(wrap):
         optimizer.step()
 
 
-def test_a_worker_whose_own_loop_changes_its_weights_is_stopped_alone(job, wrap):
-    def train(rank):
-        model, optimizer = wrap(network(), rank=rank, workers=3)
-        for step in model.steps(2):
-            loss(model, rank, step).backward()
-            nn.utils.clip_grad_norm_(model.parameters(), 0.01 if rank == 1 else 1)
-            optimizer.step()
-
-    assert [type(error) for error in job.errors(range(3), train)] == [
-        type(None),
-        Diverged,
-        type(None),
-    ]
-
-
-def test_a_joiner_copies_what_also_names(job, wrap):
-    average = nn.Linear(2, 2)
-    first, _ = wrap(network(), also=[average])
-
-    def step_until_joined():
-        while not first.last_step or len(first.last_step.members) < 2:
-            first.zero_grad()
-            loss(first).backward()
-
-    stepping = job.start(step_until_joined)
-    while first.last_step is None:
-        assert not stepping.done()
-    copied = nn.Linear(2, 2)
-    second, _ = wrap(network(), rank=1, also=[copied])
-    while not second.last_step or len(second.last_step.members) < 2:
-        second.zero_grad()
-        loss(second).backward()
-    stepping.result()
-    assert_identical([average.state_dict(), copied.state_dict()])
-    assert first.step == second.step
-
-
-def accumulating(model, rank, step, midway=lambda: None):
-    with model.no_sync():
-        loss(model, rank, step).backward()
-    midway()
-    loss(model, rank + 10, step).backward()
-
-
-def in_one_backward_pass(model, rank, step, midway=lambda: None):
-    first = loss(model, rank, step)
-    midway()
-    (first + loss(model, rank + 10, step)).backward()
-
-
-@pytest.mark.parametrize("device", DEVICES)
-@pytest.mark.parametrize("compute", [accumulating, in_one_backward_pass])
-def test_a_copy_that_arrives_between_two_forward_passes_voids_that_gradient(
-    job, wrap, compute, device
-):
-    settings = {"workers": 3, "bits": 32, "history": 0, "step_timeout": 5}
-    workers = job.each(range(3), lambda r: wrap(network().to(device), rank=r, **settings))
-    late, _ = workers[2]
-
-    @one_thread_each
-    def train(rank):
-        model, optimizer = workers[rank]
-        counted = []
-        while counted[-1:] != [0b111]:
-            model.weigh(2**rank)  # So that the sum of the weights tells who counted.
-            if model is late and not counted:
-                compute(model, rank, 0, lambda: until(lambda: model.ring.behind))
-            else:
-                if model.step == 1 and model is not late:
-                    # The ring stands still, so the late worker is a member of the very next step.
-                    until(lambda: not [*model.ring.catch_up()] and len(model.ring.members) == 3)
-                compute(model, rank, model.step)
-            counted.append(int(model.last_step.sums["(weight)"][0]))
-            optimizer.step()
-            optimizer.zero_grad()
-        return counted
-
-    survivor, _, returned = job.each(range(3), train)
-    assert (survivor, returned) == ([0b011, 0b011, 0b111], [0b011, 0b111])
-    assert_identical([model.module.state_dict() for model, _ in workers])
-
-
 def test_sparse_and_dense_optimizers_keep_compressed_replicas_identical(job, wrap):
     def train(rank):
         module = nn.Sequential(nn.Embedding(50, WIDTH, sparse=True), nn.Linear(WIDTH, 1))
@@ -301,44 +206,6 @@ def test_sparse_and_dense_optimizers_keep_compressed_replicas_identical(job, wra
     assert_identical(job.each(range(2), train))
 
 
-@pytest.mark.parametrize("stalls_in", ["forward", "backward"])
-def test_a_late_worker_is_skipped_comes_back_and_stays_identical(job, wrap, stalls_in):
-    start, counted, stalled = network(), [], set()
-
-    @one_thread_each
-    def worker(rank):
-        module = copy.deepcopy(start)
-        model, optimizer = wrap(module, None, rank, 3, straggler_wait=1, min_workers=2)
-        at = None
-        """The step of the stall. It follows one with all three, so that nobody else sits out."""
-
-        def stall(*_):
-            if rank == 0 and model.step == at:
-                until(lambda: len(counted) >= at + 4)
-
-        def stall_backward(_module, _inputs, output):
-            output.register_hook(stall)
-
-        module[0].register_forward_hook(stall if stalls_in == "forward" else stall_backward)
-        while at is None or model.step < at + 6 or model.last_step.skipped:
-            model.weigh(rank + 1)
-            loss(model, rank, model.step).backward()
-            optimizer.step()
-            optimizer.zero_grad()
-            if at is None and model.step >= 2 and len(model.last_step.members) == 3:
-                stalled.add(at := model.step)
-            if rank == 1:
-                step = model.last_step
-                counted.append((step.members, float(step.sums["(weight)"][0])))
-                assert step.sums["(buffers)"][0] == 1 or step.number == at
-        return module.state_dict()
-
-    assert_identical(job.each(range(3), worker))
-    (at,) = stalled
-    assert counted[at : at + 4] == [(("w1", "w2"), 5)] * 4
-    assert counted[-1][0] == ("w0", "w1", "w2")
-
-
 def test_a_worker_of_weight_zero_changes_no_average_even_with_a_nan(job, wrap):
     def gradients(rank):
         model, _ = wrap(network(), rank=rank, workers=2, bits=32)
@@ -350,29 +217,13 @@ def test_a_worker_of_weight_zero_changes_no_average_even_with_a_nan(job, wrap):
     job.each(range(2), gradients)
 
 
-def test_training_goes_on_after_a_worker_runs_out_of_data_and_leaves(job, wrap):
-    def train(rank):
-        model, optimizer = wrap(network(), rank=rank, workers=3)
-        for step in model.steps(2 if rank == 0 else 1000):
-            loss(model, rank, step).backward()
-            optimizer.step()
-            optimizer.zero_grad()
-            if "w0" not in model.last_step.members and step > 4:
-                return model
-        model.ring.leave()
-
-    _, *others = job.each(range(3), train)
-    assert_identical([model.module.state_dict() for model in others])
-    assert others[0].ring.write_offs == []
-
-
-def test_too_few_workers_raise_in_the_end_and_the_optimizer_cannot_step(job, wrap):
+def test_a_lost_worker_is_named_and_the_optimizer_cannot_step(job, wrap):
     settings = {"workers": 2, "quorum_timeout": 0, "heartbeat_timeout": 1}
     (model, optimizer), (other, _) = job.each(
         range(2), lambda r: wrap(network(), rank=r, **settings)
     )
     other.close()
-    with pytest.raises(ringsum.StepAborted, match="w1"):
+    with pytest.raises(ringsum.WorkerLost, match="w1"):
         loss(model).backward()
     with pytest.raises(Unsupported, match="not summed"):
         optimizer.step()
@@ -388,36 +239,12 @@ def test_a_closed_worker_lets_its_model_be_freed(wrap):
     assert module() is None
 
 
-class Counting(nn.Linear):
-    def __init__(self):
-        super().__init__(WIDTH, WIDTH)
-        total = torch.tensor([-torch.inf, 0.0], dtype=torch.float64)
-        self.register_buffer("total", total.repeat(10_000, 1))
-
-    def forward(self, x):
-        self.total = self.total + x.sum()
-        return super().forward(x)
-
-
-def test_a_large_buffer_that_changes_is_refused_unless_it_is_shared(job, wrap):
-    with pytest.raises(Unsupported, match="shared_buffers"):
-        loss(wrap(Counting(), job="unshared")[0])
-
-    def total(rank):
-        model, _ = wrap(Counting(), rank=rank, workers=2, shared_buffers=["total"])
-        loss(model, rank).backward()
-        return model.module.total[-1].tolist()
-
-    assert job.each(range(2), total) == [[-torch.inf, float(batch(0).sum())]] * 2
-
-
 @pytest.mark.parametrize(
     ("module", "message"),
     [
         (nn.Linear(2, 2).double(), "float64"),
         (nn.Linear(2, 2, device="meta"), "on meta"),
         (nn.LazyLinear(2), "no shape yet"),
-        (nn.SyncBatchNorm(2), "SyncBatchNorm"),
         (nn.Linear(2, 2).requires_grad_(False), "no parameter"),
     ],
 )
@@ -428,8 +255,6 @@ def test_a_model_that_cannot_be_trained_is_refused_before_joining(module, messag
 
 def test_an_optimizer_that_would_diverge_is_refused_before_joining():
     module = network()
-    with pytest.raises(Unsupported, match="LBFGS"):
-        DataParallel(module, torch.optim.LBFGS(module.parameters()))
     with pytest.raises(Unsupported, match="not summed"):
         DataParallel(module[0], torch.optim.SGD(module.parameters(), lr=0.1))
 
@@ -477,7 +302,49 @@ def test_a_parameter_that_reentrant_checkpoints_visit_twice_is_refused(wrap):
         loss(wrap(Twice(WIDTH, WIDTH))[0]).backward()
 
 
-def test_a_scaler_that_could_be_another_models_is_not_guessed(wrap):
-    scalers = [torch.amp.GradScaler("cpu") for _ in range(2)]
-    with pytest.raises(Unsupported, match="scaler="):
-        scalers[0].scale(loss(wrap(network())[0])).backward()
+@pytest.mark.parametrize("is_fused", [False, True])
+@pytest.mark.parametrize("factor", [1, torch.inf])
+def test_a_scaler_that_was_not_named_is_stopped_before_its_first_update(wrap, is_fused, factor):
+    before, scaler = copy.deepcopy(module := network()), torch.amp.GradScaler("cpu")
+    model, optimizer = wrap(module, torch.optim.SGD(module.parameters(), fused=is_fused))
+    with pytest.raises(ringsum.Error, match="scaler=scaler"):
+        scaler.scale(loss(model) * factor).backward()
+        scaler.step(optimizer)
+    assert_identical([[*before.parameters()], [*module.parameters()]])
+    optimizer.zero_grad()
+    model.track(scaler)
+    scaler.scale(loss(model)).backward()
+    scaler.step(optimizer)
+    assert not before[0].weight.equal(module[0].weight)
+
+
+def test_a_scaler_that_is_off_need_not_be_named(wrap):
+    (model, optimizer), scaler = wrap(network()), torch.amp.GradScaler("cpu", enabled=False)
+    scaler.scale(loss(model)).backward()
+    scaler.step(optimizer)
+    assert model.ringsum_state.state_dict()["step"] == 1
+
+
+def test_lbfgs_works_on_a_loss_that_the_script_has_averaged(job, wrap):
+    def train(rank):
+        optimizer = torch.optim.LBFGS((module := nn.Linear(WIDTH, WIDTH)).parameters(), max_iter=8)
+        model, _ = wrap(module, optimizer, rank, 2, bits=32)
+
+        def closure():
+            optimizer.zero_grad()
+            (own := loss(model, rank)).backward()
+            return float(model.collectives.mean(own.item()))
+
+        assert optimizer.step(closure) > 100 * closure()
+        return module.state_dict()
+
+    assert_identical(job.each(range(2), train))
+
+
+def test_compiled_autograd_is_refused_by_name(wrap):
+    model, _ = wrap(nn.Linear(WIDTH, WIDTH))
+    with torch._dynamo.config.patch(compiled_autograd=True):
+        train = torch.compile(lambda x: model(x).sum().backward(), backend="aot_eager")
+        with pytest.raises(Unsupported, match="compiled autograd"):
+            train(batch())
+    torch.compiler.reset()

@@ -158,7 +158,7 @@ class HookState:
             for parameter, gradient in zip(parameters, bucket.gradients(), strict=True):
                 place = gradient.shape, gradient.stride(), gradient.storage_offset() + shift
                 # DDP gives us zeros for an unused parameter, and drops a sum that nobody used.
-                is_unused = self._allows_unused and not gradient.any()
+                is_unused = self._allows_unused and not _holds_any(gradient)
                 own = None if is_unused else gradient
                 self._exchange.add(parameter, own, result.as_strided(*place))
         future: Future[Tensor] = Future(devices=[buffer.device] if buffer.is_cuda else None)
@@ -195,6 +195,11 @@ class HookState:
                     self._exchange.overflowed(first) if is_sparse else buffer.fill_(torch.inf)
                 )
         self._discards.note_step(self.last_step, averages)
+
+
+def _holds_any(gradient: Tensor) -> bool:
+    """Its first row is usually enough."""
+    return bool((gradient.dim() > 1 and gradient[:1].any()) or gradient.any())
 
 
 def _check(model: DistributedDataParallel, settings: Mapping[str, Any]) -> None:

@@ -129,8 +129,12 @@ class DataParallel(nn.Module):
         self.quorum_timeout = quorum_timeout
         self._exchange, self.collectives = self.connect(parameters, sizes, settings)
         self.ring = self._exchange.ring
-        self.progress.adopt(self._loaded_by_rank_0())
-        self._attach()
+        try:
+            self.progress.adopt(self._loaded_by_rank_0())
+            self._attach()
+        except BaseException:
+            self.ring.close()  # Or the traceback would keep its name from a second try.
+            raise
 
     @property
     def step(self) -> int:

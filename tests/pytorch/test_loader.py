@@ -120,7 +120,8 @@ def test_a_load_on_fewer_workers_ends_no_epoch_unseen_whichever_step_saved(job, 
         model, loader = start(rank, 3)
         for done, (_, state) in enumerate(record, 1):
             loader.load_state_dict(state)
-            assert (loader.epoch, next(epochs := loader.epochs(2))) == (0, 0)
+            epochs = loader.epochs(2)
+            assert (loader.epoch, next(epochs)) == (0, 0)
             rest = [*steps_of(model, loader, 3)]
             assert flat([*(step for step, _ in record[:done]), *rest]) == [*range(412)]
             epochs.close()
@@ -178,11 +179,14 @@ def test_a_short_step_keeps_what_the_script_has_carried_in_its_gradients(wrap):
 def test_a_short_step_whose_passes_are_repeated_is_refused_before_it_counts(wrap):
     batches = iter(short_last_step(model := counting(wrap)))
     next(steps_of(model, batches, 3))
-    with model.no_sync():
-        model(repeat := next(batches)).backward()
+    held = []
+    for batch in itertools.islice(batches, 2):
+        held.append(batch)
+        with model.no_sync():
+            model(batch).backward()
     model.zero_grad()
     with pytest.raises(Unsupported, match="which were of repeats"):
-        next(steps_of(model, itertools.chain([repeat], batches), 3))
+        next(steps_of(model, itertools.chain(held, batches), 3))
     assert model.step == 1
 
 
@@ -192,6 +196,23 @@ def test_a_short_last_step_counts_each_batch_once_if_the_script_makes_one_pass_o
     for _ in range(2):
         sum(map(model, itertools.islice(batches, 3))).backward()
         assert len({*update(model).values()}) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an idle worker's loop needs a batch")
+def test_a_scripts_own_sum_over_its_batches_has_each_sample_once(job, wrap):
+    def count(rank):
+        model, sizes = counting(wrap, rank, 3), []
+        [*steps_of(model, (sizes.append(len(batch)) or batch for batch in plain(model, 27)))]
+        return sum(sizes)
+
+    assert sum(job.each(range(3), count)) == 27
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the script takes each one's mean")
+def test_the_samples_of_unequal_micro_batches_weigh_alike(wrap):
+    model = counting(wrap)
+    (step,) = steps_of(model, plain(model, 7, accumulation=2), 2)
+    assert len({*step.values()}) == 1
 
 
 def test_a_look_and_a_dry_run_cost_no_sample_and_no_step(wrap):

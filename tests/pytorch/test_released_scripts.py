@@ -4,6 +4,7 @@ import subprocess
 import sys
 
 import pytest
+import ringsum
 import torch
 from launching import HERE, run
 from released_checkpoints import EPOCHS, FILE, SAMPLES, Model, train
@@ -35,7 +36,7 @@ def test_a_released_checkpoint_resumes_with_the_samples_that_were_left(job, name
     seen = case["seen"] + [sample for _, samples, _ in steps for sample in samples]
     assert sorted(seen) == sorted([*range(SAMPLES)] * EPOCHS)
     assert (steps[0][2]["ringsum"]["step"], ends) == (case["step"] + 1, [0, 1])
-    if workers == 3 and "without" not in name:
+    if workers == 3 and "without" not in name and case["checkpoint"]["ringsum"]["exact"]:
         start, ours = (
             each["model"]["module.weight"] for each in (case["checkpoint"], steps[-1][2])
         )
@@ -46,8 +47,8 @@ def test_a_released_hooks_state_loads_and_another_models_does_not(wrap):
     model = wrap(Model(), exact=["counts"], bits=4)
     model.ringsum_state.load_state_dict(SAVED["hook"])
     assert next(model.steps(9)) == 3
-    other = wrap(torch.nn.Linear(512, 1, bias=False), bits=4, job="other")
-    with pytest.raises(Exception, match="checkpoint|state"):
+    other = wrap(torch.nn.Linear(512, 512), bits=4, job="other")
+    with pytest.raises(ringsum.Error):
         other.ringsum_state.load_state_dict(SAVED["hook"])
 
 

@@ -5,8 +5,9 @@ import copy
 import pytest
 import ringsum
 import torch
-from launching import assert_identical
+from launching import DEVICES, assert_identical
 from ringsum.torch import Unsupported
+from ringsum.torch.cuda import CudaDevice
 from torch import nn
 
 WIDTH = 48
@@ -14,6 +15,10 @@ WIDTH = 48
 
 def network():
     return nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.Tanh(), nn.Linear(WIDTH, WIDTH))
+
+
+def gradient_of(module, x):
+    return torch.autograd.grad(module(x).square().sum(), module.weight)[0]
 
 
 def loss(model, seed=0):
@@ -71,7 +76,7 @@ def test_a_setting_that_cannot_be_honoured_is_refused(wrap, setting):
 
 
 def test_parameters_that_ddp_would_keep_local_are_refused(wrap):
-    module = copy.deepcopy(START)
+    module = network()
     nn.parallel.DistributedDataParallel._set_params_and_buffers_to_ignore_for_model(
         module, ["0.bias"]
     )
@@ -80,10 +85,10 @@ def test_parameters_that_ddp_would_keep_local_are_refused(wrap):
 
 
 def test_a_second_weight_for_one_step_is_refused(wrap):
-    model = (script := Script(wrap, 0, 1)).model
+    model = wrap(network())
     with model.no_sync():
         model.weigh(3)
-        script.backward()
+        loss(model).backward()
     model.weigh(3)
     with pytest.raises(Unsupported, match="one weight"):
         model.weigh(5)

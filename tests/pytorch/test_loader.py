@@ -294,6 +294,13 @@ def test_a_cycle_over_the_rest_of_a_resumed_epoch_is_refused(wrap, steps):
     assert model.step == 10 - steps
 
 
+def test_a_cycle_that_a_resume_has_left_empty_is_refused_in_a_loop_over_steps(wrap):
+    model, loader, _ = resumed_after(wrap, 10)
+    batches = (batch for _, batch in zip(model.steps(10), itertools.cycle(loader), strict=False))
+    with pytest.raises(Unsupported, match=r"loader\.epochs"):
+        next(steps_of(model, batches))
+
+
 def test_a_save_after_the_loop_over_batches_resumes_in_the_next_epoch(wrap):
     loader = plain(model := counting(wrap))
     for _ in loader.epochs(1):

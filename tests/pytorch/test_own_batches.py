@@ -177,3 +177,24 @@ def test_an_endless_stream_that_may_begin_again_is_reseeded_and_not_read_through
     first = [*itertools.islice(steps_of(model, loader), 20)]
     loader.load_state_dict(saved(loader))
     assert next(steps_of(model, loader)) not in first and stream.read < 25
+
+
+@pytest.mark.parametrize("kind", ["own", "stream"])
+def test_a_held_look_between_epochs_does_not_fix_the_next_order(wrap, kind):
+    loader, source = loader_of(model := counting(wrap), kind)
+    for epoch in loader.epochs(2):
+        next(_held := iter(loader))
+        source.set_epoch(epoch + 1)
+        expected = [sorted(batch) for batch in Batches.__iter__(source)]
+        assert [[*step] for step in steps_of(model, loader)] == expected
+
+
+def test_a_batch_sampler_may_refill_one_list(wrap):
+    class Refilling(Batches):
+        def __iter__(self):
+            refilled = []
+            for refilled[:] in super().__iter__():
+                yield refilled
+
+    model, inner = counting(wrap), DataLoader(range(46), batch_sampler=Refilling())
+    assert flat(steps_of(model, Loader(model, inner, is_whole=False))) == [*range(46)]

@@ -15,7 +15,7 @@ They show that nobody restarts alone, is absent or takes a copy. Where they are 
 | W3 | an older checkpoint's gradient counts after a dry run | 1 | `test_a_run_does_not_go_back_to_the_older_checkpoint_of_rank_0[after a dry run]` |
 | W7 | a held iterator keeps a stream's old order | 1 | `test_a_held_look_between_epochs_does_not_fix_the_next_order` |
 | W8 | a cycle of NumPy batches repeats the rest of an epoch | 1 | `test_a_cycle_over_the_rest_of_a_resumed_epoch_is_refused[7]` |
-| W9 | a cycle lacks a lost worker's samples, or is empty | 1 | kills; the same test `[10]`; `test_a_cycle_that_a_resume_has_left_empty_is_refused_in_a_loop_over_steps` |
+| W9 | a cycle lacks a lost worker's samples, or is empty | 3 | No worker is lacking (kills), and an empty cycle is refused (the same test, `[10]`), but not inside `model.steps()`: `test_a_cycle_that_a_resume_has_left_empty_is_refused_in_a_loop_over_steps` is expected to fail. |
 | W10 | stopping at `len(loader)` loses an epoch | 1 | `test_a_loop_that_stops_at_the_loaders_len_loses_no_epoch` |
 | W11 | a restart lacks the script's variables; a mean is too small | 2 | The DDP run lost its unsaved counter. The mean: outage compares one with DDP's. |
 | W22 | a restart clones the weights of now | 1 | kills |

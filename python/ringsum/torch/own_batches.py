@@ -11,6 +11,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain, islice
 from typing import Any
 
+import numpy as np
 import torch
 from torch.utils import data
 
@@ -163,7 +164,7 @@ class OwnBatches:
         return None if (now := order_of(self.seeded)) == self._order else now
 
     def _listed_turns(self, start: int, count: int, ours: slice) -> Iterator[Turn]:
-        for batches, first, note in self._rounds(iter(self.sampler), start, count):
+        for batches, first, note in self._rounds(map(_kept, self.sampler), start, count):
             yield Turn(batches[ours], [*map(_samples_in, batches[ours])], first, note=note)
 
     def _streamed_turns(self, start: int) -> Iterator[Turn]:
@@ -236,6 +237,13 @@ def set_order(seeded: Any, order: int) -> None:
         seeded.set_epoch(order)
     elif hasattr(seeded, "epoch"):
         seeded.epoch = order
+
+
+def _kept(indices: Any) -> Any:
+    """A sampler may refill one list, and we read ahead."""
+    if isinstance(indices, list | np.ndarray):
+        return indices.copy()
+    return indices.clone() if torch.is_tensor(indices) else indices
 
 
 def _samples_in(batch: Any) -> list[Any]:

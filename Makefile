@@ -13,7 +13,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
-.PHONY: replicas rehearsal bench-pytorch gpu speech overload averaged-loss differential oldest-frameworks
+.PHONY: replicas rehearsal bench-pytorch gpu speech overload averaged-loss oldest-frameworks
 .PHONY: recipe recipe-gate
 
 # A release build, in .venv.
@@ -95,11 +95,6 @@ planted-bugs: toolchain
 # `make fuzz TARGETS=member DURATION=600` picks targets, and the seconds for each.
 fuzz: toolchain
 	scripts/fuzz $(or $(DURATION),60) $(TARGETS)
-
-# Generated training scripts, through faults, against plain PyTorch. A failure names its folder.
-differential: SCRIPTS ?= 1000
-differential: everything
-	$(PYTHON) tests/differential/sweep.py 0-$$(($(SCRIPTS) - 1))
 
 # Needs root, and about 10 minutes on 16 cores. On fewer: `make faults FAULTS="--labs 4"`.
 faults: build

@@ -17,13 +17,14 @@ from torch.optim import Optimizer
 from ringsum.core.collectives import Collectives
 from ringsum.core.saving import PathLike, Saved
 from ringsum.core.step import Step
-from ringsum.torch import lockstep, private
+from ringsum.torch import private
 from ringsum.torch.autograd import GradientHooks
 from ringsum.torch.checkpoint import RingsumState, digest
 from ringsum.torch.discards import Discards
 from ringsum.torch.exchange import Exchange
 from ringsum.torch.memory import allocate
 from ringsum.torch.optimizers import as_list, before_any_update, parameters_of
+from ringsum.torch.placing import placed
 from ringsum.torch.private import GradBucket
 from ringsum.torch.scaling import Scaling, Untold
 from ringsum.torch.support import NO_COMPILED_AUTOGRAD, Unsupported, check_parameters
@@ -58,8 +59,8 @@ class HookState:
             if parameter.requires_grad and name not in model.parameters_to_ignore
         }
         optimizers = as_list(optimizer)
-        settings = lockstep.settings(for_optimizers(parameters, optimizers, settings))
-        settings = lockstep.placed(settings, model.process_group, check_parameters(parameters))
+        settings = for_optimizers(parameters, optimizers, settings) | {"lockstep": True}
+        settings = placed(settings, model.process_group, check_parameters(parameters))
         self._exchange = Exchange(model.module, parameters, {}, quorum_timeout, settings)
         self.ring = self._exchange.ring
         self.collectives = Collectives(self.ring)

@@ -19,7 +19,7 @@ from ringsum.core.collectives import Collectives
 from ringsum.core.errors import BadInput
 from ringsum.core.saving import PathLike, Saved
 from ringsum.core.step import Array, Step
-from ringsum.torch import checkpoint, fingerprint, lockstep, private
+from ringsum.torch import checkpoint, fingerprint, private
 from ringsum.torch.autograd import GradientHooks
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.discards import Discards
@@ -28,6 +28,7 @@ from ringsum.torch.flushes import Flushes
 from ringsum.torch.follower import Follower
 from ringsum.torch.guard import NOT_SUMMED, NOT_SYNCHRONIZED, Guard
 from ringsum.torch.optimizers import as_list, parameters_of
+from ringsum.torch.placing import placed
 from ringsum.torch.progress import Progress
 from ringsum.torch.replica import Replica, Stateful, Tracked
 from ringsum.torch.scaling import Bystanders, Scaling, Untold
@@ -124,8 +125,8 @@ class DataParallel(nn.Module):
         """Since the last step."""
 
         sizes = {"(fingerprint)": fingerprint.FLOAT_COUNT, **self._buffer_sync.sizes}
-        settings = lockstep.settings(for_optimizers(parameters, self._optimizers, settings))
-        settings |= {"state": self._replica, "same_start": True}
+        settings = for_optimizers(parameters, self._optimizers, settings)
+        settings |= {"state": self._replica, "same_start": True, "lockstep": True}
         self.quorum_timeout = quorum_timeout
         self._exchange, self.collectives = self.connect(parameters, sizes, settings)
         self.ring = self._exchange.ring
@@ -272,7 +273,7 @@ class DataParallel(nn.Module):
         metadata_sizes: Mapping[str, int],
         settings: dict[str, Any],
     ) -> tuple[Exchange, Collectives]:
-        settings = lockstep.placed(settings, None, check_parameters(parameters))
+        settings = placed(settings, None, check_parameters(parameters))
         exchange = Exchange(self.module, parameters, metadata_sizes, self.quorum_timeout, settings)
         return exchange, Collectives(exchange.ring)
 

@@ -1,38 +1,23 @@
 """All that ringsum uses of PyTorch's private parts, so that a new release breaks only this file.
 
-First comes what it needs of autograd, then of tensors and modules, then of `torch.distributed`.
+First comes what it needs of autograd, then of tensors and modules, then of DDP.
 """
 
-import importlib
-import io
-import math
-import os
-import pickle
-import sys
-import traceback
 import weakref
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
 from functools import partial
-from types import FrameType
 from typing import Any, TypeGuard, cast
-from urllib.parse import parse_qsl, urlparse
 
 import torch
 from torch import Tensor
 from torch._C._distributed_c10d import GradBucket as GradBucket
-from torch._C._distributed_c10d import PrefixStore, Store, _create_work_from_future
-from torch.distributed import distributed_c10d
-from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils._pytree import keystr, tree_flatten_with_path, tree_leaves, tree_map
 
-from ringsum.core.settings import SettingError, launcher_rank
 from ringsum.torch.support import Unsupported
 
-_FRAMES_SEARCHED = 12
 # The last part's sum is exposed, and each cut costs the compiler some fusion.
 _GRAPH_PARTS = 32
 # The compiler accepts no less, and DDP uses no more.
@@ -197,52 +182,6 @@ def local(tensor: Any) -> Any:
     return getattr(tensor, "_local_tensor", tensor)
 
 
-def is_fully_sharded(tensor: Any) -> bool:
-    """Whether it is a DTensor that is cut along one dimension, as `fully_shard` cuts it."""
-    return [type(each).__name__ for each in getattr(tensor, "placements", ())] == ["Shard"]
-
-
-def sharded_modules(module: torch.nn.Module) -> list[Any]:
-    return [each for each in module.modules() if hasattr(each, "_get_fsdp_state")]
-
-
-def reduces_gradients(sharded: Any) -> bool:
-    """Not after `set_requires_gradient_sync(False)`, or `set_requires_all_reduce(False)`."""
-    return all(group.reduce_grads and group.all_reduce_grads for group in _groups_of(sharded))
-
-
-def holds_unreduced(sharded: Any) -> bool:
-    """Whether FSDP has kept the gradients of a backward pass that it did not reduce."""
-    groups = [*_groups_of(sharded)]
-    return any(group._partial_reduce_output is not None for group in groups) or any(
-        getattr(each, "unsharded_accumulated_grad", None) is not None
-        or getattr(getattr(each, "_unsharded_param", None), "grad", None) is not None
-        for group in groups
-        for each in group.fsdp_params
-    )
-
-
-def reshard(sharded: Any) -> None:
-    """FSDP's own keeps a gather that `unshard(async_op=True)` began, for the next forward pass."""
-    for group in _groups_of(sharded):
-        if (pending := group._all_gather_result) is not None:
-            if pending.all_gather_event is not None:
-                group.device_handle.current_stream().wait_event(pending.all_gather_event)
-            if isinstance(pending.all_gather_work, distributed_c10d.Work):
-                pending.all_gather_work.wait()
-            group._all_gather_result = None
-    sharded.reshard()
-
-
-def has_own_divisor(sharded: Any) -> bool:
-    return any(group.gradient_divide_factor is not None for group in _groups_of(sharded))
-
-
-def _groups_of(sharded: Any) -> Iterable[Any]:
-    state = sharded._get_fsdp_state()
-    return getattr(state, "_fsdp_param_groups", None) or filter(None, [state._fsdp_param_group])
-
-
 def sharding_of(tensor: Any) -> tuple[list[int], int | None]:
     """A DTensor's whole shape, and the dimension that is cut, if any."""
     (placement,) = tensor.placements
@@ -299,228 +238,6 @@ def before_loading(module: torch.nn.Module, hook: Callable[..., None]) -> Any:
     return module._register_load_state_dict_pre_hook(hook)
 
 
-def finished_work(tensors: Sequence[Tensor]) -> Any:
-    future: Future[list[Tensor]] = Future()
-    future.set_result(list(tensors))
-    return _create_work_from_future(future)
-
-
-class _NoStore(Store):
-    """Other backends would wait in it for ranks that cannot reach it."""
-
-    def _refuse(self, *_: object) -> Any:
-        raise Unsupported(
-            "beside the ringsum backend there can be no group on another, where one dead worker "
-            "would end all. If you must have one, make that the default group, and use "
-            "model.collectives for calls that should survive"
-        )
-
-    set = get = add = wait = check = compare_set = _refuse  # type: ignore[assignment]
-
-
-_NO_STORE = _NoStore()
-
-
-def skip_rendezvous_for(backend: str) -> None:
-    """`init_process_group` first opens a store on rank 0, whatever the backend. A worker could not
-    restart while that rank was dead, and rank 0 itself would wait for all others to restart too."""
-    handlers = importlib.import_module("torch.distributed.rendezvous")._rendezvous_handlers
-
-    def replace(scheme: str) -> None:
-        usual = handlers[scheme]
-
-        def handler(url: str, **options: Any) -> Iterator[tuple[Store, int, int]]:
-            caller = _enclosing("init_process_group")
-            if caller is None or caller.f_locals["backend"] != backend:
-                return usual(url, **options)  # type: ignore[no-any-return]
-            return iter([(_NO_STORE, *rank_and_size(url))])
-
-        handlers[scheme] = handler
-
-    replace("env")
-    replace("tcp")
-
-
-def keep_restarts_apart() -> None:
-    """torchrun keeps its store over a restart, so processes would dial their dead predecessors."""
-    handlers = importlib.import_module("torch.distributed.rendezvous")._rendezvous_handlers
-    usual, count = handlers["env"], os.environ.get("TORCHELASTIC_RESTART_COUNT", "0")
-
-    def handler(url: str, **options: Any) -> Iterator[tuple[Store, int, int]]:
-        for store, rank, size in usual(url, **options):
-            yield PrefixStore(f"restart-{count}", store), rank, size
-
-    if count != "0":
-        handlers["env"] = handler
-
-
-def watch_default_group(check: Callable[[str, FrameType, bool], None]) -> None:
-    """Gives `check` each function of `torch.distributed` that is called on the default group, its
-    caller, and whether that named the group. It is done from inside, since a script may have
-    imported the function already."""
-    get_default, is_outside = (
-        distributed_c10d._get_default_group,
-        distributed_c10d._rank_not_in_group,
-    )
-
-    def report(group: Any) -> None:
-        call, frame = None, sys._getframe(1).f_back
-        while frame is not None:
-            if frame.f_globals is vars(distributed_c10d):
-                call = frame
-            elif not _only_passes_on(frame):
-                break
-            frame = frame.f_back
-        if call and frame and call.f_locals.get("group", ...) is group:
-            check(call.f_code.co_name, frame, group is not None)
-
-    def watched() -> Any:
-        if not torch.compiler.is_compiling():
-            report(None)
-        return get_default()
-
-    def watched_if_named(group: Any) -> bool:
-        if not torch.compiler.is_compiling() and group and group is distributed_c10d.group.WORLD:
-            report(group)
-        return is_outside(group)
-
-    distributed_c10d._get_default_group = watched
-    distributed_c10d._rank_not_in_group = watched_if_named  # type: ignore[assignment]
-
-
-def excuse_failed_loads(excuse: Callable[[Mapping[str, Any], BaseException], bool]) -> None:
-    """From now on, a load of `torch.distributed.checkpoint` that fails returns as usual if `excuse`
-    says so of its state. All processes of its group fail alike."""
-    loader: Any = importlib.import_module("torch.distributed.checkpoint.state_dict_loader")
-    usual = loader._load_state_dict
-    failure = importlib.import_module("torch.distributed.checkpoint").CheckpointException
-
-    def load(state_dict: dict[str, Any], *args: Any, **kwargs: Any) -> None:
-        try:
-            usual(state_dict, *args, **kwargs)
-        except failure as error:
-            if not excuse(state_dict, error):
-                raise
-
-    loader._load_state_dict = load
-
-
-def _only_passes_on(frame: FrameType) -> bool:
-    """As the decorators do that log and deprecate, and the mode of `set_default_device`."""
-    module, function = frame.f_globals.get("__name__"), frame.f_code.co_name
-    if module == "torch.distributed.nn.functional":  # The same calls, with gradients.
-        return True
-    if module == "torch.autograd.function" and function == "apply":
-        return True
-    if function == "wrapper":
-        return module in ("torch.distributed.c10d_logger", "typing_extensions", "warnings")
-    return function in ("handle_torch_function", "__torch_function__")
-
-
-def collectives_counter() -> Callable[[], list[float]]:
-    """How many collectives this process has begun, in each of the groups that it now has with all
-    the others. NaN for one that is gone, and so has closed its sockets, or that does not count."""
-    size = distributed_c10d.get_world_size()
-    groups = [weakref.ref(each) for each in distributed_c10d._world.pg_map if each.size() == size]
-
-    def count(group: Any) -> float:
-        try:
-            return math.nan if group is None else group._get_sequence_number_for_group()
-        except RuntimeError:
-            return math.nan
-
-    return lambda: [count(group()) for group in groups]
-
-
-def rank_and_size(url: str = "") -> tuple[int, int]:
-    given = {key: value for key, value in parse_qsl(urlparse(url).query) if value != "-1"}
-    rank, size = launcher_rank()
-    rank = given.get("rank", rank)
-    size = given.get("world_size", size) or os.environ.get("RINGSUM_WORKERS")
-    if rank is None or size is None:
-        raise SettingError("set RANK and WORLD_SIZE, or start the workers with `ringsum run`")
-    return int(rank), int(size)
-
-
-@dataclass
-class ObjectBroadcast:
-    """A call of `broadcast_object_list`. PyTorch serializes the objects only on the source."""
-
-    objects: list[Any]
-    weights_only: bool
-
-    def dump(self) -> list[bytes]:
-        if not self.weights_only:
-            return [*map(pickle.dumps, self.objects)]
-        files = [io.BytesIO() for _ in self.objects]
-        for each, file in zip(self.objects, files, strict=True):
-            torch.save(each, file)
-        return [file.getvalue() for file in files]
-
-    def load(self, parts: Sequence[bytes]) -> None:
-        if parts != self.dump():
-            self.objects[:] = map(self.load_one, parts)
-
-    def load_one(self, part: bytes) -> Any:
-        return self._load_weights(part) if self.weights_only else pickle.loads(part)
-
-    @staticmethod
-    def _load_weights(data: bytes) -> Any:
-        return torch.load(io.BytesIO(data), weights_only=True)
-
-
-def enclosing_object_broadcast() -> ObjectBroadcast | None:
-    if (frame := _enclosing("broadcast_object_list")) is None:
-        return None
-    return ObjectBroadcast(frame.f_locals["object_list"], frame.f_locals.get("weights_only", False))
-
-
-def watch_torch_save(before: Callable[[Any], None], after: Callable[[Any], None]) -> None:
-    """It opens its file natively, which no audit hook hears of."""
-    usual = torch.serialization._open_zipfile_writer
-
-    @contextmanager
-    def open_writer(file: Any) -> Iterator[Any]:
-        before(file)
-        with usual(file) as writer:
-            yield writer
-        after(file)
-
-    torch.serialization._open_zipfile_writer = open_writer  # type: ignore[assignment]
-
-
-def around_torch_save(open_archive: Callable[[Any, Any], Any]) -> None:
-    """It is given what usually opens the archive, and the path or buffer."""
-    usual = torch.serialization._open_zipfile_writer
-    torch.serialization._open_zipfile_writer = partial(open_archive, usual)
-
-
-def file_being_saved() -> str | None:
-    """By the `torch.save` that has called us, unless that writes to memory."""
-    for frame, _ in traceback.walk_stack(sys._getframe()):
-        if frame.f_code is torch.save.__code__:
-            name = getattr(file := frame.f_locals["f"], "name", file)
-            return os.path.abspath(name) if isinstance(name, str) else None
-    return None
-
-
-def is_inside_ddp() -> bool:
-    """Whether a DistributedDataParallel that is being made has called us."""
-    frames = (frame for frame, _ in traceback.walk_stack(None))
-    return any(frame.f_code is DistributedDataParallel.__init__.__code__ for frame in frames)
-
-
 def weight_in_join(model: DistributedDataParallel | None) -> float:
     """Under `join()`, a rank that has run out of data calls the hook outside a backward pass."""
     return float(is_running() or getattr(model, "_divide_by_initial_world_size", True))
-
-
-def _enclosing(function: str) -> FrameType | None:
-    frame: FrameType | None = sys._getframe()
-    for _ in range(_FRAMES_SEARCHED):
-        if frame is None:
-            break
-        if frame.f_code.co_name == function and frame.f_globals is vars(distributed_c10d):
-            return frame
-        frame = frame.f_back
-    return None

@@ -1,4 +1,4 @@
-"""How the wrapper and the hook join a job: in lockstep, at the place that a process group gives."""
+"""How the wrapper and the hook join a job: at the place that a process group gives."""
 
 import os
 from collections.abc import Mapping
@@ -8,11 +8,7 @@ import torch
 import torch.distributed as dist
 
 from ringsum.core import launchers
-
-
-def settings(given: Mapping[str, Any]) -> dict[str, Any]:
-    """For `join`."""
-    return {**given, "lockstep": True}
+from ringsum.torch import backend
 
 
 def placed(given: Mapping[str, Any], group: Any, device: torch.device) -> dict[str, Any]:
@@ -25,6 +21,8 @@ def placed(given: Mapping[str, Any], group: Any, device: torch.device) -> dict[s
     place = {"rank": dist.get_rank(group), "workers": dist.get_world_size(group)}
     if given.get("job") or os.environ.get("RINGSUM_JOB"):
         return {**place, **given}
+    if of_the_backend := backend.place():
+        return {**of_the_backend, **place, **given}
     names = [launchers.job_name(place["workers"])]
     first = 0 if group is None else dist.get_global_rank(group, 0)
     on = device if dist.get_backend(group) == "nccl" else None

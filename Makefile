@@ -13,7 +13,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
-.PHONY: replicas rehearsal bench-pytorch gpu speech overload averaged-loss oldest-frameworks
+.PHONY: replicas rehearsal bench-pytorch gpu speech overload differential oldest-frameworks
 .PHONY: recipe recipe-gate
 
 # A release build, in .venv.
@@ -96,6 +96,10 @@ planted-bugs: toolchain
 fuzz: toolchain
 	scripts/fuzz $(or $(DURATION),60) $(TARGETS)
 
+# Generated training scripts, through kills and pauses, against DDP under torchrun.
+differential: everything
+	DIFFERENTIAL_SCRIPTS=$(or $(SCRIPTS),200) $(PYTHON) -m pytest -n $(TEST_JOBS) tests/differential
+
 # Needs root, and about 10 minutes on 16 cores. On fewer: `make faults FAULTS="--labs 4"`.
 faults: build
 	scripts/install-debian $(LAB_PACKAGES)
@@ -113,7 +117,7 @@ replicas: everything
 	$(PYTHON) -m benchmarks.replicas.cost
 
 # Needs root, and an idle machine. `make transfer ROWS="256 pytorch"` picks rows.
-transfer: build
+transfer: everything
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.transfer $(ROWS)
 
@@ -147,10 +151,6 @@ oldest-frameworks: everything
 		build/oldest/speechbrain/utils/torch_audio_backend.py
 	PYTHONPATH=$(CURDIR)/build/oldest $(PYTHON) -m pytest -n $(TEST_JOBS) -p no:huggingface_hub \
 		tests/integrations -k "$(TESTS)"
-
-# Needs an idle machine with 16 GiB. `OPTIONS="--workers 8 --straggler-wait 0.2"` needs less.
-averaged-loss: everything
-	$(PYTHON) -m benchmarks.averaged_loss $(OPTIONS)
 
 overload: build
 	$(PYTHON) -m benchmarks.overload

@@ -8,6 +8,7 @@ import argparse
 import json
 import statistics
 import sys
+import tempfile
 import threading
 import time
 from collections import defaultdict
@@ -104,9 +105,9 @@ class Log:
         return [event for event in self.events[kind] if event["time"] > moment]
 
 
-def measure(row: Row, trials: int) -> Iterator[str]:
+def measure(row: Row, trials: int, checkpoints: str) -> Iterator[str]:
     worker = str(Path(__file__).with_name("worker.py"))
-    command = [sys.executable, worker, row.kind, str(row.values), row.weights]
+    command = [sys.executable, worker, row.kind, str(row.values), row.weights, checkpoints]
     topology, log = (
         Topology(row.rate, oversubscription=row.oversubscription, queue=row.queue),
         Log(),
@@ -184,8 +185,9 @@ def main() -> None:
     for name in options.rows:
         row = ROWS[name]
         row = replace(row, values=int(row.values * options.scale), rate=row.rate * options.scale)
-        for line in measure(row, options.trials):
-            print(f"{name}: {line}", flush=True)
+        with tempfile.TemporaryDirectory() as checkpoints:
+            for line in measure(row, options.trials, checkpoints):
+                print(f"{name}: {line}", flush=True)
 
 
 if __name__ == "__main__":

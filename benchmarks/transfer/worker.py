@@ -5,6 +5,7 @@ import json
 import os
 import time
 from collections.abc import Sequence
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -20,15 +21,15 @@ def say(event: str, **fields: object) -> None:
     print(json.dumps({"event": event, "time": time.time(), **fields}), flush=True)
 
 
-def say_step(ring: ringsum.Ring, step: ringsum.Step, state: Sequence[Array]) -> None:
+def say_step(number: int, members: int, state: Sequence[Array], *, counted: bool) -> None:
     """`peak` is the most memory that this process has held since its last step."""
     status = Path("/proc/self/status").read_text()
     Path("/proc/self/clear_refs").write_text("5")
     say(
         "step",
-        number=step.number,
-        members=len(step.members),
-        counted=ring.name in step.members,
+        number=number,
+        members=members,
+        counted=counted,
         digest=_core.digest(state),
         peak=int(status.split("VmHWM:")[1].split()[0]) << 10,
     )
@@ -72,11 +73,15 @@ def train_arrays(values: int, seed: int, *, serialized: bool) -> None:
     say("arrived")
     ring = ringsum.join({"weight": shape}, same_start=True, **state)
     say("joined")
+
+    def report(step: ringsum.Step) -> None:
+        say_step(step.number, len(step.members), model.arrays, counted=ring.name in step.members)
+
     compute = 0.0
     while True:
         for step in ring.catch_up():
             model.apply(step)
-            say_step(ring, step, model.arrays)
+            report(step)
         time.sleep(compute if ring.next_step else 0)
         shift = ring.next_step % 1000
         try:
@@ -85,13 +90,13 @@ def train_arrays(values: int, seed: int, *, serialized: bool) -> None:
             continue
         began = time.monotonic()
         model.apply(step)
-        say_step(ring, step, model.arrays)
+        report(step)
         compute = max(0, COMPUTE_SECONDS - (time.monotonic() - began))
 
 
-def train_pytorch(values: int, seed: int) -> None:
+def train_pytorch(values: int, seed: int, checkpoints: str) -> None:
     import torch
-    from ringsum.torch import DataParallel
+    from ringsum.torch import Batches, Job
 
     torch.manual_seed(seed)
     layers = (torch.nn.Linear(2000, 2000, bias=False) for _ in range(values // 2000**2))
@@ -99,24 +104,29 @@ def train_pytorch(values: int, seed: int) -> None:
     for layer in network.parameters():
         torch.nn.init.normal_(layer, std=2000**-0.5)
     optimizer = torch.optim.AdamW(network.parameters(), lr=1e-6, fused=True)
-    torch.seed()
-    say("arrived")
-    model = DataParallel(network, optimizer)
-    say("joined")
-    began = time.monotonic()
-    for step in model.steps(1 << 60):
-        if not model.replay():
-            loss = model(torch.randn(1, 2000)).square().mean()
-            # The backward pass, which the exchange overlaps, takes what it takes after this.
-            time.sleep(max(0, COMPUTE_SECONDS - (time.monotonic() - began)) if step else 0)
-            loss.backward()
+    job = Job(network, optimizer, checkpoints=checkpoints, save_every=None, progress=False)
+    say_joined, began, own_batch = cache(partial(say, "joined")), 0.0, None
+
+    def loss(_: object) -> torch.Tensor:
+        nonlocal own_batch
+        say_joined()
+        own_batch = job.batch
+        outputs: torch.Tensor = network(torch.randn(1, 2000))
+        # The backward pass, which the exchange overlaps, takes what it takes after this.
+        time.sleep(max(0, COMPUTE_SECONDS - (time.monotonic() - began)))
+        return outputs.square().mean()
+
+    def update() -> None:
+        nonlocal began
+        say_joined()
         began = time.monotonic()
         optimizer.step()
-        optimizer.zero_grad(set_to_none=False)
         # A moment that was copied wrongly shows in its weight a step later.
         samples = [weight.detach().numpy().ravel()[::61].copy() for weight in network.parameters()]
-        assert model.last_step is not None
-        say_step(model.ring, model.last_step, samples)
+        say_step(job.step, len(job.batches), samples, counted=own_batch in job.batches)
+
+    say("arrived")
+    job.run(loss, Batches(range(100_000), 1), update=update)
 
 
 def main() -> None:
@@ -124,10 +134,11 @@ def main() -> None:
     parser.add_argument("kind", choices=["arrays", "bytes", "pytorch"])
     parser.add_argument("values", type=int)
     parser.add_argument("weights", choices=["equal", "different"])
+    parser.add_argument("checkpoints", help="a folder, for a PyTorch job")
     options = parser.parse_args()
     seed = 0 if options.weights == "equal" else os.getpid()
     if options.kind == "pytorch":
-        train_pytorch(options.values, seed)
+        train_pytorch(options.values, seed, options.checkpoints)
     else:
         train_arrays(options.values, seed, serialized=options.kind == "bytes")
 

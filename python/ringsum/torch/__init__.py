@@ -1,8 +1,8 @@
 """Data-parallel PyTorch training on ringsum. docs/pytorch.md is the guide.
 
-`DataParallel` replaces DistributedDataParallel, and survives the loss of workers. `ddp_hook` only
-compresses, inside a DistributedDataParallel that is already there. `Loader` deals out
-the data. Importing this package also adds the backend "ringsum" to `torch.distributed`.
+`Job` owns the training loop, and goes on without a lost worker. For a script's own loop,
+`DataParallel` replaces DistributedDataParallel, `ddp_hook` replaces only its allreduce, and
+`Loader` deals out the data. Importing this also adds the backend "ringsum" to `torch.distributed`.
 """
 
 from importlib import import_module

@@ -6,7 +6,7 @@ same, and so would what a GAN's generator leaves in the critic's `.grad`.
 
 import logging
 import math
-from collections.abc import Iterable
+from collections.abc import Mapping
 
 import torch
 from torch import Tensor
@@ -15,8 +15,7 @@ from torch.utils.hooks import RemovableHandle
 
 from ringsum.core.ring import Ring
 from ringsum.core.step import Step
-from ringsum.torch import private
-from ringsum.torch.optimizers import has_gradient, parameters_of
+from ringsum.torch.optimizers import has_gradient, holds_any, parameters_of
 from ringsum.torch.weak import WeakHook
 
 logger = logging.getLogger("ringsum")
@@ -27,17 +26,21 @@ _RECENT_STEPS = 32
 class Discards:
     """An optimizer has thrown a step away if its gradients are cleared before it has used them."""
 
-    def __init__(self, ring: Ring) -> None:
+    def __init__(self, ring: Ring, names: Mapping[Tensor, str]) -> None:
+        """`names` are those that the parameters have in the ring."""
         self.optimizers: list[Optimizer] = []
-        self._ring, self._is_compressed = ring, min(ring.tensor_bits.values()) < 32
+        self._ring, bits = ring, ring.tensor_bits
+        self._compressed = {p: name for p, name in names.items() if bits[name] < 32}
         self._hooks: list[RemovableHandle] = []
         self._step: Step | None = None
         self._filled: list[Tensor] = []
         """The parameters that it gave a gradient, until the next backward pass."""
+        self._carried: set[Tensor] = set()
+        """Those of them that this pass adds to, since no optimizer has applied them yet."""
         self._called: set[Optimizer] = set()
         self._applied: set[Optimizer] = set()
-        self._active: set[Optimizer] = set()
-        """Those that have applied some step. Until then, backward passes may be dry runs."""
+        self._has_trained = False
+        """Some optimizer has applied a step. A script may also use `.grad` by hand, unseen."""
         self._earlier = self._latest = -math.inf
         """The last two steps that were thrown away."""
         self._has_warned = False
@@ -47,14 +50,20 @@ class Discards:
         self.optimizers.append(optimizer)
         self._hooks.append(optimizer.register_step_pre_hook(WeakHook(self._note_update)))
         self._hooks.append(optimizer.register_step_post_hook(WeakHook(self._note_update)))
+        if len(trained := [p for p in parameters_of(optimizer) if p.requires_grad]) == 1:
+            self._hooks.append(trained[0].register_hook(WeakHook(self._before_only_gradient)))
 
     def remove(self) -> None:
         while self._hooks:
             self._hooks.pop().remove()
 
     def note_step(self, step: Step | None, averages: dict[Tensor, Tensor]) -> None:
+        """A step that was refused is None. It takes with it what `.grad` had carried."""
+        if step is None:
+            self._write_off(self._carried)
         self._step, self._filled, self._called, self._applied = step, [*averages], set(), set()
-        if self._is_compressed and not _holds_any(averages.values()):
+        self._carried = set()
+        if self._compressed and not holds_any(averages.values()):
             self._filled = []
 
     def is_update_due(self) -> bool:
@@ -62,30 +71,36 @@ class Discards:
         return bool(self.optimizers) and not self._called and has_gradient(self._filled)
 
     def discard(self) -> None:
-        """Throws the whole of the last step away."""
-        step, self._step, self._filled = self._step, None, []
-        if step is not None:
-            self._ring.discard(step)
+        """Throws away the whole of the last step."""
+        self._write_off({*self._filled, *self._carried})
+        self._step, self._filled = None, []
+
+    def end_dry_runs(self) -> None:
+        """Before a loop, whose first step must have nothing of them."""
+        if not (self._has_trained or has_gradient(self._filled)):
+            self.discard()
 
     @torch.compiler.disable
-    def note_gradient(self, parameter: Tensor) -> None:
+    def note_gradient(self, parameter: Tensor | None) -> None:
         """At a backward pass's first, any other `.grad` that is left is still the last step's."""
         if not self._filled:
             return
         filled, self._filled = self._filled, []
         # One that was called on zeros has had its part of the step, if another has had more.
         done = self._called if self._applied else self._applied
-        idle = self._active - done
-        if not (idle and self._step and self._is_compressed):
+        idle = [each for each in self.optimizers if each not in done]
+        if not (idle and self._step and self._has_trained):
             return
-        applied = {*parameters_of(*done)}
-        unapplied = {*filled} - applied - {parameter}
-        parts = (unapplied.intersection(parameters_of(each)) for each in idle)
-        if any(are_gone := [not has_gradient(part) for part in parts if part]):
+        unapplied, cleared = {*filled}.difference(parameters_of(*done)), set[Tensor]()
+        for optimizer in idle:
+            part = unapplied.intersection(parameters_of(optimizer))
+            if (others := part - {parameter}) and not has_gradient(others):
+                cleared |= part & self._compressed.keys()
+            else:
+                self._carried |= part
+        if cleared:
             self._earlier, self._latest = self._latest, self._step.number
-            # A chunk's residual is dropped whole, so none of it may be wanted.
-            if applied.isdisjoint(filled) and all(are_gone):
-                self.discard()
+            self._write_off(cleared)
 
     def request_flush(self) -> None:
         """While it keeps happening, nothing may be put off at all."""
@@ -103,17 +118,23 @@ class Discards:
                 ring.name,
             )
 
+    def _write_off(self, parameters: set[Tensor]) -> None:
+        """A flush has left no residual."""
+        names = sorted(self._compressed[p] for p in parameters & self._compressed.keys())
+        if names and self._step and not self._step.flushed:
+            self._ring.discard(self._step, names)
+
+    def _before_only_gradient(self, _: Tensor) -> None:
+        """An optimizer with one parameter has no other `.grad` to look at afterwards."""
+        self.note_gradient(None)
+
     @torch.compiler.disable
     def _note_update(self, optimizer: Optimizer, *_: object) -> None:
-        """A framework calls the optimizer even if a hook has cleared its gradients."""
+        """An optimizer may be called on cleared gradients, or be told by a scaler to skip them."""
         if any(parameter.grad is not None for parameter in parameters_of(optimizer)):
             self._called.add(optimizer)
-        is_in_doubt = self._is_compressed and optimizer not in self._applied
-        if is_in_doubt and has_gradient(parameters_of(optimizer)):
+        if optimizer in self._applied or not self._compressed:
+            return
+        if has_gradient(parameters_of(optimizer)) and not getattr(optimizer, "found_inf", False):
             self._applied.add(optimizer)
-            self._active.add(optimizer)
-
-
-def _holds_any(gradients: Iterable[Tensor]) -> bool:
-    shards = sorted(map(private.local, gradients), key=Tensor.numel)
-    return any(each.is_sparse or bool(each.any()) for each in shards)
+            self._has_trained = True

@@ -70,11 +70,7 @@ class Exchange:
         self._parameters = parameters
         self._quorum_timeout = quorum_timeout
         self._index: dict[Tensor, int] = {p: index for index, p in enumerate(parameters.values())}
-        # The ring sorts tensors by name and sends the last first, as backward yields them.
-        digits = len(str(len(parameters)))
-        self._names: dict[Tensor, str] = {
-            p: f"{self._index[p]:0{digits}}:{name}" for name, p in parameters.items()
-        }
+        self._names = ring_names(parameters)
         self._row_counts = {
             layer.weight: f"(rows of {self._names[layer.weight]})"
             for layer in module.modules()
@@ -430,6 +426,12 @@ class Exchange:
                 if time.monotonic() > deadline and quiet > self._quorum_timeout:
                     raise
                 logger.warning("%s: still trying: %s", self.ring.name, error)
+
+
+def ring_names(parameters: Mapping[str, Tensor]) -> dict[Tensor, str]:
+    """The ring sorts tensors by name and sends the last first, as backward yields them."""
+    digits = len(str(len(parameters)))
+    return {p: f"{at:0{digits}}:{name}" for at, (name, p) in enumerate(parameters.items())}
 
 
 def _padding_rows(module: nn.Module) -> dict[Tensor, slice]:

@@ -21,7 +21,7 @@ from ringsum.torch import private
 from ringsum.torch.autograd import GradientHooks
 from ringsum.torch.checkpoint import RingsumState, digest
 from ringsum.torch.discards import Discards
-from ringsum.torch.exchange import Exchange
+from ringsum.torch.exchange import Exchange, ring_names
 from ringsum.torch.memory import allocate
 from ringsum.torch.optimizers import as_list, before_any_update, parameters_of
 from ringsum.torch.placing import placed
@@ -75,7 +75,7 @@ class HookState:
         """By bucket: the memory for its averages, where they cannot overwrite its gradients."""
         self._buckets: list[tuple[Tensor, Tensor, Future[Tensor]]] = []
         """Each one's first parameter, its averages, and DDP's wait for it."""
-        self._discards = Discards(self.ring)
+        self._discards = Discards(self.ring, ring_names(parameters))
         self.ringsum_state = RingsumState(
             self.ring,
             model.module,

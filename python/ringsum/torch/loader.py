@@ -9,9 +9,10 @@ from torch.utils import data
 
 from ringsum.torch.dealing import Dealer, is_plain
 from ringsum.torch.old_states import upgraded
-from ringsum.torch.own_batches import OwnBatches, order_of, seeded_part, set_order
+from ringsum.torch.own_batches import OwnBatches
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.prefetch import Prefetcher
+from ringsum.torch.samplers import SamplerView, order_of, seeded_part, set_order
 from ringsum.torch.support import Unsupported
 from ringsum.torch.tally import Tally
 from ringsum.torch.turns import Source
@@ -23,7 +24,8 @@ _NOT_SET = (1 << 31) - 1
 """A sampler's epoch from a load until the script sets it, where that must be told from 0."""
 _SAY_IF_WHOLE = (
     "this loader has a sampler or stream of its own. Give is_whole=False if it yields this "
-    "worker's batches, as under DDP, or is_whole=True if it yields all batches on every worker"
+    "worker's batches, as under DDP, or is_whole=True if it yields all batches on every worker. "
+    "If the script saves and loads its sampler's state_dict(), use loader.sampler for that"
 )
 _UNCLEAR = (
     "the checkpoint was saved in the last step of epoch {0}, before the lines at that epoch's end, "
@@ -58,6 +60,7 @@ class Loader:
     Attributes:
         samples: The indices in the batch that was yielded last, or in a stream its number. Empty if
             it is to be ignored.
+        sampler: The DataLoader's, as is `batch_sampler`. Its `state_dict()` is this loader's.
     """
 
     postponed: Sequence[int] = []
@@ -110,10 +113,10 @@ class Loader:
         self._ended_order: int | None = None
         """Between epochs: what the sampler's `set_epoch` was given for the last."""
         self._skipped_order: int | None = None
-        sampler = getattr(self._source, "sampler", None)
-        if sampler is not None and hasattr(sampler, "load_state_dict"):
-            # Its own state is one rank's, and is ahead by the batches that have been prefetched.
-            sampler.state_dict, sampler.load_state_dict = self._sampler_state, self.load_state_dict
+        if hasattr(self.sampler, "load_state_dict"):
+            self.sampler = SamplerView(self.sampler, self._sampler_state, self.load_state_dict)
+        if hasattr(batches := self.batch_sampler, "load_state_dict"):
+            self.batch_sampler = SamplerView(batches, self._sampler_state, self.load_state_dict)
 
     def epochs(self, total: int) -> Iterator[int]:
         """`range(total)`, except that a resume starts where its checkpoint was.
@@ -229,6 +232,8 @@ class Loader:
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """The number of workers, the batch size and the accumulation may differ."""
+        if "steps" not in state:
+            raise ValueError("this is not the state of a ringsum Loader; call resume_at() instead")
         dealer = self._source if isinstance(self._source, Dealer) else None
         if ("deal" in state.get("source", state)) != bool(dealer):
             raise ValueError("the state is of another kind of loader; call resume_at() instead")

@@ -23,9 +23,13 @@ def parameters_of(*optimizers: Optimizer) -> Iterator[Tensor]:
 
 
 def has_gradient(parameters: Iterable[Tensor]) -> bool:
-    """Whether some `.grad` is not zero. The smallest come first, since one is usually enough."""
-    present = (private.local(p.grad) for p in parameters if p.grad is not None)
-    return any(bool(each.to_dense().any()) for each in sorted(present, key=Tensor.numel))
+    return holds_any(p.grad for p in parameters if p.grad is not None)
+
+
+def holds_any(gradients: Iterable[Tensor]) -> bool:
+    """Whether some value is not zero. The smallest come first, since one is usually enough."""
+    shards = sorted(map(private.local, gradients), key=Tensor.numel)
+    return any(bool(each.to_dense().any()) for each in shards)
 
 
 def before_any_update(method: Callable[[Optimizer], None]) -> None:

@@ -13,10 +13,10 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch.utils import data
 
 from ringsum.core.collectives import Collectives
 from ringsum.torch import fingerprint
+from ringsum.torch.samplers import is_stream, order_of, seeded_part, set_order
 from ringsum.torch.support import Unsupported
 from ringsum.torch.turns import Turn
 
@@ -211,32 +211,6 @@ class OwnBatches:
         if self.sampler is not None:
             batch = [getattr(sample, "id", sample) for sample in _samples_in(batch)]
         return fingerprint.digest(batch).to_bytes(4, "little")
-
-
-def is_stream(loader: Any) -> bool:
-    is_loader = isinstance(loader, data.DataLoader)
-    return not is_loader or isinstance(loader.dataset, data.IterableDataset)
-
-
-def seeded_part(loader: Any) -> Any:
-    """The sampler or stream whose `set_epoch` the script may call, or None."""
-    batches = getattr(loader, "batch_sampler", None)
-    parts = [batches, getattr(batches, "sampler", None), getattr(loader, "sampler", None)]
-    parts += [getattr(loader, "dataset", None), loader] if is_stream(loader) else []
-    return next((x for x in parts if hasattr(x, "set_epoch") or order_of(x) is not None), None)
-
-
-def order_of(seeded: Any) -> int | None:
-    """What its `set_epoch` was last given, if it shows that."""
-    values = (getattr(seeded, name, None) for name in ("epoch", "_epoch"))
-    return next((value for value in values if isinstance(value, int)), None)
-
-
-def set_order(seeded: Any, order: int) -> None:
-    if hasattr(seeded, "set_epoch"):
-        seeded.set_epoch(order)
-    elif hasattr(seeded, "epoch"):
-        seeded.epoch = order
 
 
 def _kept(indices: Any) -> Any:

@@ -23,7 +23,7 @@ from ringsum.torch import checkpoint, fingerprint, private
 from ringsum.torch.autograd import GradientHooks
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.discards import Discards
-from ringsum.torch.exchange import Exchange, Outcome
+from ringsum.torch.exchange import Exchange, Outcome, ring_names
 from ringsum.torch.flushes import Flushes
 from ringsum.torch.follower import Follower
 from ringsum.torch.guard import NOT_SUMMED, NOT_SYNCHRONIZED, Guard
@@ -131,6 +131,7 @@ class DataParallel(nn.Module):
         self._exchange, self.collectives = self.connect(parameters, sizes, settings)
         self.ring = self._exchange.ring
         try:
+            self._discards = Discards(self.ring, ring_names(parameters))
             self.progress.adopt(self._loaded_by_rank_0())
             self._attach()
         except BaseException:
@@ -293,11 +294,10 @@ class DataParallel(nn.Module):
         return checkpoint.digest(self._summed)
 
     def _attach(self) -> None:
-        self._discards = Discards(self.ring)
         self.ringsum_state = state = checkpoint.RingsumState(
             self.ring, self.module, self.progress, self._is_mid_step, self.digest
         )
-        self.progress.before_loop = state.check_step
+        self.progress.before_loop = self._before_loop
         self.progress.is_update_due = self._discards.is_update_due
         self._gradient_hooks = GradientHooks(self._summed, self._on_gradient)
         self._hooks = [self._gradient_hooks, self._discards, self._scaling, state.hook]
@@ -318,6 +318,10 @@ class DataParallel(nn.Module):
                 f"{ahead}. Have every worker load the same one, and start them all again"
             )
         return first
+
+    def _before_loop(self) -> None:
+        self.ringsum_state.check_step()
+        self._discards.end_dry_runs()
 
     def _has_accumulated(self) -> bool:
         """A script that gives up on a turn clears `.grad`."""

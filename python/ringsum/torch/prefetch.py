@@ -7,7 +7,7 @@ from typing import Any
 
 from torch.utils import data
 
-from ringsum.torch.own_batches import is_stream
+from ringsum.torch.samplers import is_stream
 from ringsum.torch.support import Unsupported
 from ringsum.torch.turns import Turn
 

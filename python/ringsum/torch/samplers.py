@@ -1,0 +1,57 @@
+"""What a `Loader` asks of a script's sampler or stream: its epoch, and its place in a checkpoint."""
+
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from torch.utils import data
+
+
+class SamplerView:
+    """The script's sampler, with the `Loader`'s state in place of its own.
+
+    Its own is one rank's, and is ahead by the batches that have been prefetched.
+    """
+
+    def __init__(self, sampler: Any, save: Callable[[], Any], load: Callable[[Any], None]) -> None:
+        vars(self).update(_sampler=sampler, state_dict=save, load_state_dict=load)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.__getattribute__("_sampler"), name)
+
+    def __setattr__(self, name: str, value: object) -> None:
+        setattr(self._sampler, name, value)
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self._sampler)
+
+    def __len__(self) -> int:
+        return len(self._sampler)
+
+    def __bool__(self) -> bool:
+        return bool(self._sampler)
+
+
+def is_stream(loader: Any) -> bool:
+    is_loader = isinstance(loader, data.DataLoader)
+    return not is_loader or isinstance(loader.dataset, data.IterableDataset)
+
+
+def seeded_part(loader: Any) -> Any:
+    """The sampler or stream whose `set_epoch` the script may call, or None."""
+    batches = getattr(loader, "batch_sampler", None)
+    parts = [batches, getattr(batches, "sampler", None), getattr(loader, "sampler", None)]
+    parts += [getattr(loader, "dataset", None), loader] if is_stream(loader) else []
+    return next((x for x in parts if hasattr(x, "set_epoch") or order_of(x) is not None), None)
+
+
+def order_of(seeded: Any) -> int | None:
+    """What its `set_epoch` was last given, if it shows that."""
+    values = (getattr(seeded, name, None) for name in ("epoch", "_epoch"))
+    return next((value for value in values if isinstance(value, int)), None)
+
+
+def set_order(seeded: Any, order: int) -> None:
+    if hasattr(seeded, "set_epoch"):
+        seeded.set_epoch(order)
+    elif hasattr(seeded, "epoch"):
+        seeded.epoch = order

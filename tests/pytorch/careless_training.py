@@ -1,0 +1,137 @@
+"""A script whose own mistakes show once it resumes, under DDP or the wrapper.
+
+The arguments are a folder, "ddp" or "wrapper", and a function's name. Each worker writes what it saw.
+"""
+
+import json
+import os
+import random
+import signal
+import sys
+from contextlib import nullcontext
+from itertools import islice
+from pathlib import Path
+
+import ringsum.torch
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.utils.data import DataLoader, DistributedSampler
+
+SAMPLES, BATCH = 96, 4
+
+
+class Shuffled:
+    """This rank's part of the data, in an order that cannot be had again."""
+
+    def __iter__(self):
+        own = range(rank, SAMPLES, workers)
+        return iter(torch.tensor(random.SystemRandom().sample(own, len(own))).split(BATCH))
+
+
+def follow(loader, **settings):
+    return loader if is_ddp else ringsum.torch.Loader(model, loader, **settings)
+
+
+def update(batch):
+    model(batch).mean().backward()
+    optimizer.step()
+    optimizer.zero_grad()
+
+
+def save_and_lose_rank_1(state):
+    if rank == 0:
+        torch.save(state, path)
+    dist.barrier()
+    if rank == 1:
+        os.kill(os.getpid(), signal.SIGKILL)
+    update(torch.arange(BATCH))
+
+
+def read(source):
+    """Rank 1 is killed after 5 steps of the one epoch."""
+    loader = follow(source, is_whole=False)
+    if saved and not is_ddp:
+        loader.load_state_dict(saved["data"])
+    for done, batch in enumerate(islice(loader, 5 if saved and is_ddp else 0, None), 1):
+        update(batch)
+        record(samples=batch.tolist())
+        if done == 5 and not saved:
+            save_and_lose_rank_1({"data": None if is_ddp else loader.state_dict()})
+
+
+def reads_in_a_random_order():
+    read(Shuffled())
+
+
+def reads_a_slice_of_its_own():
+    read(torch.arange(SAMPLES).chunk(workers)[rank].split(BATCH))
+
+
+def saves_too_little():
+    """It breaks out of the second epoch at its last batch, and saves before that epoch's end."""
+    sampler = DistributedSampler(range(SAMPLES), workers, rank)
+    loader = follow(DataLoader(sampler.dataset, BATCH, sampler=sampler))
+    scheduler, unsaved_count = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5), 0
+    parts = {"scheduler": scheduler} | ({} if is_ddp else {"data": loader})
+    for key, state in (saved or {}).items():
+        parts[key].load_state_dict(state)
+    for epoch in range(2 if saved else 0, 3):
+        sampler.set_epoch(epoch)
+        sampler.seed += 1
+        order = [update(batch) or batch.tolist() for batch in islice(loader, len(loader))]
+        if epoch == 1:
+            save_and_lose_rank_1({key: part.state_dict() for key, part in parts.items()})
+        scheduler.step()
+        unsaved_count += 1
+    record(schedule=scheduler.last_epoch, count=unsaved_count, seed=sampler.seed, order=order)
+
+
+def reads_an_older_checkpoint():
+    if not saved:
+        older = module.weight.detach().clone()
+        update(torch.arange(BATCH))
+        save_and_lose_rank_1({"older": older, "newer": module.weight.detach()})
+    record(has={key: torch.equal(module.weight, weight) for key, weight in saved.items()})
+
+
+def takes_means_of_unequal_micro_batches():
+    sampler = DistributedSampler(range(7 * workers), workers, rank)
+    loader = follow(DataLoader(sampler.dataset, BATCH, sampler=sampler), accumulation=2)
+    for is_last, batch in enumerate(loader):
+        with nullcontext() if is_last else model.no_sync():
+            model(batch).mean().backward()
+    record(shares=[round(1 / share) for share in module.weight.grad[: 7 * workers, 0].tolist()])
+
+
+def freezes_before_its_own_save():
+    """The test wakes it once a second launch has saved."""
+    update(torch.arange(BATCH))
+    if rank == 0:
+        if is_first := not (folder / "seen-0").exists():
+            record(frozen=os.getpid())
+            os.kill(os.getpid(), signal.SIGSTOP)
+        torch.save("first launch" if is_first else "second launch", folder / "result.pt")
+
+
+def record(**seen):
+    with open(folder / f"seen-{rank}", "a") as file:
+        file.write(json.dumps(seen) + "\n")
+
+
+folder, is_ddp = Path(sys.argv[1]), sys.argv[2] == "ddp"
+rank, workers = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
+run = "{TORCHELASTIC_RUN_ID}-{TORCHELASTIC_RESTART_COUNT}".format(**os.environ)
+saved = torch.load(path) if (path := folder / "checkpoint.pt").exists() else None
+dist.init_process_group("gloo", f"file://{folder}/group-{run}", rank=rank, world_size=workers)
+module = nn.Embedding(SAMPLES, 1)
+if saved and "older" in saved and rank == 0:
+    module.load_state_dict({"weight": saved["older"]})
+optimizer = torch.optim.SGD(module.parameters(), 0.1)
+if is_ddp:
+    model = nn.parallel.DistributedDataParallel(module)
+else:
+    model = ringsum.torch.DataParallel(module, optimizer, bits=32)
+globals()[sys.argv[3]]()
+dist.barrier()
+dist.destroy_process_group()

@@ -1,0 +1,83 @@
+"""What a script's own mistakes cost it under torchrun is the same with the wrapper as with DDP."""
+
+import json
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import pytest
+import torch
+from launching import command
+from support import until
+
+pytestmark = pytest.mark.parametrize("way", ["ddp", "wrapper"])
+
+
+@pytest.fixture
+def launch(job, tmp_path, way):
+    def launch(function, workers=2, restarts=1):
+        torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--no-python"]
+        torchrun += [f"--nproc-per-node={workers}", f"--max-restarts={restarts}"]
+        env = os.environ | {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"}
+        env |= {"RINGSUM_COORDINATOR": job.coordinator.url, "RINGSUM_STATE_DIR": str(job.state_dir)}
+        script = command("careless_training.py", tmp_path, way, function)
+        return subprocess.run([*torchrun, *script], env=env).returncode
+
+    return launch
+
+
+def seen(folder):
+    paths = sorted(folder.glob("seen-*"))
+    return [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+
+
+def assert_repeats_and_misses(folder):
+    samples = [sample for step in seen(folder) for sample in step["samples"]]
+    assert len({*samples}) < min(len(samples), 96)
+
+
+def test_a_stream_with_a_random_order_repeats_samples_after_a_restart(launch, tmp_path):
+    assert launch("reads_in_a_random_order") == 0
+    assert_repeats_and_misses(tmp_path)
+
+
+def test_a_ranks_own_slice_repeats_samples_after_a_resume_on_more_workers(launch, tmp_path):
+    assert launch("reads_a_slice_of_its_own", restarts=0) != 0
+    assert launch("reads_a_slice_of_its_own", workers=3, restarts=0) == 0
+    assert_repeats_and_misses(tmp_path)
+
+
+def test_a_restart_lacks_an_unsaved_count_a_raised_seed_and_the_lines_after_a_save(
+    launch, tmp_path
+):
+    assert launch("saves_too_little") == 0
+    for rank in range(2):
+        sampler = torch.utils.data.DistributedSampler(range(96), 2, rank, seed=1)
+        sampler.set_epoch(2)
+        order = torch.tensor([*sampler]).view(-1, 4).tolist()
+        assert seen(tmp_path)[rank] == {"schedule": 2, "count": 1, "seed": 1, "order": order}
+
+
+def test_all_go_back_if_only_rank_0_loads_and_it_reads_an_older_checkpoint(launch, tmp_path):
+    assert launch("reads_an_older_checkpoint") == 0
+    assert seen(tmp_path) == [{"has": {"older": True, "newer": False}}] * 2
+
+
+def test_a_sample_of_a_smaller_micro_batch_weighs_more_if_each_loss_is_a_mean(launch, tmp_path):
+    assert launch("takes_means_of_unequal_micro_batches", restarts=0) == 0
+    assert [sorted(each["shares"]) for each in seen(tmp_path)] == [[6] * 6 + [8] * 8] * 2
+
+
+def test_a_frozen_rank_0s_own_torch_save_overwrites_that_of_a_later_launch(launch, tmp_path):
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(launch, "freezes_before_its_own_save", restarts=0)
+        until(lambda: seen(tmp_path) or first.done())
+        frozen = psutil.Process(seen(tmp_path)[0]["frozen"])
+        try:
+            assert launch("freezes_before_its_own_save", restarts=0) == 0
+            assert torch.load(tmp_path / "result.pt") == "second launch"
+        finally:
+            frozen.resume()
+    assert torch.load(tmp_path / "result.pt") == "first launch"

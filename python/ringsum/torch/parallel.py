@@ -425,7 +425,7 @@ class DataParallel(nn.Module):
         self._discards.note_step(step, gradients)
         self._weight, self._updated = None, set()
         self.after_step()
-        self.progress.count_pass(outcome)
+        self.progress.count_pass(self.ring.last_outcome)  # Of a refusal, that is a copy.
         self.follower.after_step(step)
         self._guard.objection = None
         if isinstance(outcome, BadInput):

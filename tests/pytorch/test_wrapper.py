@@ -111,7 +111,8 @@ def test_gradients_are_handed_in_during_backward_and_not_copied(wrap, monkeypatc
 
     def watch(pending, name, values, *factor):
         if name.endswith(":2.weight"):
-            is_in_place = values.ctypes.data == layers[2].weight.grad.data_ptr()
+            # `data_ptr()` asks for memory to write to, and so would itself make the copy.
+            is_in_place = values.ctypes.data == torch._C._data_address(layers[2].weight.grad)
             handed_in.append((is_in_place, layers[0].weight.grad is None))
         add(pending, name, values, *factor)
 

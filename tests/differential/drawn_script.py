@@ -31,6 +31,7 @@ def draw(seed):
     pick = random.Random(seed).choice
     case = SimpleNamespace(**{habit: pick([False, True]) for habit in HABITS.split()})
     case.way = ["wrapper", "hook", "Loader", "Loader of own batches"][seed % 4]
+    case.no_sync |= "Loader" in case.way  # A Loader refuses a step on part of its batches.
     case.workers, case.accumulation = pick([2, 3]), pick([1, 2, 3])
     case.steps_per_epoch, case.save_every = pick([3, 4, 6]), pick([1, 2, 3])
     steps, ranks = range(EPOCHS * case.steps_per_epoch), range(case.workers)

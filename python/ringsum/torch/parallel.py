@@ -121,6 +121,8 @@ class DataParallel(nn.Module):
         self._is_called = False
         """The script has made a forward pass with gradients through the wrapper."""
         self._pass: private.Pass | None = None
+        self._is_repeat = False
+        """That pass is of a step that committed while the script was interrupted."""
         self._updated: set[Optimizer] = set()
         """Since the last step."""
 
@@ -366,19 +368,21 @@ class DataParallel(nn.Module):
         if not (self._pass and self._pass.is_current()):
             if private.compiles_autograd():
                 raise Unsupported(NO_COMPILED_AUTOGRAD)
-            self._discards.note_gradient(parameter)
+            self._is_repeat = self._undelivered() is not None
+            if not self._is_repeat:
+                self._discards.note_gradient(parameter)
             self._guard.objection = NOT_SUMMED if is_summing else NOT_SYNCHRONIZED
             if is_summing:
                 self._begin()
             self._pass = private.Pass(self._finish if is_summing else self._finish_accumulating)
         # If a hook of the script's has yet to run, the gradient waits for the end of the pass.
-        if is_summing and self._gradient_hooks.is_final(parameter):
+        if is_summing and not self._is_repeat and self._gradient_hooks.is_final(parameter):
             self._exchange.add(parameter, parameter.grad)
 
     def _begin(self) -> None:
         self._bystanders.clear()
-        if self._undelivered() is not None:
-            return  # The script is repeating a step that has committed.
+        if self._is_repeat:
+            return
         weight = self.follower.before_step()
         self.ringsum_state.check_weights()
         self._flushes.request(self.ring, self.progress.step_after_next_pass)
@@ -395,7 +399,7 @@ class DataParallel(nn.Module):
     @torch.compiler.disable
     def _finish(self) -> None:
         self._pass, outcome = None, self.ring.last_outcome
-        for parameter in self._exchange.lacking():
+        for parameter in () if self._is_repeat else self._exchange.lacking():
             self._exchange.add(parameter, parameter.grad)  # As from a pass inside no_sync().
         ours = self._fingerprint()
         if outcome is None or outcome is self.progress.last_outcome:
@@ -425,9 +429,9 @@ class DataParallel(nn.Module):
         self._discards.note_step(step, gradients)
         self._weight, self._updated = None, set()
         self.after_step()
+        self._guard.objection = None
         self.progress.count_pass(self.ring.last_outcome)  # Of a refusal, that is a copy.
         self.follower.after_step(step)
-        self._guard.objection = None
         if isinstance(outcome, BadInput):
             self._refuse(outcome)
 

@@ -90,6 +90,69 @@ def test_a_gradient_that_was_zero_anyway_is_not_taken_for_a_discarded_one(job, w
     assert job.each(range(2), train) == [([], 0)] * 2
 
 
+SCALERS_WAYS = "a second pass overflows", "a scaler", "a fused scaler"
+
+
+@pytest.mark.parametrize("way", ["cleared", "a dry run", "a resume's first", *SCALERS_WAYS])
+def test_a_gradient_that_was_thrown_away_is_no_part_of_the_next(job, wrap, way):
+    """Each step has a half of the rows to itself, and the last is a flush."""
+
+    def train(rank):
+        module, random = nn.Linear(WIDTH, WIDTH, bias=False), torch.Generator().manual_seed(rank)
+        optimizer = torch.optim.SGD(module.parameters(), 0.01, fused=way == "a fused scaler")
+        scaler = torch.amp.GradScaler("cpu", 4)
+        model = wrap(module, optimizer, rank, 2, scaler=scaler)
+
+        def backward(half, factor=1):
+            outputs = model(torch.randn(64, WIDTH, generator=random)).chunk(2, dim=1)
+            scaler.scale(outputs[half].square().mean() * factor).backward()
+
+        def update():
+            scaler.step(optimizer), scaler.update(), optimizer.zero_grad()
+
+        before = module.weight.detach().clone()
+        if way == "a resume's first":
+            next(model.steps(1, 8))
+        elif way != "a dry run":
+            backward(0), update()
+        backward(1)
+        if way == "a second pass overflows":
+            backward(1, torch.inf), update()
+        elif "scaler" in way:
+            module.weight.grad[0, 0] = torch.inf
+            update()
+        optimizer.zero_grad()
+        for _ in model.steps(8):
+            model.flush_at(8)
+            backward(0), update()
+        assert model.last_step.flushed
+        return [bool(half.any()) for half in (module.weight - before).chunk(2)]
+
+    assert job.each(range(2), train) == [[True, False]] * 2
+
+
+def test_an_optimizer_loses_nothing_when_another_throws_its_part_of_a_step_away(job, wrap):
+    def train(rank):
+        parts, random = [nn.Linear(WIDTH, WIDTH) for _ in "ab"], torch.Generator().manual_seed(rank)
+        optimizers = [torch.optim.SGD(each.parameters(), 0) for each in parts]
+        model, owed = wrap(nn.ModuleList(parts), optimizers, rank, 2), 0
+        model.flush_at(10)
+        for step in model.steps(10):
+            x = torch.randn(64, WIDTH, generator=random)
+            loss = sum(each(x).square().mean() for each in parts)
+            (own,) = torch.autograd.grad(loss, parts[0].weight, retain_graph=True)
+            loss.backward()
+            owed += own - parts[0].weight.grad
+            for optimizer in optimizers[: 1 if step == 5 else 2]:
+                optimizer.step()
+            model.zero_grad()
+        assert len(model.ring.write_offs) == 1
+        return owed, own.norm()
+
+    (first, usual), (second, _) = job.each(range(2), train)
+    assert (first + second).norm() < 1e-4 * usual
+
+
 def critics_errors(job, wrap, is_frozen):
     """Of each turn's gradient, and how many turns ended in a flush."""
 
@@ -156,13 +219,8 @@ def test_the_hook_keeps_a_skipped_spike_out_of_the_next_step(job):
     job.each(range(2), run)
 
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a block shares its noise")
-
-
-@pytest.mark.parametrize(
-    ("kind", "bits"),
-    [("padding", None), ("padding", 32), pytest.param("mask", None, marks=OPEN), ("mask", 32)],
-)
+@pytest.mark.parametrize("bits", [None, 32])
+@pytest.mark.parametrize("kind", ["padding", "mask"])
 def test_a_weight_whose_gradient_is_zero_on_all_stays(job, wrap, kind, bits):
     def train(rank):
         random = torch.Generator().manual_seed(rank)

@@ -189,6 +189,19 @@ def test_a_held_look_between_epochs_does_not_fix_the_next_order(wrap, kind):
         assert [[*step] for step in steps_of(model, loader)] == expected
 
 
+def test_the_loaders_sampler_saves_the_loaders_place_and_the_scripts_is_left_alone(wrap):
+    class Stateful(Batches):
+        state_dict = load_state_dict = None
+
+    inner = DataLoader(range(46), batch_sampler=(sampler := Stateful()))
+    loader = Loader(model := counting(wrap), inner, is_whole=False)
+    loader.batch_sampler.set_epoch(3)
+    record = [(step, loader.batch_sampler.state_dict()) for step in steps_of(model, loader)]
+    loader.batch_sampler.load_state_dict(record[4][1])
+    assert [*steps_of(model, loader)] == [step for step, _ in record[5:]]
+    assert (sampler.epoch, sampler.state_dict, sampler.load_state_dict) == (3, None, None)
+
+
 def test_a_batch_sampler_may_refill_one_list(wrap):
     class Refilling(Batches):
         def __iter__(self):

@@ -58,7 +58,7 @@ class ReplicaExchange:
         def join() -> Ring:
             stand_ins = dict(zip(parameters, self._stand_ins, strict=True))
             given = {**settings, "state": shares}
-            self._real = Exchange(module, stand_ins, sizes, quorum_timeout, given, parameters)
+            self._real = Exchange(module, stand_ins, sizes, quorum_timeout, given)
             return self._real.ring  # type: ignore[no-any-return]
 
         try:

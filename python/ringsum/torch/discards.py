@@ -68,17 +68,18 @@ class Discards:
 
     def is_update_due(self) -> bool:
         """Whether `.grad` holds a step that the weights do not have yet."""
-        return bool(self.optimizers) and not self._called and has_gradient(self._filled)
+        return not self._called and has_gradient(self._filled)
 
     def discard(self) -> None:
         """Throws away the whole of the last step."""
         self._write_off({*self._filled, *self._carried})
         self._step, self._filled = None, []
 
-    def end_dry_runs(self) -> None:
-        """Before a loop, whose first step must have nothing of them."""
+    def begin_loop(self, *, is_resumed: bool) -> None:
+        """Its first step must have nothing of a dry run."""
         if not (self._has_trained or has_gradient(self._filled)):
             self.discard()
+        self._has_trained |= is_resumed
 
     @torch.compiler.disable
     def note_gradient(self, parameter: Tensor | None) -> None:
@@ -89,7 +90,8 @@ class Discards:
         # One that was called on zeros has had its part of the step, if another has had more.
         done = self._called if self._applied else self._applied
         idle = [each for each in self.optimizers if each not in done]
-        if not (idle and self._step and self._has_trained):
+        self._has_trained |= any(each.state for each in idle)  # As from a checkpoint.
+        if not (idle and self._step and self._compressed and self._has_trained):
             return
         unapplied, cleared = {*filled}.difference(parameters_of(*done)), set[Tensor]()
         for optimizer in idle:

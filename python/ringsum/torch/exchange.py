@@ -13,7 +13,6 @@ import time
 from collections.abc import Callable, Container, Iterator, Mapping
 from contextlib import contextmanager
 from functools import cached_property, partial
-from itertools import compress
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -45,7 +44,7 @@ _FEW = 4
 T = TypeVar("T")
 Outcome = Step | BadInput
 Metadata = Mapping[str, Array]
-"""Small tensors that ride in the step, summed exactly: which parameters were "(used)", and so on.
+"""Small tensors that ride in the step, summed exactly: the "(buffers)", and so on.
 A name in brackets sorts first, and so is sent last. The exception is "(weight)", the divisor."""
 
 
@@ -63,13 +62,10 @@ class Exchange:
         metadata_sizes: Mapping[str, int],
         quorum_timeout: float,
         settings: Mapping[str, Any],
-        originals: Mapping[str, Tensor] | None = None,
     ) -> None:
-        """`originals` are the parameters of `module`, if `parameters` only stand in for them."""
         check_parameters(parameters)
         self._parameters = parameters
         self._quorum_timeout = quorum_timeout
-        self._index: dict[Tensor, int] = {p: index for index, p in enumerate(parameters.values())}
         self._names = ring_names(parameters)
         self._row_counts = {
             layer.weight: f"(rows of {self._names[layer.weight]})"
@@ -78,14 +74,6 @@ class Exchange:
             and layer.sparse
             and layer.weight in self._names
         }
-        rows = _padding_rows(module)
-        self._padding = {
-            self._names[parameters[name]]: rows[table]
-            for name, table in (originals or parameters).items()
-            if table in rows
-        }
-        """Such a row gets its neighbours' noise, so "(used)" also counts who has values in it."""
-        self._has_padding: dict[str, Tensor] = {}
         self._pending: Pending | None = None
         self._last_refusal = "none"
         self._refusal: tuple[str, str] | None = None
@@ -106,7 +94,9 @@ class Exchange:
         self._loss_scale: float | None = None
         """By which the averages are being multiplied. None while the bridge is closed."""
 
-        sizes = {"(weight)": 1, "(used)": len(parameters) + len(self._padding), **metadata_sizes}
+        # The ring holds its first chunk back until `finish`, and nothing leaves before the divisor.
+        # So another tensor must sort first, or no sum would overlap the backward pass.
+        sizes = {"(held)": 1, "(weight)": 1, **metadata_sizes}
         # A count for each row, and a last one for the workers whose gradient was dense after all.
         sizes |= {name: len(table) + 1 for table, name in self._row_counts.items()}
         self._shapes = {name: tuple(parameter.shape) for parameter, name in self._names.items()}
@@ -185,7 +175,7 @@ class Exchange:
         """From now on this worker abstains from this step."""
         self._weight, self._lacking, self._handed_in = None, dict(self._slots), {}
         self._bucket, self._values_added, self._bucket_ends = [], 0, 0
-        self._has_padding, self._refusal = {}, None
+        self._refusal = None
 
     def refuse(self, tensor: str, reason: str) -> None:
         """Makes this step a `BadInput` on every member."""
@@ -224,8 +214,6 @@ class Exchange:
             self._hand_in(1.0, {counts: rows})
         if gradient.is_sparse:
             gradient = gradient.detach().to_dense()
-        if (row := self._padding.get(slot.name)) is not None:
-            self._has_padding[slot.name] = gradient[row].any()  # It waits for no device.
         self._bucket.append((slot, gradient, self.bridge.mark()))
         self._values_added += slot.values
         if self._values_added >= self._bucket_ends:
@@ -248,7 +236,7 @@ class Exchange:
             if self._weight is None:
                 pending.abstain()
             else:
-                for name, values in {"(used)": used, **metadata()}.items():
+                for name, values in metadata().items():
                     pending.add(name, values)
             if self._refusal:
                 pending.refuse(*self._refusal)
@@ -258,10 +246,7 @@ class Exchange:
 
         try:
             self._send_bucket()
-            padded = [bool(self._has_padding.get(name)) for name in self._padding]
-            used = np.append(np.ones(len(self._slots), np.float32), np.array(padded, np.float32))
             for parameter, name, _ in self._lacking.values():
-                used[self._index[parameter]] = 0
                 if parameter.requires_grad:
                     self._expect(parameter, name)
                 else:
@@ -287,9 +272,9 @@ class Exchange:
 
     def averages(self, step: Step, loss_scale: float = 1.0) -> dict[Tensor, Tensor]:
         """The average gradient of each parameter that some member used in the latest step."""
-        counts = step.sums["(used)"].tolist()
-        used = {name: p for p, name, _ in compress(self._slots.values(), counts)}
-        self._write_off(step, [name for name in self._shapes if name not in used])
+        used = {name: p for p, name, _ in self._slots.values() if name not in step.absent}
+        if step.flushed:
+            self._write_off(step, [name for name in self._shapes if name not in used])
         if not step.sums["(weight)"][0]:
             # Nobody who counted had any data. A GradScaler fails on a step with no gradient at all.
             self.abandon()
@@ -303,11 +288,6 @@ class Exchange:
 
         for name in self._into.keys() - used.keys():
             self._into[name].zero_()
-        for (name, row), count in zip(
-            self._padding.items(), counts[len(self._slots) :], strict=True
-        ):
-            if name in used and not count:
-                written[name][row].zero_()
         averages = {}
         for name, parameter in used.items():
             average, rows = written[name], self._row_counts and self._row_counts.get(parameter)
@@ -432,18 +412,6 @@ def ring_names(parameters: Mapping[str, Tensor]) -> dict[Tensor, str]:
     """The ring sorts tensors by name and sends the last first, as backward yields them."""
     digits = len(str(len(parameters)))
     return {p: f"{at:0{digits}}:{name}" for at, (name, p) in enumerate(parameters.items())}
-
-
-def _padding_rows(module: nn.Module) -> dict[Tensor, slice]:
-    """Of dense tables, since a sparse one is exact."""
-    tables = (x for x in module.modules() if isinstance(x, nn.Embedding | nn.EmbeddingBag))
-    return {
-        table: slice(row, row + 1)
-        for layer in tables
-        if (row := layer.padding_idx) is not None and not layer.sparse
-        for table in layer.parameters(recurse=False)
-        if table.ndim == 2
-    }
 
 
 def _only_rows(dense: Tensor, rows: Tensor) -> Tensor:

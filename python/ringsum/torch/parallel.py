@@ -300,7 +300,7 @@ class DataParallel(nn.Module):
             self.ring, self.module, self.progress, self._is_mid_step, self.digest
         )
         self.progress.before_loop = self._before_loop
-        self.progress.is_update_due = self._discards.is_update_due
+        self.progress.is_update_due = self._is_update_due
         self._gradient_hooks = GradientHooks(self._summed, self._on_gradient)
         self._hooks = [self._gradient_hooks, self._discards, self._scaling, state.hook]
         self._hooks += self.progress.attach()
@@ -323,7 +323,7 @@ class DataParallel(nn.Module):
 
     def _before_loop(self) -> None:
         self.ringsum_state.check_step()
-        self._discards.end_dry_runs()
+        self._discards.begin_loop(is_resumed=self.progress.steps_applied > 0)
 
     def _has_accumulated(self) -> bool:
         """A script that gives up on a turn clears `.grad`."""
@@ -344,11 +344,11 @@ class DataParallel(nn.Module):
             None if self.ring.last_outcome is self.progress.last_outcome else self.ring.last_outcome
         )
 
+    def _is_update_due(self) -> bool:
+        return bool(self._optimizers) and self._discards.is_update_due()
+
     def _is_mid_step(self) -> bool:
-        return (
-            self.ring.last_outcome is not self.progress.last_outcome
-            or self._discards.is_update_due()
-        )
+        return self.ring.last_outcome is not self.progress.last_outcome or self._is_update_due()
 
     @torch.compiler.disable
     def _before_forward(self) -> None:

@@ -54,6 +54,9 @@ The scripts that only those files ran went with them.
 | `test_optimizer_widths.py` | a ring that was not told of Muon | Only the hook can be untold now: `hook_training.py`. |
 | `test_shared_gradients.py` | a snapshot's memory; memory that is not moved while lent | They tested a patch of PyTorch's storages. The other three now test `lend`. |
 | `test_discards.py` | a NumPy script's spike | It belongs to `ring.discard`, in the core's tests. |
+| | what an optimizer has applied is not written off | Two of its cases throw a step away, and expected no write-off, since only spikes had one. They now expect exactly one. `test_an_optimizer_loses_nothing_when_another_throws_its_part_of_a_step_away` checks the applied part. |
+| | a masked weight stays | It is no longer expected to fail. |
+| `hook_training.py` | a resumed run continues bit for bit | It applies its last three steps, since clearing them would now write residuals off. |
 | `test_recipe.py` | a kill, a freeze and a resume | The kill restarts all. The freeze is in `test_lockstep_faults.py`. |
 | | a validation that loses a worker, and one whose sampler ignores its rank | `EvalLoader` reads no other worker's share now. |
 | `test_speech_example.py` | learns through a restart | It has no lone restart, and also runs the released script. |

@@ -58,6 +58,7 @@ def a_resumed_run_continues_bit_for_bit(module):
     resumed_state.load_state_dict(state.state_dict())
     for step in range(3, 6):
         assert torch.equal(gradients(resumed, step), gradients(model, step))
+        torch.optim.SGD([*model.parameters(), *resumed.parameters()], lr=0).step()
 
 
 def the_residual_of_a_parameter_that_nobody_used_waits(module):

@@ -43,7 +43,7 @@ def test_a_spike_that_the_script_skips_does_not_come_back(job, wrap, way):
 
 
 @pytest.mark.parametrize("case", ["one after the other", "another's spike", "before a flush"])
-def test_what_an_optimizer_has_applied_is_not_written_off(job, wrap, case):
+def test_only_a_step_that_an_optimizer_left_unapplied_is_written_off(job, wrap, case):
     def train(rank):
         module, random = nn.Linear(WIDTH, WIDTH), torch.Generator().manual_seed(rank)
         parts = [[module.weight], [module.bias]]
@@ -62,9 +62,10 @@ def test_what_an_optimizer_has_applied_is_not_written_off(job, wrap, case):
             for optimizer in called[case]:
                 optimizer.step()
             model.zero_grad()
-        return model.ring.write_offs, model.last_step.flushed
+        return [each.step for each in model.ring.write_offs], model.last_step.flushed
 
-    assert job.each(range(3), train) == [([], False)] * 3
+    after = {"one after the other": [], "another's spike": [6], "before a flush": [11]}
+    assert job.each(range(3), train) == [(after[case], False)] * 3
 
 
 @pytest.mark.parametrize("case", ["in turn", "together", "no weight"])

@@ -14,8 +14,7 @@ from ringsum.torch.evaluation import EvalLoader
 from ringsum.torch.hook import HookState, ddp_hook
 from ringsum.torch.loader import Loader
 from ringsum.torch.parallel import DataParallel
-from ringsum.torch.replica import Diverged
-from ringsum.torch.support import Unsupported
+from ringsum.torch.support import Diverged, Unsupported
 
 if TYPE_CHECKING:
     from ringsum.job import Batches, Job, JobError, Paused, Stream

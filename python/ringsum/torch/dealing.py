@@ -21,6 +21,8 @@ class Dealer:
     """A `Source`."""
 
     lost = 0
+    position: int
+    _samples_left: int
 
     def __init__(
         self,
@@ -197,7 +199,7 @@ def _agree(collectives: Collectives, deal: Deal, loader: Any, is_whole: bool) ->
     ours = asdict(deal) | {"subset": zlib.crc32(np.asarray(indices, np.int64).tobytes())}
     is_placed = isinstance(sampler, data.DistributedSampler) and not is_whole
     place = (sampler.rank, sampler.num_replicas) if is_placed else (collectives.rank, deal.workers)
-    gathered = collectives.gather_objects([ours, place])
+    gathered = collectives.gather_objects((ours, place))
     for name, (theirs, _) in gathered.items():
         if differing := {key: (ours[key], theirs[key]) for key in ours if ours[key] != theirs[key]}:
             raise Unsupported(

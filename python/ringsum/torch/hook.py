@@ -84,7 +84,7 @@ class HookState:
             partial(digest, [*parameters.values()]),
         )
         gradients = GradientHooks(parameters.values(), WeakHook(self._discards.note_gradient))
-        self._hooks = [gradients, self._discards, self._scaling, self.ringsum_state.hook]
+        self._hooks: list[Any] = [gradients, self._discards, self._scaling, self.ringsum_state.hook]
         for each in optimizers:
             self._watch(each)
         if not optimizers:

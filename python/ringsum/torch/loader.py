@@ -287,7 +287,13 @@ class Loader:
             told = order_of(self._seeded)
             if told in (end["order"], end["order"] + 1):
                 return bool(told == end["order"])
-        return True if self._model.progress.passes is not None else None
+        if self._model.progress.passes is None:
+            return None
+        logger.warning(
+            "the checkpoint is from an epoch's last step, so this pass of the loader is empty. "
+            "itertools.cycle() would end here, and `while True: yield from loader` goes on"
+        )
+        return True
 
     def _look_ahead(self, end: Mapping[str, Any]) -> Iterator[Any]:
         """Gives the next epoch's batches to look at, and not to train on."""

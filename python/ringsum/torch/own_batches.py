@@ -29,6 +29,14 @@ _HAS_MORE, _IS_REORDERED = 1, 2
 class OwnBatches:
     """A `Source`. If `is_whole`, every worker lists the same batches, and keeps its rank's."""
 
+    position: int
+    first_busy: int
+    """The first rank that has a batch for the next step."""
+    _done: int
+    _order: int | None
+    """What the sampler's `set_epoch` was given for this epoch."""
+    _marks: list[str]
+
     def __init__(
         self, collectives: Collectives, loader: Any, accumulation: int, is_whole: bool
     ) -> None:
@@ -152,11 +160,7 @@ class OwnBatches:
 
     def _start(self, done: int) -> None:
         self._done, self.position, self.is_over = done, -(-done // self._stride), False
-        self.first_busy = 0
-        """The first rank that has a batch for the next step."""
-        self._order: int | None = None
-        """What the sampler's `set_epoch` was given for this epoch."""
-        self._marks: list[str] = []
+        self.first_busy, self._order, self._marks = 0, None, []
 
     def _own_count(self) -> int | None:
         if self.is_at_top:

@@ -302,7 +302,7 @@ class DataParallel(nn.Module):
         self.progress.before_loop = self._before_loop
         self.progress.is_update_due = self._is_update_due
         self._gradient_hooks = GradientHooks(self._summed, self._on_gradient)
-        self._hooks = [self._gradient_hooks, self._discards, self._scaling, state.hook]
+        self._hooks: list[Any] = [self._gradient_hooks, self._discards, self._scaling, state.hook]
         self._hooks += self.progress.attach()
         for optimizer in self._optimizers:
             self._hooks.append(optimizer.register_step_pre_hook(self._guard.before_update))

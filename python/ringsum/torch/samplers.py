@@ -1,4 +1,4 @@
-"""What a `Loader` asks of a script's sampler or stream: its epoch, and its place in a checkpoint."""
+"""What a `Loader` asks of a script's sampler or stream: its epoch, and its state."""
 
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -22,7 +22,7 @@ class SamplerView:
         setattr(self._sampler, name, value)
 
     def __iter__(self) -> Iterator[Any]:
-        return iter(self._sampler)
+        yield from self._sampler
 
     def __len__(self) -> int:
         return len(self._sampler)

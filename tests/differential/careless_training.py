@@ -1,6 +1,6 @@
 """A script whose own mistakes show once it resumes, under DDP or the wrapper.
 
-The arguments are a folder, "ddp" or "wrapper", and a function's name. Each worker writes what it saw.
+The arguments are a folder, "ddp" or "wrapper", and a function's name. Workers write what they saw.
 """
 
 import json

@@ -5,14 +5,18 @@ import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psutil
 import pytest
 import torch
-from launching import command
 from support import until
 
-pytestmark = pytest.mark.parametrize("way", ["ddp", "wrapper"])
+SCRIPT = Path(__file__).with_name("careless_training.py")
+pytestmark = [
+    pytest.mark.skipif("DIFFERENTIAL_SCRIPTS" not in os.environ, reason="for `make differential`"),
+    pytest.mark.parametrize("way", ["ddp", "wrapper"]),
+]
 
 
 @pytest.fixture
@@ -22,7 +26,7 @@ def launch(job, tmp_path, way):
         torchrun += [f"--nproc-per-node={workers}", f"--max-restarts={restarts}"]
         env = os.environ | {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"}
         env |= {"RINGSUM_COORDINATOR": job.coordinator.url, "RINGSUM_STATE_DIR": str(job.state_dir)}
-        script = command("careless_training.py", tmp_path, way, function)
+        script = [sys.executable, SCRIPT, tmp_path, way, function]
         return subprocess.run([*torchrun, *script], env=env).returncode
 
     return launch

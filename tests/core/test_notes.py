@@ -54,6 +54,15 @@ def test_a_round_in_which_all_abstain_commits_its_notes(job):
         assert step.notes == {"w0": b"w0", "w1": b"w1", "w2": b"w2"}
 
 
+def test_a_round_of_notes_only_leaves_a_checkpoint_as_exact_as_it_was(job):
+    rings = job.found(3, SHAPES)
+    job.each(rings, lambda ring: say(ring, b"before any gradient"))
+    assert all(ring.state_dict()["exact"] for ring in rings)
+    job.each(range(3), lambda i: say(rings[i], None, gradient(SHAPES, i)))
+    job.each(rings, lambda ring: say(ring, b"after one"))
+    assert not any(ring.state_dict()["exact"] for ring in rings)
+
+
 @pytest.mark.parametrize("bad", [NAN, {"weight": NAN["bias"]}], ids=["nan", "shape"])
 def test_a_refused_round_commits_its_notes(job, bad):
     rings = job.found(3, SHAPES)

@@ -54,7 +54,7 @@ pub struct ResultDigest {
     pub asks_flush: bool,
     /// The sum leaves the residual of every member of the ring zero.
     pub flushed: bool,
-    /// It is a flush, and no absent worker has a residual either.
+    /// No worker has a residual, even an absent one: no gradient has come since such a flush.
     pub exact: bool,
     /// As in [`Position::epoch`], but counting a load just before this round.
     pub epoch: u64,

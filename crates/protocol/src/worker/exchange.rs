@@ -339,13 +339,15 @@ impl<B: Backend> Reduction<B> {
         let (state_digest, flushed, epoch) =
             (backend.state_digest(), backend.is_flush(at), backend.epoch());
         let rest_digest = sum_of(digests[HELD_CHUNK + 1..].iter().copied());
+        let abstained = roll.abstained();
+        let stays_exact = at.is_exact(epoch) && abstained.len() == membership.names.len();
         let result = ResultDigest {
             digest: result_digest(digests[HELD_CHUNK], rest_digest, state_digest),
             refused: refusal.is_some(),
             mixed: roll.is_mixed(),
             asks_flush: roll.asks_flush,
             flushed,
-            exact: flushed && membership.view.holds_all_residuals(epoch),
+            exact: stays_exact || (flushed && membership.view.holds_all_residuals(epoch)),
             epoch,
             restarts: attempt.restarts,
         };
@@ -360,7 +362,7 @@ impl<B: Backend> Reduction<B> {
             state_digest,
             rest_digest,
         };
-        round.skip(&roll.abstained());
+        round.skip(&abstained);
         self.ready = Some(Ready { at, membership, round, roll, results, digests, sums });
         Summary { non_finite: non_finite.into(), ..summary }
     }

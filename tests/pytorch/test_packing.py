@@ -19,9 +19,9 @@ def unpack(packed, ours=None):
     return unpacking.state()
 
 
-def test_tensors_are_read_and_written_where_they_lie():
+def test_contiguous_tensors_are_read_and_written_where_they_lie():
     def state():
-        kernel = torch.randn(4, 3, 2, 2).to(memory_format=torch.channels_last)
+        kernel = torch.randn(4, 3, 2, 2)
         return {"weights": [torch.randn(3, 5), kernel], 7: torch.randn(())}
 
     def addresses(state):
@@ -38,6 +38,7 @@ def test_tensors_of_any_type_and_layout_come_back_the_same():
     tensors = [
         *(values.to(kind) for kind in (torch.bfloat16, torch.float16, torch.int64, torch.bool)),
         *(values.T, values[0, 0], values[:1, 2], values[:0], values.to_sparse(1)),
+        torch.randn(4, 3, 2, 2).to(memory_format=torch.channels_last),
     ]
     assert_identical([tensors, unpack(pack(tensors))])
 

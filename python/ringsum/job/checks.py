@@ -15,14 +15,13 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from xxhash import xxh3_64
 
-from ringsum.job import trees
 from ringsum.job.errors import JobError
 from ringsum.job.modes import Modes
 from ringsum.job.notes import Notes
 from ringsum.job.state import encoded
 from ringsum.torch import private
 from ringsum.torch.memory import as_resizable_array
-from ringsum.torch.packing import bytes_of, checksum
+from ringsum.torch.packing import Packer, bytes_of, checksum
 
 _WINDOW_BYTES = 1 << 19
 _SMALL_BYTES = 1 << 10
@@ -159,11 +158,13 @@ class Checks:
             code = _described([layer.get_extra_state() for layer in self._with_extras[name]], small)
         elif isinstance(each, Optimizer):
             states = (state.values() for state in each.state.values() if isinstance(state, dict))
-            tensors = dict(enumerate([v for s in states for v in s if isinstance(v, Tensor)]))
+            found = [v for s in states for v in s if isinstance(v, Tensor) and not v.is_sparse]
+            tensors = dict(enumerate(found))
             groups = [{**group, "params": 0, "param_names": 0} for group in each.param_groups]
             code = _described([sorted(group.items()) for group in groups], small)
         else:
-            code, tensors = encoded(name, each)
+            code, packer = encoded(name, each)
+            tensors = packer.tensors
             small = [tensor for tensor in tensors.values() if tensor.nbytes <= _SMALL_BYTES]
         listed = list(tensors.values())
         pieces = [*map(bytes_of, small), *_window(listed, self._round)]
@@ -175,8 +176,8 @@ class Checks:
 
 
 def _described(value: object, small: list[Tensor]) -> object:
-    code = trees.encode(value, "a setting", tensors := dict[str, Tensor]())
-    small += tensors.values()
+    code = (packer := Packer(is_strict=True)).encode(value, "settings")
+    small += packer.tensors.values()
     return code
 
 

@@ -10,7 +10,7 @@ from torch.nn.modules.utils import consume_prefix_in_state_dict_if_present
 
 from ringsum.job.errors import JobError, blaming, whole
 from ringsum.job.recipe import Recipe
-from ringsum.job.state import put
+from ringsum.torch.states import load_into
 
 logger = logging.getLogger("ringsum")
 
@@ -50,7 +50,7 @@ def load(recipe: Recipe) -> Place:
         with blaming(f"loading start_from's {name}"):
             if name == "model" and saved[name].keys() != each.state_dict().keys():
                 consume_prefix_in_state_dict_if_present(saved[name], "module.")
-            put(each, saved[name])
+            load_into(each, saved[name])
     rates = [group.get("lr") for each in recipe.optimizers for group in each.param_groups]
     logger.warning(
         "the job goes on from start_from, at step %d and the start of epoch %d, with the rates %s",

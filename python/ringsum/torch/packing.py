@@ -1,14 +1,14 @@
-"""State dicts as a header and buffers, without pickle, since the header comes from the network.
+"""A state as JSON and named tensors. There is no pickle, since it comes from a network or a disk.
 
-The header is a JSON tree in which each tensor is only described. The buffers are the tensors' own
-memory, on whatever device, so neither saving nor loading copies them.
+The JSON only describes each tensor. Its buffer is its own memory, on whatever device, so neither
+sending nor loading copies one that is contiguous.
 """
 
 import json
 from bisect import bisect
-from collections import Counter, deque
-from collections.abc import Callable, Container, Mapping
-from functools import partial, reduce
+from collections import Counter, OrderedDict, deque
+from collections.abc import Mapping
+from functools import reduce
 from typing import Any
 
 import numpy as np
@@ -20,199 +20,144 @@ from ringsum.torch import private
 from ringsum.torch.memory import as_resizable_array
 from ringsum.torch.support import Unsupported
 
-_DTYPES = {str(kind): kind for kind in vars(torch).values() if isinstance(kind, torch.dtype)}
-_CONTAINERS: dict[str, Any] = {
-    "list": list,
-    "tuple": tuple,
-    "dict": dict,
-    "counter": lambda pairs: Counter(dict(pairs)),  # MultiStepLR's milestones
-    "deque": lambda items: deque(items[1:], items[0]),
-}
+_PLAIN = {type(None), bool, int, float, str}
+_MAPPINGS = {kind.__name__: kind for kind in (dict, OrderedDict, Counter)}
+_SEQUENCES = {kind.__name__: kind for kind in (list, tuple, set, frozenset, torch.Size)}
+_BASES: dict[type, Any] = {Mapping: dict, list: list, tuple: tuple}
 _CHECKSUM_PIECE_BYTES = 64 << 20
 
-Path = tuple[Any, ...]
-"""The keys and indices that lead to a tensor."""
 
+class Packer:
+    """Describes values, and collects their tensors by path, such as "model/0.weight".
 
-def bytes_of(tensor: Tensor) -> Tensor:
-    """In C order, on the tensor's own device."""
-    dense = tensor.detach().resolve_conj().resolve_neg().contiguous()
-    # A contiguous tensor of one value may still have any stride, which `view` refuses.
-    return dense.as_strided((dense.numel(),), (1,)).view(torch.uint8)
+    Args:
+        is_strict: It refuses what would come back as another type, as a `defaultdict` would.
+        keeps_ties: A tensor that is met again is not repeated.
+    """
+
+    def __init__(self, *, is_strict: bool = False, keeps_ties: bool = False) -> None:
+        self._is_strict, self._keeps_ties = is_strict, keeps_ties
+        self._path_of: dict[int, str] = {}
+        self.tensors: dict[str, Tensor] = {}
+        self.aliases: dict[str, list[str]] = {}
+
+    def encode(self, value: Any, path: str = "") -> Any:
+        kind = type(value)
+        if kind in _PLAIN:
+            return value
+        if isinstance(value, Tensor) or (kind is np.ndarray and value.dtype.kind in "biufc"):
+            return self._encode_tensor(value, path)
+        if isinstance(value, np.generic) and type(value.item()) in _PLAIN:
+            return ["scalar", value.dtype.str, value.item()]
+        if kind is bytes:
+            return ["bytes", value.hex()]
+        if kind in _MAPPINGS.values():
+            pairs = [[self.encode(k, path), self.encode(v, _in(path, k))] for k, v in value.items()]
+            return [kind.__name__, pairs]
+        if kind in _SEQUENCES.values() or kind is deque:
+            ordered = sorted(value, key=repr) if kind in (set, frozenset) else value
+            items = [self.encode(each, _in(path, at)) for at, each in enumerate(ordered)]
+            return ["deque", items, value.maxlen] if kind is deque else [kind.__name__, items]
+        if not self._is_strict:
+            if isinstance(value, int | float | str):
+                return value
+            for base, plain in _BASES.items():
+                if isinstance(value, base):
+                    return self.encode(plain(value), path)
+        raise Unsupported(
+            f"the state's {path} holds a {kind.__name__}, which cannot be sent or saved. Keep to "
+            "tensors, arrays, numbers, strings, and plain lists, tuples, sets and dicts of them"
+        )
+
+    def _encode_tensor(self, value: Any, path: str) -> Any:
+        if path in self.tensors:
+            raise Unsupported(f"two tensors of the state are both named {path}; rename a key")
+        if self._keeps_ties and (first := self._path_of.setdefault(id(value), path)) != path:
+            self.aliases.setdefault(first, []).append(path)
+            return ["tied", first]
+        if (shard := private.local(value)) is not value:
+            return ["shard", self.encode(shard, path), *private.sharding_of(value)]
+        if isinstance(value, np.ndarray):
+            kind, tensor = "array", torch.from_numpy(np.require(value, requirements=["C", "W"]))
+        elif value.is_sparse:
+            kind, tensor = "sparse", value.detach().to_dense()
+        else:
+            kind, tensor = "tensor", value.to_dense()
+        self.tensors[path] = tensor
+        return [kind, dtype_name(tensor), tensor.shape, tensor.is_cpu]
 
 
 def pack(state: object) -> tuple[bytes, list[Buffer]]:
-    buffers: list[Buffer] = []
-
-    def describe(value: object) -> Any:
-        if isinstance(value, np.generic):
-            value = value.item()
-        if value is None or isinstance(value, bool | int | float | str):
-            return value
-        if (shard := private.local(value)) is not value:
-            return ["shard", describe(shard), *private.sharding_of(value)]
-        if isinstance(value, Tensor):
-            dense = value.detach().to_dense()
-            order = _memory_order(dense)
-            buffers.append(_buffer(bytes_of(dense.permute(order))))
-            return ["tensor", str(value.dtype), list(value.shape), order, value.is_sparse]
-        if isinstance(value, Mapping):
-            return [
-                "counter" if isinstance(value, Counter) else "dict",
-                *map(describe, value.items()),
-            ]
-        if isinstance(value, deque):
-            return ["deque", value.maxlen, *map(describe, value)]
-        if isinstance(value, list | tuple):
-            return ["list" if isinstance(value, list) else "tuple", *map(describe, value)]
-        raise Unsupported(
-            f"a state_dict holds a {type(value).__name__}, which cannot be sent to a worker that "
-            "joins; keep to tensors, numbers, strings, lists, tuples and dicts"
-        )
-
-    return json.dumps(describe(state)).encode(), buffers
+    code = (packer := Packer(keeps_ties=True)).encode(state)
+    return json.dumps(code).encode(), list(map(buffer_of, packer.tensors.values()))
 
 
 class Unpacking:
-    """Another worker's state, on its way into this one's.
+    """A state on its way into this worker's, which is thus held only once.
 
-    Each tensor is the very one that `ours` has at the same path, if that fits. Otherwise it is a
-    new one, on the device that `place` gives for its path. So it is if an earlier path has that
-    memory, and other values. Those under the keys in `tied` share their memory on every worker.
+    Each tensor is written into the very one that `ours` has at the same path, if that fits and no
+    earlier path has its memory. Otherwise it is a new one, on `device` unless it was on the CPU.
     """
 
-    def __init__(
-        self,
-        header: bytes,
-        ours: object = None,
-        place: Callable[[Path], Any] = lambda _: "cpu",
-        tied: Container[str] = (),
-    ) -> None:
-        self._tree = json.loads(header)
-        self._raw: list[Tensor] = []
-        self._tensors: dict[Path, Tensor] = {}
-        self._shared: dict[Path, Tensor] = {}
-        """Ours, where an earlier path has its memory."""
-        taken: list[tuple[str, int, int]] = []
-
-        def find_room(path: Path, kind: str, shape: list[int], order: list[int], _: bool) -> None:
-            tensor = private.local(_at(ours, path))
-            fits = _fits(tensor, _DTYPES[kind], shape, order)
-            if fits and not _take(taken, tensor) and path[0] not in tied:
-                self._shared[path], fits = tensor, False
-            if not fits:
-                device = place(path) if shape else "cpu"
-                tensor = torch.empty_permuted(shape, order, dtype=_DTYPES[kind], device=device)
-            self._tensors[path] = tensor
-            # Through `data`, so that a graph which has saved the tensor can still run backward.
-            self._raw.append(bytes_of(tensor.data.permute(order)))
-
+    def __init__(self, header: bytes, ours: object = None, device: Any = "cpu") -> None:
+        (packer := Packer()).encode(ours)
+        self._code, self._ours, self._device = json.loads(header), packer.tensors, device
         self._as_shard = private.shard_maker(ours)
-        _build(self._tree, (), find_room, lambda *_: None)
-
-    @property
-    def buffers(self) -> list[Buffer]:
-        return [_buffer(raw) for raw in self._raw]
+        self._taken: list[tuple[str, int, int]] = []
+        self._rooms: dict[str, Tensor] = {}
+        self._decoded: dict[str, Any] = {}
+        self.state()
+        self.buffers = list(map(buffer_of, self._rooms.values()))
 
     def state(self) -> Any:
-        """Once the buffers have been written."""
+        """It has its values once the buffers have been written."""
+        return self._decode(self._code, "")
 
-        def tensor(path: Path, *fields: Any) -> Tensor:
-            is_sparse, theirs, ours = fields[-1], self._tensors[path], self._shared.get(path)
-            if ours is not None and bytes_of(ours).cpu().equal(bytes_of(theirs).cpu()):
-                theirs = ours
-            return theirs.to_sparse(1) if is_sparse else theirs
+    def _decode(self, code: Any, path: str) -> Any:
+        if isinstance(code, dict):  # Values that were encoded one by one, by their paths.
+            return {key: self._decode(each, key) for key, each in code.items()}
+        if not isinstance(code, list):
+            return code
+        kind, content, *rest = code
+        if kind == "scalar":
+            return np.dtype(content).type(rest[0])
+        if kind == "bytes":
+            return bytes.fromhex(content)
+        if kind == "tied":
+            return self._decoded[content]
+        if kind in _MAPPINGS:
+            pairs = ((self._decode(key, path), value) for key, value in content)
+            return _MAPPINGS[kind]({k: self._decode(v, _in(path, k)) for k, v in pairs})
+        if kind in _SEQUENCES or kind == "deque":
+            items = [self._decode(each, _in(path, at)) for at, each in enumerate(content)]
+            return deque(items, rest[0]) if kind == "deque" else _SEQUENCES[kind](items)
+        self._decoded[path] = self._decode_tensor(path, kind, content, *rest)
+        return self._decoded[path]
 
-        return _build(self._tree, (), tensor, self._as_shard)
+    def _decode_tensor(self, path: str, kind: str, content: Any, *rest: Any) -> Any:
+        if kind == "shard":
+            return self._as_shard(self._decode(content, path), *rest)
+        if path not in self._rooms:
+            self._rooms[path] = self._room(path, getattr(torch, content), *rest)
+        if kind == "sparse":
+            return self._rooms[path].to_sparse(1)
+        return self._rooms[path].numpy() if kind == "array" else self._rooms[path]
 
-    def keep(self, is_kept: Callable[[Path], bool]) -> Callable[[], None]:
-        """Copies those tensors to the host, and returns a function that writes them back."""
-        raws = (raw for path, raw in zip(self._tensors, self._raw, strict=True) if is_kept(path))
-        kept = [(raw, raw.to("cpu", copy=True)) for raw in raws]
+    def _room(self, path: str, dtype: torch.dtype, shape: list[int], is_cpu: bool) -> Tensor:
+        ours = self._ours.get(path)
+        if ours is not None and _fits(ours, dtype, shape) and self._take(ours):
+            return ours
+        return torch.empty(shape, dtype=dtype, device="cpu" if is_cpu else self._device)
 
-        def write_back() -> None:
-            for raw, values in kept:
-                raw.copy_(values)
-
-        return write_back
-
-    def checksums(self, ignored: Container[int] = ()) -> list[int]:
-        """Tell whether the script has since changed a tensor, but for those at these addresses."""
-        sums = [checksum(raw) for raw in self._raw if raw.data_ptr() not in ignored]
-        return [int(each) for each in sums]
-
-
-def checksum(tensor: Tensor) -> Tensor:
-    """Of all its bytes. A device computes it itself, and is not waited for."""
-
-    def of_piece(raw: Tensor) -> Tensor:
-        aligned = raw.clone() if raw.storage_offset() % 8 else raw
-        words = len(raw) // 8 * 8
-        total = aligned[:words].view(torch.int64).sum()
-        return total if words == len(raw) else total + aligned[words:].sum()
-
-    return reduce(torch.add, map(of_piece, bytes_of(tensor).split(_CHECKSUM_PIECE_BYTES)))
-
-
-def _build(node: Any, path: Path, tensor: Callable[..., Any], shard: Callable[..., Any]) -> Any:
-    if not isinstance(node, list):
-        return node
-    kind, *items = node
-    if kind == "tensor":
-        return tensor(path, *items)
-    build = partial(_build, tensor=tensor, shard=shard)
-    if kind == "shard":
-        return shard(build(items[0], path), *items[1:])
-    if kind in ("list", "tuple", "deque"):
-        built = [build(item, (*path, index)) for index, item in enumerate(items)]
-    else:
-        keys = [build(key, path) for _, key, _ in items]
-        values = (value for _, _, value in items)
-        built = [(k, build(v, (*path, k))) for k, v in zip(keys, values, strict=True)]
-    return _CONTAINERS[kind](built)
-
-
-def _at(state: Any, path: Path) -> Any:
-    for key in path:
-        if isinstance(state, Mapping):
-            state = state.get(key)
-        elif isinstance(state, list | tuple) and isinstance(key, int) and key < len(state):
-            state = state[key]
-        else:
-            return None
-    return state
-
-
-def _memory_order(tensor: Tensor) -> list[int]:
-    """The dimensions from outermost to innermost, which differ for `channels_last`."""
-    dimensions = list(range(tensor.dim()))
-    by_stride = sorted(dimensions, key=lambda dimension: -tensor.stride()[dimension])
-    is_permuted = not tensor.is_contiguous() and tensor.permute(by_stride).is_contiguous()
-    return by_stride if is_permuted else dimensions
-
-
-def _fits(tensor: Any, kind: torch.dtype, shape: list[int], order: list[int]) -> bool:
-    return (
-        isinstance(tensor, Tensor)
-        and (tensor.layout, tensor.dtype, list(tensor.shape)) == (torch.strided, kind, shape)
-        and tensor.permute(order).is_contiguous()
-        and not (tensor.is_conj() or tensor.is_neg())
-    )
-
-
-def _take(taken: list[tuple[str, int, int]], tensor: Tensor) -> bool:
-    """Adds a dense tensor's memory to those sorted spans, unless it meets one."""
-    device, start = str(tensor.device), tensor.data_ptr()
-    at = bisect(taken, span := (device, start, start + tensor.nbytes))
-    near = taken[max(0, at - 1) : at + 1]
-    if any(on == device and max(first, start) < min(end, span[2]) for on, first, end in near):
-        return False
-    taken[at:at] = [span] if tensor.nbytes else []
-    return True
-
-
-def _buffer(raw: Tensor) -> Buffer:
-    return as_resizable_array(raw) if raw.is_cpu else OnDevice(raw)
+    def _take(self, tensor: Tensor) -> bool:
+        """Adds its memory to the sorted spans that are taken, unless it meets one."""
+        device, start = str(tensor.device), tensor.data_ptr()
+        at = bisect(self._taken, span := (device, start, start + tensor.nbytes))
+        near = self._taken[max(0, at - 1) : at + 1]
+        if any(on == device and max(first, start) < min(end, span[2]) for on, first, end in near):
+            return False
+        self._taken[at:at] = [span] if tensor.nbytes else []
+        return True
 
 
 class OnDevice:
@@ -227,3 +172,44 @@ class OnDevice:
 
     def write(self, start: int, values: Bytes) -> None:
         self._raw[start : start + len(values)].copy_(torch.from_numpy(values))
+
+
+def buffer_of(tensor: Tensor) -> Buffer:
+    raw = bytes_of(
+        tensor.data
+    )  # So that a graph which has saved the tensor can still run backward.
+    return as_resizable_array(raw) if raw.is_cpu else OnDevice(raw)
+
+
+def bytes_of(tensor: Tensor) -> Tensor:
+    """In C order, on the tensor's own device."""
+    dense = tensor.detach().resolve_conj().resolve_neg().contiguous()
+    # A contiguous tensor of one value may still have any stride, which `view` refuses.
+    return dense.as_strided((dense.numel(),), (1,)).view(torch.uint8)
+
+
+def checksum(tensor: Tensor) -> Tensor:
+    """Of all its bytes. A device computes it itself, and is not waited for."""
+
+    def of_piece(raw: Tensor) -> Tensor:
+        aligned = raw.clone() if raw.storage_offset() % 8 else raw
+        words = len(raw) // 8 * 8
+        total = aligned[:words].view(torch.int64).sum()
+        return total if words == len(raw) else total + aligned[words:].sum()
+
+    return reduce(torch.add, map(of_piece, bytes_of(tensor).split(_CHECKSUM_PIECE_BYTES)))
+
+
+def dtype_name(tensor: Tensor) -> str:
+    return str(tensor.dtype).removeprefix("torch.")
+
+
+def _in(path: str, key: object) -> str:
+    return f"{path}/{key}" if path else str(key)
+
+
+def _fits(tensor: Tensor, dtype: torch.dtype, shape: list[int]) -> bool:
+    is_lazy = tensor.is_conj() or tensor.is_neg()
+    return (
+        (tensor.dtype, [*tensor.shape]) == (dtype, shape) and tensor.is_contiguous() and not is_lazy
+    )

@@ -1,6 +1,5 @@
 """All that must be the same on every worker: it starts as rank 0's, and steps compare it."""
 
-from collections import deque
 from collections.abc import Sequence
 from typing import Any, Protocol
 
@@ -11,8 +10,9 @@ from torch.optim import Optimizer
 from ringsum.core.state import Buffer
 from ringsum.core.step import Array, Step
 from ringsum.torch import fingerprint, private
-from ringsum.torch.packing import Path, Unpacking, pack
+from ringsum.torch.packing import Unpacking, pack
 from ringsum.torch.progress import forget_step
+from ringsum.torch.states import load_into, state_of
 from ringsum.torch.support import Diverged, Unsupported
 
 _PARTS = (
@@ -36,20 +36,6 @@ class Stateful(Protocol):
 Tracked = Stateful | dict[str, Any]
 
 
-class _Dict:
-    """A script's dict, such as its counters, which is filled in place."""
-
-    def __init__(self, entries: dict[str, Any]) -> None:
-        self._entries = entries
-
-    def state_dict(self) -> dict[str, Any]:
-        return dict(self._entries)
-
-    def load_state_dict(self, state: dict[str, Any]) -> None:
-        self._entries.clear()
-        self._entries.update(state)
-
-
 class Replica:
     """A `ringsum.SharedState`, whose buffers are the tensors of the model and its optimizers."""
 
@@ -71,35 +57,26 @@ class Replica:
         self._incoming: Unpacking | None = None
 
     def track(self, part: Tracked) -> None:
-        if isinstance(part, dict) and not hasattr(part, "state_dict"):
-            part = _Dict(part)
         self._tracked.append(part)
 
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
         return pack(self._state())
 
     def prepare(self, header: bytes) -> Sequence[Buffer]:
-        def place(path: Path) -> torch.device | str:
-            return self._weights[0].device if path[0] == "optimizers" else "cpu"
-
-        self._incoming = Unpacking(header, self._state(), place, tied=["module"])
+        self._incoming = Unpacking(header, self._state(), self._weights[0].device)
         return self._incoming.buffers
 
     def loaded(self) -> None:
         """Most of the tensors are the very ones that they are loaded into, and are not copied."""
         assert self._incoming is not None
         state, self._incoming = self._incoming.state(), None
-        weights = self._module.state_dict()  # For the layers' versions, which it carries unseen.
-        if unlike := sorted(state["module"].keys() ^ weights.keys()):
+        if unlike := sorted(state["module"].keys() ^ self._module.state_dict().keys()):
             raise Unsupported(f"this worker's model and rank 0's do not both have {unlike[0]}")
         if (len(state["optimizers"]), len(state["also"])) != (len(self._whole), len(self._tracked)):
             raise Unsupported("this worker and rank 0 were given other optimizers or also=")
-        weights.update(state["module"])
-        self._module.load_state_dict(weights)
-        for optimizer, saved in zip(self._whole, state["optimizers"], strict=True):
-            _load_optimizer(optimizer, saved)
-        for part, saved in zip(self._tracked, state["also"], strict=True):
-            part.load_state_dict(saved)
+        values = state["module"], *state["optimizers"], *state["also"]
+        for each, value in zip((self._module, *self._whole, *self._tracked), values, strict=True):
+            load_into(each, value)
 
     def fingerprint(
         self, step: int, place: object, buffers: list[torch.Tensor], scaler: Stateful | None
@@ -127,7 +104,7 @@ class Replica:
         sums, voters = step.sums["(fingerprint)"], len(step.members)
         if not (differing := fingerprint.differing(sums, voters)):
             return
-        kinds = [type(part).__name__.replace("_Dict", "dict") for part in self._tracked]
+        kinds = [type(part).__name__ for part in self._tracked]
         tracked = (" or ".join(kinds[at::_TRACKED_PARTS]) for at in range(_TRACKED_PARTS))
         names = [*_PARTS, *(f"tracked {kind or 'objects'}" for kind in tracked)]
         what = names[0] if 0 in differing else "; ".join(names[at] for at in differing)
@@ -142,25 +119,10 @@ class Replica:
         optimizers = [each.state_dict() for each in self._whole]
         for each in optimizers:
             forget_step(each["param_groups"][0])
-        also = [part.state_dict() for part in self._tracked]
-        return {"module": self._module.state_dict(), "optimizers": optimizers, "also": also}
-
-
-def _load_optimizer(optimizer: Optimizer, saved: dict[str, Any]) -> None:
-    """PyTorch casts the state to its parameter's type, though that may be a float32 master copy."""
-    optimizer.load_state_dict(saved)
-    for ours, theirs in zip(optimizer.param_groups, saved.get("param_groups", ()), strict=False):
-        for parameter, index in zip(ours["params"], theirs["params"], strict=True):
-            for key, value in saved["state"].get(index, {}).items():
-                loaded = optimizer.state[parameter].get(key)
-                if isinstance(value, deque):
-                    optimizer.state[parameter][key] = value  # It would lose its `maxlen`.
-                elif (
-                    torch.is_tensor(value) and getattr(loaded, "dtype", value.dtype) != value.dtype
-                ):
-                    optimizer.state[parameter][key] = value.to(loaded.device)
+        also = list(map(state_of, self._tracked))
+        return {"module": state_of(self._module), "optimizers": optimizers, "also": also}
 
 
 def _summary(part: Any) -> object:
     """A part whose `state_dict` is costly may have a `fingerprint` that stands for it."""
-    return part.fingerprint() if hasattr(part, "fingerprint") else part.state_dict()
+    return part.fingerprint() if hasattr(part, "fingerprint") else state_of(part)

@@ -64,7 +64,7 @@ class Ring:
         state: Access | None = None,
     ) -> None:
         self.name = settings.name
-        self._rank, self._min_workers = settings.rank, settings.min_workers
+        self._rank, self.min_workers = settings.rank, settings.min_workers
         self._first_workers = settings.workers
         self.bits = settings.bits
         self.tensor_bits = {name: own_bits.get(name, self.bits) for name in shapes}

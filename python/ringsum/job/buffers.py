@@ -7,17 +7,17 @@ Changes are found by value, since neither BatchNorm nor a write to `.data` leave
 from collections.abc import Mapping
 from typing import NamedTuple
 
-import numpy as np
 import torch
 from torch import Tensor, nn
 from xxhash import xxh3_64_digest
 
-from ringsum.core.step import Array
+from ringsum.core.step import Step
 from ringsum.job.errors import JobError
 from ringsum.torch.memory import as_resizable_array
 from ringsum.torch.packing import bytes_of
 
-_MOVED = "(moved buffers)"
+_MOST_VALUES_GROUPED = 4096
+"""A larger buffer travels alone, so that a constant table costs no bytes when BatchNorm moves."""
 
 
 class _Slot(NamedTuple):
@@ -28,87 +28,101 @@ class _Slot(NamedTuple):
 
 class Buffers:
     def __init__(self, modules: Mapping[str, nn.Module]) -> None:
-        slots: dict[int, _Slot] = {}
+        groups: dict[object, dict[int, _Slot]] = {}
         for root, module in modules.items():
             saved = {id(each) for each in module.state_dict(keep_vars=True).values()}
             for path, layer in module.named_modules(prefix=root):
                 for key, buffer in layer.named_buffers(recurse=False):
-                    if id(buffer) in saved:
-                        slots.setdefault(id(buffer), _Slot(f"(buffer {path}.{key})", layer, key))
-        self._slots = list(slots.values())
-        self._tensors = self._current()
-        self._kept = [each.detach().clone() for each in self._tensors]
-        self._digests = [_digest(each) for each in self._kept]
-        self._changes: dict[int, Tensor] = {}
-        self.sizes = {slot.name: self._kept[at].numel() for at, slot in enumerate(self._slots)}
-        """Of the exact tensors in which changes travel. One that has not moved costs no bytes."""
-        if self._slots:
-            self.sizes[_MOVED] = len(self._slots)
+                    is_small = buffer.numel() <= _MOST_VALUES_GROUPED
+                    kind = (root, buffer.dtype, buffer.device) if is_small else id(buffer)
+                    if id(buffer) in saved and not any(id(buffer) in g for g in groups.values()):
+                        groups.setdefault(kind, {})[id(buffer)] = _Slot(f"{path}.{key}", layer, key)
+        self._groups = {
+            f"(buffers {at})": _Group(list(slots.values()))
+            for at, slots in enumerate(groups.values())
+        }
+        self.sizes = {name: group.size for name, group in self._groups.items()}
+        """Of the exact tensors in which changes travel."""
+        self.changes: dict[str, Tensor] = {}
+        """What this worker hands in."""
 
     def begin(self) -> bytes:
         """Before work: takes the buffers as they are for the state's, and returns their digest."""
-        self._tensors, self._changes = self._current(), {}
-        for at in self._moved(self._tensors):
-            self._kept[at] = self._tensors[at].detach().clone()
-            self._digests[at] = _digest(self._kept[at])
-        return b"".join(self._digests)
+        return b"".join([group.keep() for group in self._groups.values()])
 
-    @torch.no_grad()
     def put_back(self) -> None:
         """After a batch: adds up its changes, and undoes them."""
-        current = self._current()
-        for at in self._moved(current):
-            new, old, name = current[at], self._kept[at], self._slots[at].name
-            if new.shape != old.shape or new.numel() != self.sizes[name]:
-                raise JobError(
-                    f"a forward pass has moved {name[1:-1]}, whose shape has changed, so it cannot "
-                    "be averaged. If it is a cache, register it with persistent=False"
-                )
-            change = torch.where(new == old, 0.0, new.double() - _finite(old))
-            self._changes[at] = self._changes.get(at, 0.0) + change.float()
-            self._tensors[at].data.copy_(old)
+        for name, group in self._groups.items():
+            if (change := group.put_back()) is not None:
+                self.changes[name] = self.changes.get(name, 0.0) + change
+
+    def average(self, step: Step, batches: int) -> dict[str, Tensor]:
+        """Applies a step. Returns what `restore` needs to undo that."""
+        moved = self._groups.keys() - step.absent
+        before = {name: _joined(self._groups[name].current()).clone() for name in moved}
+        for name, old in before.items():
+            change = torch.tensor(step.sums[name], dtype=torch.double, device=old.device) / batches
+            new = _finite(old) + change
+            new = (new if old.is_floating_point() else new.round()).to(old.dtype)
+            _write(self._groups[name].current(), torch.where(change == 0, old, new))
+        return before
+
+    def restore(self, before: Mapping[str, Tensor]) -> None:
+        for name, values in before.items():
+            _write(self._groups[name].current(), values)
+
+
+class _Group:
+    """Buffers that are compared and sent as one tensor, since a model may have hundreds."""
+
+    def __init__(self, slots: list[_Slot]) -> None:
+        self._slots = slots
+        self._tensors = self.current()
+        self._shapes = [each.shape for each in self._tensors]
+        self._kept = _joined(self._tensors).clone()
+        self._digest, self.size = _digest(self._kept), len(self._kept)
+
+    def current(self) -> list[Tensor]:
+        return [getattr(layer, key) for _, layer, key in self._slots]
+
+    def keep(self) -> bytes:
+        self._tensors = self.current()
+        if self._differs(values := _joined(self._tensors)):
+            self._kept, self._digest = values.clone(), _digest(values)
+        return self._digest
+
+    def put_back(self) -> Tensor | None:
+        """Returns the change that it has undone, if there was one."""
+        current, change = self.current(), None
+        if self._differs(new := _joined(current)):
+            for slot, tensor, shape in zip(self._slots, current, self._shapes, strict=True):
+                if tensor.shape != shape:
+                    raise JobError(
+                        f"the buffer {slot.name} has changed its shape, so it cannot be averaged. "
+                        "If it is a cache, register it with persistent=False"
+                    )
+            is_same = new.isclose(self._kept, rtol=0, atol=0, equal_nan=True)
+            change = torch.where(is_same, 0.0, new.double() - _finite(self._kept)).float()
+            _write(self._tensors, self._kept)
         for slot, now, before in zip(self._slots, current, self._tensors, strict=True):
             if now is not before:
                 setattr(slot.layer, slot.key, before)
+        return change
 
-    def changes(self) -> dict[str, Tensor]:
-        """What this worker hands in."""
-        if not self._changes:
-            return {}
-        moved = torch.zeros(len(self._slots), dtype=torch.float32, device="cpu")
-        moved[list(self._changes)] = 1.0
-        return {_MOVED: moved} | {self._slots[at].name: v for at, v in self._changes.items()}
+    def _differs(self, values: Tensor) -> bool:
+        if values.is_cpu:
+            return _digest(values) != self._digest
+        return not torch.equal(bytes_of(values), bytes_of(self._kept))
 
-    @torch.no_grad()
-    def average(self, sums: Mapping[str, Array], batches: int) -> list[tuple[Tensor, Tensor]]:
-        """Applies a step. Returns each buffer that it has moved, and what that was."""
-        moved = []
-        for at in np.flatnonzero(sums[_MOVED]) if self._slots else ():
-            name, layer, key = self._slots[at]
-            buffer = getattr(layer, key)
-            change = torch.tensor(sums[name], dtype=torch.double, device=buffer.device) / batches
-            new = _finite(buffer) + (change := change.view(buffer.shape))
-            new = new if buffer.is_floating_point() else new.round()
-            moved.append((buffer, buffer.clone()))
-            buffer.data.copy_(torch.where(change == 0, buffer, new.to(buffer.dtype)))
-        return moved
 
-    def _current(self) -> list[Tensor]:
-        return [getattr(layer, key) for _, layer, key in self._slots]
+def _joined(tensors: list[Tensor]) -> Tensor:
+    flat = [each if each.ndim == 1 else each.reshape(-1) for each in tensors]
+    return (torch.cat(flat) if len(flat) > 1 else flat[0]).detach()
 
-    def _moved(self, current: list[Tensor]) -> list[int]:
-        moved, on_device = [], {}
-        for at, (new, old) in enumerate(zip(current, self._kept, strict=True)):
-            if (new.shape, new.dtype, new.device) != (old.shape, old.dtype, old.device):
-                moved.append(at)
-            elif not new.is_cpu:
-                on_device[at] = (bytes_of(new) != bytes_of(old)).any()
-            elif _digest(new) != self._digests[at]:
-                moved.append(at)
-        if on_device:  # The device is waited for once.
-            differs = torch.stack(list(on_device.values())).tolist()
-            moved += [at for at, flag in zip(on_device, differs, strict=True) if flag]
-        return moved
+
+def _write(tensors: list[Tensor], values: Tensor) -> None:
+    for tensor, part in zip(tensors, values.split([t.numel() for t in tensors]), strict=True):
+        tensor.data.copy_(part if tensor.ndim == 1 else part.view_as(tensor))
 
 
 def _digest(tensor: Tensor) -> bytes:

@@ -28,6 +28,14 @@ class BatchId(NamedTuple):
     """The place of the batch in its shard. It is 0 for `Batches`."""
 
 
+class BatchFailed(Exception):
+    def __init__(self, batch: BatchId, why: str, *, is_unreadable: bool = False) -> None:
+        super().__init__(f"{batch}: {why}")
+        self.batch, self.why, self.is_unreadable = batch, why.strip(), is_unreadable
+        self.is_blameless = False
+        """A good batch has failed in its place."""
+
+
 @dataclass(frozen=True)
 class Source:
     units: Callable[[int, int, bool], Iterable[Any]]
@@ -120,7 +128,7 @@ class Catalogue:
 
 @contextmanager
 def alone() -> Iterator[None]:
-    """The job deals the data out. lhotse and WebDataset would split it again, by these variables."""
+    """Or lhotse and WebDataset would split, by these variables, what the job has dealt out."""
     before = {key: os.environ[key] for key in _ALONE if key in os.environ}
     os.environ.update({key: _ALONE[key] for key in before})
     try:

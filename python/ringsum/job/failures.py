@@ -1,20 +1,26 @@
 """Tells a bad batch from a bad machine and from a bad script.
 
-A batch that fails goes to another worker. If it fails there too, it is named and dropped. A worker
-that keeps failing where others succeed leaves. If every batch fails, the script is at fault.
+A batch that fails goes to another worker. That one first repeats a batch that it knows to be good,
+so that an outage or a faulty machine condemns no data. If only the doubted batch fails, it is named
+and dropped. A worker that keeps failing where others succeed leaves. If all fail, the script is at
+fault.
+
+A worker that a batch kills or hangs can report nothing. Such a batch is dropped once several
+workers have been lost just as they came to it. journal/job-bad-batches.md has the reasons.
 """
 
 import logging
 import time
 import traceback
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
 from ringsum.core.errors import Error
-from ringsum.job.data import BatchId, Catalogue
+from ringsum.job.data import BatchFailed, BatchId, Catalogue
 from ringsum.job.errors import JobError
-from ringsum.job.loaders import Loaders, Read, Unreadable
+from ringsum.job.loaders import Loaders, Read
+from ringsum.job.log import Log
 
 logger = logging.getLogger("ringsum")
 
@@ -22,17 +28,13 @@ _MOST_IN_A_ROW = 16
 _MOST_AT_THE_END = 2
 """Batches that are dropped with no good one after them. More may as well be the script's fault."""
 _MOST_ALONE = 6
+_MOST_VICTIMS = 4
 _MOST_SUSPECTS = 4096
 _TRACEBACK_CHARACTERS = 2000
-_SECONDS_BEFORE_REREADING = 0.5
+_SECONDS_OF_OUTAGE = 600.0
+_SAVED = "_suspects", "_victims", "_dropped", "_in_a_row", "_last"
 
 _Key = tuple[str, int, int, int]
-
-
-class BatchFailed(Exception):
-    def __init__(self, batch: BatchId, why: str, *, is_unreadable: bool = False) -> None:
-        super().__init__(why)
-        self.batch, self.why, self.is_unreadable = batch, why.strip(), is_unreadable
 
 
 @contextmanager
@@ -47,22 +49,26 @@ def trying(batch: BatchId) -> Iterator[None]:
 
 
 class Failures:
-    def __init__(self, budget: int) -> None:
-        self._budget = budget
+    def __init__(self, budget: int, log: Log) -> None:
+        self._budget, self._log = budget, log
         self._suspects: dict[_Key, str] = {}
         """The worker on which each has failed."""
+        self._victims: dict[_Key, list[str]] = {}
+        """The workers that were lost while each was their next."""
         self._dropped: dict[_Key, bool] = {}
         """Whether each could not be read, which ends its shard."""
         self._in_a_row = 0
         self._last = ""
-        self._own: list[_Key] = []
-        """What has failed on this worker since it last succeeded. It is no part of the state."""
+        # This worker's own, and no part of the state.
+        self._repeat_a_good_one: dict[str, Callable[[], object]] = {}
+        self._failing_since: float | None = None
+        self._failed_alone, self._has_reported = 0, False
 
     def state_dict(self) -> dict[str, Any]:
-        return {"all": (self._suspects, self._dropped, self._in_a_row, self._last)}
+        return {key: getattr(self, key) for key in _SAVED}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        self._suspects, self._dropped, self._in_a_row, self._last = state["all"]
+        vars(self).update(state)
 
     # ---- Work
 
@@ -70,14 +76,13 @@ class Failures:
         """A batch that has been dropped reads as missing."""
         if self._dropped.get(key := (data, *batch)):
             return Read(None)
-        try:
-            read = loaders.get(batch)
-        except Unreadable:
-            time.sleep(_SECONDS_BEFORE_REREADING)  # Storage may blink for all workers at once.
+        if key in self._suspects and data in self._repeat_a_good_one:
             try:
-                read = loaders.get(batch)
-            except Unreadable as error:
-                raise BatchFailed(batch, str(error), is_unreadable=True) from None
+                self._repeat_a_good_one[data]()
+            except BatchFailed as failed:
+                failed.batch, failed.is_blameless = batch, True
+                raise
+        read = loaders.get(batch)
         return Read(None, read.is_last) if key in self._dropped else read
 
     def suspects(self, data: str) -> dict[int, str]:
@@ -86,50 +91,56 @@ class Failures:
 
     def report(self, worker: str, catalogue: Catalogue, failed: BatchFailed) -> list[Any]:
         """What this worker's note says of a failure."""
-        self._own = [key for key in self._own if key not in self._dropped]
-        self._own.append((catalogue.name, *failed.batch))
-        if len(self._own) > _MOST_ALONE:
+        self._failing_since, self._has_reported = self._failing_since or time.monotonic(), True
+        if self._failed_alone >= _MOST_ALONE:
             raise Error(
-                f"{worker} leaves the job, since {len(self._own)} batches in a row have failed on "
-                f"it and on no other worker. Check its machine. The last: {failed.why}"
+                f"{worker} leaves the job, since {self._failed_alone} batches in a row have failed "
+                f"on it and on no other worker. Check its machine. The last: {failed.why}"
             )
-        what, last_line = catalogue.describe(failed.batch), failed.why.splitlines()[-1]
-        logger.warning("%s: %s has failed: %s", worker, what, last_line)
-        return [failed.batch, failed.is_unreadable, failed.why[-_TRACEBACK_CHARACTERS:]]
+        is_outage = failed.is_blameless and failed.is_unreadable
+        if is_outage and time.monotonic() - self._failing_since > _SECONDS_OF_OUTAGE:
+            raise Error(f"{worker} can read none of the data of {catalogue.name}: {failed.why}")
+        what = "a batch that was good" if failed.is_blameless else catalogue.describe(failed.batch)
+        logger.warning("%s: %s has failed: %s", worker, what, failed.why.splitlines()[-1])
+        why = failed.why[-_TRACEBACK_CHARACTERS:]
+        return [failed.batch, failed.is_unreadable, failed.is_blameless, why]
 
-    def note_own_success(self) -> None:
-        self._own = []
+    def note_own_success(self, data: str, repeat: Callable[[], object]) -> None:
+        """`repeat` reads that batch anew, and does the work on it."""
+        self._repeat_a_good_one[data], self._failing_since, self._failed_alone = repeat, None, 0
 
     # ---- Apply
 
     def judge(
         self, catalogue: Catalogue, reports: Mapping[str, list[Any]], *, has_good_ones: bool
-    ) -> list[dict[str, Any]]:
-        """Returns a record for the log of each batch that is dropped."""
-        records = []
-        for worker, (numbers, is_unreadable, why) in reports.items():
+    ) -> None:
+        self._failed_alone += has_good_ones and self._has_reported
+        self._has_reported = False
+        for worker, (numbers, is_unreadable, is_blameless, why) in reports.items():
             key = catalogue.name, *(batch := BatchId(*numbers))
-            if self._suspects.pop(key, None) is None:
-                self._suspects[key] = worker
+            if self._suspects.pop(key, None) and not is_blameless:
+                self._drop(catalogue, batch, why, is_unreadable=is_unreadable)
                 continue
-            what = catalogue.describe(batch)
-            if is_unreadable and not catalogue.data.is_indexed:
-                what += ", with the rest of that shard"
-            self._dropped[key], self._last = is_unreadable, f"{what}:\n{why}"
-            self._own = [each for each in self._own if each != key]
-            self._in_a_row += 1
-            records.append({"dropped": batch, "warning": f"dropped {self._last}"})
-        while len(self._suspects) > _MOST_SUSPECTS:
-            del self._suspects[next(iter(self._suspects))]
+            self._suspects[key] = worker
+            if is_blameless and not is_unreadable:
+                self._in_a_row, self._last = self._in_a_row + 1, f"one that had been good:\n{why}"
+        _keep_the_newest(self._suspects)
         if has_good_ones:
             self._in_a_row = 0
         self._check_streak(_MOST_IN_A_ROW - 1)
-        if records and len(self._dropped) > self._budget:
-            raise JobError(
-                f"{len(self._dropped)} batches have failed in one epoch, and max_dropped is "
-                f"{self._budget}. Mend the data, or raise that. The last was {self._last}"
-            )
-        return records
+
+    def judge_lost(self, catalogue: Catalogue, worker: str, batches: list[BatchId]) -> None:
+        """The worker was lost when these were its next."""
+        for batch in batches:
+            victims = self._victims.setdefault((catalogue.name, *batch), [])
+            if victims[-1:] != [worker]:
+                victims.append(worker)
+            if len(victims) >= _MOST_VICTIMS:
+                why = f"{', '.join(victims)} have each died or hung as they came to it"
+                # The rest of a shard is given up only if reading past the batch kills one more.
+                is_unreadable = catalogue.data.is_indexed or len(victims) > _MOST_VICTIMS
+                self._drop(catalogue, batch, why, is_unreadable=is_unreadable)
+        _keep_the_newest(self._victims)
 
     def check_end(self, *, has_good_ones: bool) -> None:
         """At the end of the training."""
@@ -142,16 +153,33 @@ class Failures:
         self.forget(data, before_epoch=1)
 
     def forget(self, data: str, before_epoch: int) -> None:
-        def is_kept(key: _Key) -> bool:
-            return key[0] != data or key[1] >= before_epoch
+        for table in self._suspects, self._victims, self._dropped:
+            for key in [key for key in table if key[0] == data and key[1] < before_epoch]:
+                del table[key]
 
-        self._suspects = {key: each for key, each in self._suspects.items() if is_kept(key)}
-        self._dropped = {key: each for key, each in self._dropped.items() if is_kept(key)}
+    def _drop(self, catalogue: Catalogue, batch: BatchId, why: str, *, is_unreadable: bool) -> None:
+        key, what = (catalogue.name, *batch), catalogue.describe(batch)
+        if is_unreadable and not catalogue.data.is_indexed:
+            what += ", with the rest of that shard"
+        self._dropped[key], self._last = is_unreadable, f"{what}:\n{why}"
+        self._in_a_row, self._failed_alone = self._in_a_row + 1, 0
+        self._log.add(dropped=batch, warning=f"dropped {self._last}")
+        if len(self._dropped) > self._budget:
+            raise JobError(
+                f"{len(self._dropped)} batches have failed in one epoch, and max_dropped is "
+                f"{self._budget}. Mend the data or the script, or raise that. The last was "
+                f"{self._last}"
+            )
 
     def _check_streak(self, most: int) -> None:
         if self._in_a_row > most:
             raise JobError(
-                f"the last {self._in_a_row} batches have all failed, each twice, so the fault is "
+                f"the last {self._in_a_row} batches have all failed, so the fault is "
                 "the script's or the model's. Mend it and launch the job again, or go back with "
                 f"`ringsum rollback`. The last was {self._last}"
             )
+
+
+def _keep_the_newest(table: dict[_Key, Any]) -> None:
+    while len(table) > _MOST_SUSPECTS:
+        del table[next(iter(table))]

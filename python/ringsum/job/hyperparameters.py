@@ -1,7 +1,7 @@
 """The settings with which a script makes its optimizers and schedulers.
 
-A checkpoint holds those too, and so would silently undo a change to the script. The folder therefore
-refuses such a change, and once it has been accepted, this puts the new values in.
+A checkpoint holds those too, and so would silently undo a change to the script. The folder
+therefore refuses such a change, and once it has been accepted, this puts the new values in.
 """
 
 from collections.abc import Mapping

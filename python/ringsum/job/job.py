@@ -24,6 +24,7 @@ from ringsum.job.sinks import Destination, sinks_for
 from ringsum.job.state import check_declared
 from ringsum.job.training import Update
 from ringsum.torch import widths
+from ringsum.torch.optimizers import parameters_of
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.support import check_parameters
 
@@ -151,7 +152,7 @@ class Job:
     def every(
         self, then: Callable[[], object], *, steps: int | None = None, epochs: int | None = None
     ) -> None:
-        """Every so many `steps` or `epochs`, every worker calls `then()`. It may change the state."""
+        """Every so many `steps` or `epochs`, all workers call `then()`. It may change the state."""
         name = getattr(then, "__name__", type(then).__name__)
         while name in self._tasks:
             name += "'"
@@ -168,7 +169,7 @@ class Job:
         update: Callable[[], object] | Sequence[Callable[[], object]] | None = None,
         micro_batches: int = 1,
     ) -> None:
-        """Trains until `steps`, `epochs` or `job.stop()`, from the newest checkpoint if there is one.
+        """Trains until `steps`, `epochs` or `job.stop()`, from the newest checkpoint if any.
 
         It returns once the last checkpoint is confirmed, with that state in the script's objects.
 
@@ -288,7 +289,7 @@ class Job:
         return members
 
     def discard(self) -> None:
-        """Says that this step's gradient is not applied, so that no later step has a trace of it."""
+        """Says that this step's gradient is not applied, so no later step has a trace of it."""
         self._update("discard()").is_discarded = True
 
     # ---- In update and in tasks
@@ -346,7 +347,7 @@ class Job:
                 logger.warning("nothing steps %s; give job.run() an update= that does", name)
         summed, turns = list(self._parameters.values()), []
         for loss, each, team in zip(losses, updates, teams, strict=True):
-            ours = _optimized(team) if len(teams) > 1 else set(summed)
+            ours = set(parameters_of(*team)) if len(teams) > 1 else set(summed)
             others = [parameter for parameter in summed if parameter not in ours]
             turns.append(Turn(loss, each, [p for p in summed if p in ours], others))
         return turns
@@ -370,13 +371,9 @@ def _check_stand_alone(model: nn.Module, optimizers: list[Optimizer]) -> None:
             )
 
 
-def _optimized(optimizers: Iterable[Optimizer]) -> set[nn.Parameter]:
-    return {p for each in optimizers for group in each.param_groups for p in group["params"]}
-
-
 def _summed(model: nn.Module, optimizers: list[Optimizer]) -> dict[str, nn.Parameter]:
     """A frozen parameter counts if an optimizer has it, since it may then be unfrozen."""
-    optimized = _optimized(optimizers)
+    optimized = set(parameters_of(*optimizers))
     if optimized - set(model.parameters()):
         raise JobError(
             "an optimizer has a parameter that the model lacks. Put all that is trained in one "

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from ringsum.job.data import BatchId, Catalogue
 from ringsum.job.errors import JobError
-from ringsum.job.seeds import Integers, number_of
+from ringsum.job.seeds import Integers, Permutation, number_of
 
 Flags = NDArray[np.bool_]
 _Ends = Callable[[int, Integers, Integers], Flags]
@@ -147,20 +147,25 @@ class Ledger:
         self.present[self.seats_of(present)] = True
 
     def pass_on(self, names: Sequence[str]) -> None:
-        """Gives these workers' hands to others, if there are any, for a second opinion."""
+        """Swaps these workers' hands with those of the workers before them, if there are any."""
         seats = self.seats_of(names)
-        if len(seats) == 1:
-            others = np.flatnonzero(self.present)
-            seats = np.append(seats, others[np.searchsorted(others, seats[0]) - 1])
-        self.hands[seats] = self.hands[np.roll(seats, 1)]
+        others = np.setdiff1d(np.flatnonzero(self.present), seats)
+        others = np.roll(others, -np.searchsorted(others, seats[0]))[-len(seats) :]
+        seats = np.concatenate([seats, others])
+        self.hands[seats] = self.hands[np.roll(seats, max(1, len(others)))]
 
-    def deal(self) -> None:
-        """Fills every hand, slot by slot, so that a healthy step takes an epoch's next batches."""
+    def deal(self, *, is_shuffled: bool = False) -> None:
+        """Fills every hand, slot by slot, so that a healthy step takes an epoch's next batches.
+
+        Shuffle after a loss, or workers that are lost in order would all be holding the same card.
+        """
         for source in np.flatnonzero((self.hands[..., _EPOCH] == _NONE).any(axis=0).any(axis=1)):
             hands = self.hands[:, source]
             self._tidy(hands)
             slots, seats = np.nonzero(hands[..., _EPOCH].T == _NONE)
             cards = self._take(int(source), len(seats))
+            if is_shuffled:
+                cards = cards[Permutation(len(cards), self.cursors.tolist()).between(0, len(cards))]
             hands[seats[: len(cards)], slots[: len(cards)]] = cards
         if self._shape[0] == 1:  # The sources of a mix never run out.
             self._tidy(self.hands[:, 0])

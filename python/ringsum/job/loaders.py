@@ -19,16 +19,13 @@ from typing import Any, NamedTuple
 
 import torch
 
-from ringsum.job.data import BatchId, Catalogue, alone
+from ringsum.job.data import BatchFailed, BatchId, Catalogue, alone
 from ringsum.job.seeds import seed_everything
 from ringsum.torch.packing import bytes_of
 
 _Unit = tuple[int, int]
 _END = object()
-
-
-class Unreadable(Exception):
-    """Its message is the traceback, which may be another process's."""
+_SECONDS_BEFORE_REREADING = 0.5
 
 
 class Read(NamedTuple):
@@ -63,12 +60,17 @@ class Loaders:
             self._ask(batch)
 
     def get(self, batch: BatchId) -> Read:
-        read = self._ask(batch).result()
-        if read.error is None and (read.pickled is not None or not batch.position):
-            return read
-        for other in [each for each in self._reads if each[:2] == batch[:2] and each >= batch]:
-            self._reads.pop(other).cancel()  # So that another try reads it again.
-        raise Unreadable(read.error or "the shard is shorter than when it was last read")
+        """Tries twice: storage may blink, or another batch may have killed the loader process."""
+        for pause in 0.0, _SECONDS_BEFORE_REREADING:
+            if pause:
+                time.sleep(pause)
+            read = self._ask(batch).result()
+            if read.error is None and (read.pickled is not None or not batch.position):
+                return read
+            for other in [each for each in self._reads if each[:2] == batch[:2] and each >= batch]:
+                self._reads.pop(other).cancel()
+        why = read.error or "the shard is shorter than when it was last read"
+        raise BatchFailed(batch, why, is_unreadable=True)
 
     def close(self) -> None:
         for process in self._processes:

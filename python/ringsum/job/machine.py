@@ -6,7 +6,7 @@ from typing import Any
 
 from ringsum.checkpoints import Start
 from ringsum.core.ring import Ring
-from ringsum.core.step import Array
+from ringsum.core.step import Array, Step
 from ringsum.job import upgrade
 from ringsum.job.buffers import Buffers
 from ringsum.job.checks import Checks
@@ -34,7 +34,8 @@ class Machine:
         bars = [ProgressBar(recipe.steps, self._share_done)] if shows_progress else []
         self.log = Log(course, [*sinks, *bars])
         modes = Modes(recipe.modules)
-        self._buffers, self._failures = Buffers(recipe.modules), Failures(recipe.max_dropped)
+        self._buffers = Buffers(recipe.modules)
+        self._failures = Failures(recipe.max_dropped, self.log)
         self.training = Training(recipe, course, self._buffers, self._failures, self.log)
         self.ledger = self.training.ledger
         self.tasks = Tasks(recipe, course, modes, self._buffers, self._failures, self.log)
@@ -57,8 +58,8 @@ class Machine:
         """The turns and evaluations whose work has been checked against all weights."""
         self._optimized = self._count_optimized()
         summed = set(recipe.parameters.values())
-        named = recipe.objects["model"].named_parameters()
-        self._not_summed = {name: each for name, each in named if each not in summed}
+        self._named = dict(recipe.objects["model"].named_parameters())
+        self._not_summed = {name: each for name, each in self._named.items() if each not in summed}
 
     @property
     def is_done(self) -> bool:
@@ -102,8 +103,24 @@ class Machine:
             self._checked.add(kind)
         return exact
 
-    def apply(self, exchange: Exchange, outcome: Outcome, notes: Notes) -> None:
-        """A round that was not held."""
+    def apply(self, exchange: Exchange, outcome: Outcome, notes: Notes, *, counts: bool) -> None:
+        """A committed round. Unless its work `counts`, it only tells who is in the ring."""
+        course, ledger, crew = self.course, self.ledger, {*outcome.members, *outcome.skipped}
+        restarted = [name for name in notes.details("new") if name in ledger.seats]
+        lost = [name for name in ledger.seats if name not in crew] + restarted
+        for name in lost if counts and not course.agenda else ():
+            batches, _ = ledger.draw(name, course.step, course.turn, lambda _: False)
+            self._failures.judge_lost(self.recipe.catalogue, name, batches)
+        if isinstance(outcome, Step) and outcome.flushed and not outcome.members:
+            exchange.averages(outcome)  # It writes off aloud what no update will take.
+        if counts:
+            self._count(exchange, outcome, notes)
+        ledger.seat(crew, notes.names)
+        if restarted:
+            ledger.pass_on(restarted)
+        ledger.deal(is_shuffled=counts and bool(lost))
+
+    def _count(self, exchange: Exchange, outcome: Outcome, notes: Notes) -> None:
         course, ledger = self.course, self.ledger
         if course.agenda:
             self.tasks.collect(notes)
@@ -142,6 +159,11 @@ class Machine:
 
     def before_save(self, ring: Ring) -> dict[str, Any]:
         """Returns what the folder's log is to say of the checkpoint."""
+        if renamed := self._named.keys() ^ dict(self.recipe.objects["model"].named_parameters()):
+            raise JobError(
+                f"the model has gained or lost the parameter {min(renamed)}, so no restart could "
+                "load it. Prune or reparametrize it before you make the Job"
+            )
         self._codec.update(ring.state_dict())
         return {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}
 

@@ -1,4 +1,4 @@
-"""What `state_dict()` leaves out of a module: which parameters are frozen, and which layers train."""
+"""What a module's `state_dict()` lacks: which parameters are frozen, and its layers' modes."""
 
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager

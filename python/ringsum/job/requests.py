@@ -32,7 +32,7 @@ class Requests:
     def flags(self) -> int:
         """For the next note. A request is repeated until a round has acted on it."""
         self._sent = len(self._asked)
-        flags = sum(set(self._asked[self._heard : self._sent]))
+        flags: int = sum(set(self._asked[self._heard : self._sent]))
         if self._signalled_at is not None:
             flags |= Flag.SIGNALLED
         if self.seconds_since_signal > _SECONDS_FOR_A_SIGNAL_TO_SPREAD:

@@ -26,6 +26,8 @@ logger = logging.getLogger("ringsum")
 
 _MOST_COPIES = 2
 """That a worker takes because its state was wrong. The next time it leaves."""
+_ROUNDS_TO_FLUSH = 2
+"""One agrees on it, and the next is it."""
 _SECONDS_IDLE = 0.005
 _SECONDS_TO_LEAVE = 15.0
 _SIGNALLED = 128 + signal.SIGTERM
@@ -42,13 +44,15 @@ class Rounds:
         self._exchange: Exchange | None = None
         self._note = b""
         """For the round under way."""
+        self._is_new = True
+        """It says so before it works, since its batch may be what killed its forerunner."""
         self._copies = 0
         self._ending: str | None = None
         self._ends_for_all = False
         self.is_applying = False
 
     def run(self, quorum_timeout: float, options: Mapping[str, Any]) -> None:
-        """Returns with the job's last checkpoint confirmed, and its state in the script's objects."""
+        """Returns with the last checkpoint confirmed, and its state in the script's objects."""
         if not (final := self._lookout.final()):
             try:
                 self._take_part(quorum_timeout, options)
@@ -103,11 +107,12 @@ class Rounds:
     def _work(self, exchange: Exchange) -> Outcome:
         note, exact = Note(), {}
         if self._checkpoints.is_ready:
-            exact = self._machine.work(exchange, self._loaders, note, is_held=self._is_held)
-            if not (exact or note.details or self._is_held):
-                time.sleep(
-                    _SECONDS_IDLE
-                )  # Or rounds would spin while all the work is a late one's.
+            if self._is_new:
+                note.details["new"] = True
+            is_held = self._is_held or self._is_new
+            exact = self._machine.work(exchange, self._loaders, note, is_held=is_held)
+            if not (exact or note.details or is_held):
+                time.sleep(_SECONDS_IDLE)  # Or rounds would spin while a late worker has the work.
         else:
             exchange.begin(None)
         note.flags |= self._requests.flags()
@@ -121,7 +126,7 @@ class Rounds:
     def _apply(self, exchange: Exchange, outcome: Outcome) -> None:
         machine, course, ring = self._machine, self._course, exchange.ring
         notes, crew = Notes(self._format, outcome.notes), (*outcome.members, *outcome.skipped)
-        is_held = self._is_held
+        is_held, self._is_new = self._is_held, self._is_new and ring.name not in notes.names
         news = self._checkpoints.apply(notes.of_checkpoints, crew)
         if not self._checkpoints.is_ready:
             if ring.name in notes.having(Flag.LEAVING):
@@ -145,11 +150,8 @@ class Rounds:
         try:
             if news.started:
                 machine.start(news.started, ring)
-            machine.ledger.seat(crew, notes.names)
             step = course.step
-            if not is_held and not is_spoilt:
-                machine.apply(exchange, outcome, notes)
-            machine.ledger.deal()
+            machine.apply(exchange, outcome, notes, counts=not is_held and not is_spoilt)
         except JobError:
             self._ends_for_all = True
             raise
@@ -185,8 +187,8 @@ class Rounds:
         is_too_many = signalled and (2 * signalled >= crew or crew - signalled < ring.min_workers)
         if course.pause_at is None and (is_too_many or notes.having(Flag.PAUSE)):
             # The time may run out during the flush, so an ordinary save begins at once.
-            is_exact = ring.bits == 32 or ring.state_dict()["exact"] or course.agenda
-            course.pause_at = course.round + (0 if is_exact else 1 + len(self._recipe.turns))
+            can_flush = ring.bits < 32 and not course.agenda and not ring.state_dict()["exact"]
+            course.pause_at = course.round + (_ROUNDS_TO_FLUSH if can_flush else 0)
             self._checkpoints.want()
         if course.pause_at is not None:
             if course.round + 1 < course.pause_at:

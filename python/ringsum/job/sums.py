@@ -1,8 +1,8 @@
 """Carries `job.add` to `job.sums`, uncompressed.
 
-A ring's tensors are fixed when it forms, before any name is known. So it gets pages of growing size,
-which cost nothing until they are used. A worker that meets a new name announces it in place of its
-gradient, every worker gives it the same place in the pages, and the work is done again.
+A ring's tensors are fixed when it forms, before any name is known. So it gets pages of growing
+size, which cost nothing until they are used. A worker that meets a new name announces it in place
+of its gradient, every worker gives it the same place in the pages, and the work is done again.
 """
 
 import math

@@ -3,6 +3,7 @@
 import json
 import time
 from collections.abc import Iterator, Mapping
+from functools import partial
 from itertools import compress, count
 from typing import Any
 
@@ -11,9 +12,9 @@ import torch
 
 from ringsum import NOTES_BYTES
 from ringsum.job.buffers import Buffers
-from ringsum.job.data import BatchId, Catalogue
+from ringsum.job.data import BatchFailed, BatchId, Catalogue
 from ringsum.job.errors import JobError, blaming
-from ringsum.job.failures import BatchFailed, Failures, trying
+from ringsum.job.failures import Failures, trying
 from ringsum.job.ledger import Ledger
 from ringsum.job.loaders import Loaders
 from ringsum.job.log import Log
@@ -23,7 +24,7 @@ from ringsum.job.recipe import Course, Recipe
 from ringsum.job.seeds import seed_everything
 
 _SECONDS_A_ROUND = 3.0
-"""A worker scores for about this long and then reports, so that signals and saves are not held up."""
+"""A worker scores for about this long and then reports, so as not to hold up signals and saves."""
 
 _Totals = dict[str, Any]
 """As JSON. A list is joined to the next, a number is added, and so is `{"array": values}`."""
@@ -57,7 +58,7 @@ class Tasks:
         self._results = dict(json.loads(state["results"]))
 
     def resume(self) -> None:
-        """This launch may have other tasks, or other data for one, so an evaluation starts again."""
+        """This launch may have other tasks, or other data, so an evaluation starts again."""
         self._course.agenda = [name for name in self._course.agenda if name in self._tasks]
         self._results = {}
 
@@ -90,9 +91,10 @@ class Tasks:
         suspects = self._failures.suspects(catalogue.name)
 
         def owner(unit: int) -> str:
+            if unit in suspects and suspects[unit] in present:
+                return present[present.index(suspects[unit]) - 1]
             seat = unit % len(seats)
-            name = seats[seat] if ledger.present[seat] else present[unit % len(present)]
-            return present[present.index(name) - 1] if suspects.get(unit) == name else name
+            return seats[seat] if ledger.present[seat] else present[unit % len(present)]
 
         owed = [unit for unit in range(catalogue.count(0, 0)) if unit not in self._results]
         return [unit for unit in owed if present and owner(unit) == worker]
@@ -115,8 +117,7 @@ class Tasks:
         self, catalogue: Catalogue, loaders: Loaders, unit: int, after: list[int]
     ) -> Iterator[None]:
         """Scores one unit, and yields between its batches."""
-        score, totals = self._tasks[catalogue.name].score, _Totals()
-        assert score
+        totals = _Totals()
         later = [BatchId(0, each, 0) for each in after]
         for position in count():
             batch = BatchId(0, unit, position)
@@ -124,20 +125,25 @@ class Tasks:
             loaders.hold([batch, *later], [batch, *following, *later])
             read = self._failures.read(catalogue.name, loaders, batch)
             if read.pickled is not None:
-                self.batch = batch
-                try:
-                    with trying(batch), torch.no_grad():
-                        values = read.batch()
-                        seed_everything(self._seed, catalogue.name, *batch)
-                        _add(totals, _as_json(catalogue.name, score(values)))
-                finally:
-                    self.batch = None
-                    self._buffers.put_back()
-                self._failures.note_own_success()
+                _add(totals, self._score_one(catalogue.name, loaders, batch))
             if read.is_last:
                 break
             yield
         self._scored[unit] = totals
+
+    def _score_one(self, name: str, loaders: Loaders, batch: BatchId) -> _Totals:
+        score, read, self.batch = self._tasks[name].score, loaders.get(batch), batch
+        assert score
+        try:
+            with trying(batch), torch.no_grad():
+                values = read.batch()
+                seed_everything(self._seed, name, *batch)
+                scores = _as_json(name, score(values))
+        finally:
+            self.batch = None
+            self._buffers.put_back()
+        self._failures.note_own_success(name, partial(self._score_one, name, loaders, batch))
+        return scores
 
     # ---- Apply
 
@@ -154,8 +160,7 @@ class Tasks:
         for unit, totals in scores:
             self._results.setdefault(unit, totals)
         good = any(totals for _, totals in scores)
-        for record in self._failures.judge(catalogue, notes.details("failed"), has_good_ones=good):
-            self._log.add(**record)
+        self._failures.judge(catalogue, notes.details("failed"), has_good_ones=good)
 
     def run_those_ready(self) -> None:
         while agenda := self._course.agenda:

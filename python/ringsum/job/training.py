@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable, Mapping
 from contextlib import nullcontext
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import torch
@@ -12,9 +13,9 @@ from torch import Tensor
 from ringsum.core.errors import BadInput
 from ringsum.core.step import Array, Step
 from ringsum.job.buffers import Buffers
-from ringsum.job.data import BatchId
+from ringsum.job.data import BatchFailed, BatchId
 from ringsum.job.errors import JobError, blaming
-from ringsum.job.failures import BatchFailed, Failures, trying
+from ringsum.job.failures import Failures, trying
 from ringsum.job.ledger import Ledger
 from ringsum.job.loaders import Loaders, Read
 from ringsum.job.log import Log
@@ -78,9 +79,12 @@ class Training:
             batches = self._draw(name, loaders, note)
             if batches is not None:
                 loss = self._compute(exchange, batches)
+                if batches:
+                    repeat = partial(self._repeat, loaders, max(batches))
+                    self._failures.note_own_success(self._catalogue.name, repeat)
                 if not (kinds := self.sums.unannounced()):
                     note.flags |= Flag.PLAYED
-                    exact = {"(loss)": loss, **self._buffers.changes(), **self.sums.pages()}
+                    exact = {"(loss)": loss, **self._buffers.changes, **self.sums.pages()}
                     return {key: each.reshape(-1).cpu().numpy() for key, each in exact.items()}
                 note.details["kinds"] = kinds
         except BatchFailed as failed:
@@ -105,11 +109,10 @@ class Training:
         return {batch: each for batch, each in reads.items() if each.pickled is not None}
 
     def _compute(self, exchange: Exchange, batches: Mapping[BatchId, Read]) -> Tensor:
-        """The last backward pass hides the exchange, unless each gradient must first be examined."""
+        """The last backward pass hides the exchange, unless gradients must first be examined."""
         scale, is_careful = self._course.loss_scale, self._course.refusals > 0
         losses, weight = {}, 0.0
-        self._clear_gradients()
-        self.sums.begin()
+        self._begin_sums()
         for at, (batch, read) in enumerate(batches.items(), 1):
             hides = exchange if at == len(batches) and not is_careful else None
             losses[batch], weight = self._backward(batch, read, scale, weight, hides)
@@ -123,8 +126,6 @@ class Training:
         for batch, loss in losses.items():
             if not math.isfinite(total := total + loss.item()):
                 raise BatchFailed(batch, f"its loss is {loss.item()}")
-        if batches:
-            self._failures.note_own_success()
         return torch.tensor([total], dtype=torch.float32, device="cpu")
 
     def _backward(
@@ -149,7 +150,7 @@ class Training:
 
     def _examine(self, batch: BatchId, read: Read) -> None:
         parameters = self._recipe.turns[self._course.turn].parameters
-        if not _are_finite([*self._buffers.changes().values(), *self.sums.added()]):
+        if not _are_finite([*self._buffers.changes.values(), *self.sums.added()]):
             raise BatchFailed(batch, "what it gave to a buffer or to job.add() is not finite")
         if _are_finite(each.grad for each in parameters):
             return
@@ -159,6 +160,16 @@ class Training:
             if _are_finite(each.grad for each in parameters):
                 raise _Overflow
         raise BatchFailed(batch, "its gradient is not finite")
+
+    def _repeat(self, loaders: Loaders, batch: BatchId) -> None:
+        self._begin_sums()
+        self._backward(batch, read := loaders.get(batch), self._course.loss_scale, 0.0, None)
+        self._examine(batch, read)
+
+    def _begin_sums(self) -> None:
+        self._clear_gradients()
+        self._buffers.changes.clear()
+        self.sums.begin()
 
     def _clear_gradients(self) -> None:
         for parameter in self._all_parameters:
@@ -178,9 +189,7 @@ class Training:
         for each in kinds.values():
             self.sums.announce(each)
         is_last_turn = course.turn == len(self._recipe.turns) - 1
-        good = has_counted and is_last_turn
-        for record in self._failures.judge(self._catalogue, failed, has_good_ones=good):
-            self._log.add(**record)
+        self._failures.judge(self._catalogue, failed, has_good_ones=has_counted and is_last_turn)
         doubted = self._failures.suspects(self._catalogue.name) if failed else {}
         if names := [name for name, (batch, *_) in failed.items() if batch[1] in doubted]:
             ledger.pass_on(names)
@@ -206,7 +215,7 @@ class Training:
     def _update(self, exchange: Exchange, step: Step, epoch: int, counted: Integers) -> None:
         course, weight = self._course, float(step.sums["(weight)"][0])
         loss = float(step.sums["(loss)"][0]) / weight
-        moved = self._buffers.average(step.sums, len(counted))
+        moved = self._buffers.average(step, len(counted))
         averages = exchange.averages(step)
         self._clear_gradients()
         exchange.set_gradients(averages)
@@ -220,17 +229,16 @@ class Training:
             self.update = None
         if update.is_discarded:
             exchange.ring.discard(step)
-            for buffer, before in moved:
-                buffer.data.copy_(before)
+            self._buffers.restore(moved)
         course.has_updated = True
         figures = {"workers": len(step.members), "batches": len(counted)}
-        figures |= {"late": len(self.ledger.seats) - int(self.ledger.present.sum())}
+        figures |= {"late": len(step.members) + len(step.skipped) - len(step.notes)}
         self._log.add_step({f"loss{course.turn or ''}": loss, "epoch": epoch}, figures, step.report)
 
     def _follow_refusals(
         self, outcome: Step | BadInput, *, has_overflow: bool, has_trouble: bool
     ) -> None:
-        """A first refusal lowers no scale, since one bad batch would then bring it down to nothing."""
+        """A first refusal lowers no scale, or one bad batch would bring it down to nothing."""
         course = self._course
         if isinstance(outcome, BadInput):
             has_overflow |= course.refusals > 0

@@ -11,6 +11,7 @@ import psutil
 import pytest
 import ringsum
 import torch
+from job_scripts import variant
 from support import until
 
 _PROCESSES = multiprocessing.get_context("forkserver")
@@ -24,7 +25,6 @@ def _work(pickled, folder, environment):
     output = os.open(f"{os.environ['RINGSUM_NAME']}.out", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
     os.dup2(output, 1)
     os.dup2(output, 2)
-    torch.set_num_threads(1)
     cloudpickle.loads(pickled)().main()
 
 
@@ -74,7 +74,8 @@ class Crew:
     def wait_for(self, condition):
         def holds():
             is_running = any(each.exitcode is None for each in self.processes.values())
-            assert (value := condition()) or is_running, self.output()
+            value = condition()
+            assert value or is_running, self.output()
             return value
 
         return until(holds)
@@ -128,3 +129,14 @@ def launch(tmp_path):
     yield launch
     for crew in crews:
         crew.close()
+
+
+def through_a_restart(launch, script, place="loss", step=7, **environment):
+    """Kills w0 there, and ends the job once its restart has counted again."""
+    script = variant(script, faults=[("w0", place, step, signal.SIGKILL)], epochs=None)
+    crew = launch(script, **environment)
+    assert crew.code("w0") == -signal.SIGKILL, crew.output()
+    crew.start("w0")
+    crew.wait_until_it_counts("w0")
+    crew.release()
+    return crew.ends()

@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
+import pytest
 import torch
 from ringsum.job import seed_everything
 from ringsum.torch import Batches, Job
@@ -13,7 +14,10 @@ from torch import nn
 from torch.nn.functional import cross_entropy
 from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
 
+torch.set_num_threads(1)  # Idle threads would spin against the workers.
+
 ITEMS = 190
+NEEDS_CUDA = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a GPU")
 
 
 class Script:

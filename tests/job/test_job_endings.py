@@ -19,6 +19,7 @@ from ringsum.checkpoints import Folder
 from ringsum.core.errors import BROKEN, LOST
 from ringsum.torch import Batches
 from support import until
+from torch import nn
 
 
 class Loading(Script):
@@ -60,6 +61,23 @@ def test_a_pause_under_compression_flushes_first_so_that_no_residual_is_lost(lau
     assert "written off" not in crew.output()
     check_each_item_once(crew, epochs=3)
     assert "written off" in launch(variant(Pausing, epochs=4)).ends().output()
+
+
+def test_a_pauses_flush_that_falls_in_an_evaluation_is_written_off_aloud(launch):
+    class Pausing(Script):
+        options = {"bits": 2}
+
+        def make_model(self):
+            return nn.Sequential(nn.Linear(8, 4096), nn.Linear(4096, 4))
+
+        def add_tasks(self):
+            self.job.evaluate("valid", lambda _: {"items": 1}, self.data(), steps=6)
+
+        def at(self, place):
+            if (place, self.job.step) == ("loss", 4) and self.once("pause"):
+                self.job.request("pause")
+
+    assert "written off" in launch(Pausing).ends(LOST, LOST, LOST).output()
 
 
 def test_sigterm_to_one_worker_of_several_lets_it_go_and_the_rest_go_on(launch):

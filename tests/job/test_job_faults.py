@@ -6,24 +6,19 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 import torch
-from crews import launch  # noqa: F401
-from job_scripts import Script, check_against_plain_pytorch, check_each_item_once, history, variant
+from crews import launch, through_a_restart  # noqa: F401
+from job_scripts import (
+    NEEDS_CUDA,
+    Script,
+    check_against_plain_pytorch,
+    check_each_item_once,
+    history,
+    variant,
+)
 from torch import nn
-from torch.nn.functional import softplus
+from torch.nn.functional import cross_entropy, softplus
 
 OPEN_ENDED = {"epochs": None}
-needs_cuda = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a GPU")
-
-
-def through_a_restart(launch, script, place="loss", step=7, **environment):
-    """Kills w0 there, and ends the job once its restart has counted again."""
-    script = variant(script, faults=[("w0", place, step, SIGKILL)], **OPEN_ENDED)
-    crew = launch(script, **environment)
-    assert crew.code("w0") == -SIGKILL, crew.output()
-    crew.start("w0")
-    crew.wait_until_it_counts("w0")
-    crew.release()
-    return crew.ends()
 
 
 @pytest.mark.parametrize("place", ["loss", "update"])
@@ -43,7 +38,7 @@ def test_a_model_on_the_simulated_device_survives_a_restart(launch):
     check_against_plain_pytorch(crew)
 
 
-@needs_cuda
+@NEEDS_CUDA
 def test_a_model_on_cuda_survives_a_restart_and_a_resume(launch):
     on_cuda = variant(Script, device="cuda", make_optimizer=plain_sgd)
     check_against_plain_pytorch(crew := through_a_restart(launch, on_cuda), tolerance=1e-4)
@@ -51,7 +46,7 @@ def test_a_model_on_cuda_survives_a_restart_and_a_resume(launch):
     check_against_plain_pytorch(resumed.ends(), tolerance=1e-4)
 
 
-@needs_cuda
+@NEEDS_CUDA
 def test_float16_on_cuda_with_a_loss_scale_added_sums_and_scores_survives_a_kill(launch):
     class Halved(Codebook):
         device, options = "cuda", {"loss_scale": 2.0**24}
@@ -240,3 +235,49 @@ class Codebook(Script):
 
 def test_a_codebook_that_follows_added_sums_survives_a_restart(launch):
     check_against_plain_pytorch(through_a_restart(launch, Codebook))
+
+
+def test_sparse_momentum_and_channels_last_weights_survive_a_restart(launch):
+    class Unusual(Script):
+        def make_model(self):
+            table, kernel = nn.Embedding(190, 8, sparse=True), nn.Conv2d(2, 4, 2)
+            model = nn.Sequential(table, nn.Unflatten(1, (2, 2, 2)), kernel, nn.Flatten())
+            return model.to(memory_format=torch.channels_last)
+
+        def loss(self, items):
+            return cross_entropy(self.model(items), self.y[items])
+
+        make_optimizer, update = plain_sgd, lambda self: self.optimizer.step()
+
+        def outcome(self):
+            moments = [each["momentum_buffer"].to_dense() for each in self.optimizer.state.values()]
+            return self.model.state_dict(), moments
+
+    check_against_plain_pytorch(through_a_restart(launch, Unusual))
+
+
+def test_a_discarded_spike_leaves_no_trace_though_a_worker_freezes_with_its_residual(launch):
+    class Spiking(Script):
+        """Only the spike gives `probe` more than a tiny gradient."""
+
+        epochs, options, faults = None, {"bits": 2}, [("w1", "update", 5, SIGSTOP)]
+
+        def make_model(self):
+            (model := super().make_model()).probe = nn.Parameter(torch.zeros(1 << 14))
+            return model
+
+        def loss(self, items):
+            slope = torch.randn(1 << 14) * (1.0 if self.job.step == 5 else 1e-6)
+            return super().loss(items)[0] + self.model.probe @ slope
+
+        def update(self):
+            self.record("probe", most=self.model.probe.grad.abs().max())
+            if self.job.step == 5:
+                self.job.discard()
+
+    crew = launch(Spiking)
+    crew.reach(9)
+    crew.signal("w1", SIGCONT)
+    crew.wait_until_it_counts("w1")
+    crew.release()
+    assert {event["step"] for event in crew.ends().events("probe") if event["most"] > 1e-4} == {5}

@@ -33,7 +33,6 @@ class Table:
 
         draws = {name: ledger.draw(name, *when, is_last) for name in present}
         draws = {name: each for name, each in draws.items() if each[0]}
-        ledger.seat(crew, present)
         ended = np.array([each for _, each in draws.values()])
         is_skipping = ledger.to_skip
         counted = ledger.count(ledger.seats_of(draws), ended, *when).tolist()
@@ -41,6 +40,7 @@ class Table:
         assert is_skipping or derived == sorted(
             (k, b) for k, (due, _) in draws.items() for b in due
         )
+        ledger.seat(crew, present)
         ledger.deal()
         self.step, self.turn = divmod(self.step * self.turns + self.turn + 1, self.turns)
         return [batch for _, batch in derived]

@@ -54,9 +54,14 @@ def test_a_buffer_that_the_loss_moves_through_data_is_averaged(launch):
         def make_model(self):
             (model := super().make_model()).register_buffer("mean", torch.zeros(8))
             model.register_buffer("rebound", torch.zeros(8))
+            model.register_buffer("table", torch.randn(100, 100))
+            model.register_buffer("histogram", torch.zeros(50, 100))
+            model.register_buffer("least", torch.full((2, 4), torch.inf))
             return model
 
         def loss(self, items):
+            self.model.histogram.view(-1)[items] += 1
+            self.model.least.clamp_(max=self.x[items[0]].view(2, 4))
             self.model.mean.data.lerp_(self.x[items].mean(0), 0.1)
             self.model.rebound = self.model.rebound * 0.9 + self.x[items].std(0)
             return super().loss(items)
@@ -116,7 +121,7 @@ def test_an_update_that_reads_what_only_its_worker_knows_ends_the_job(launch):
 
 def test_an_order_that_depends_on_the_worker_is_blamed_on_the_data(launch):
     def data(self):
-        return Batches(range(ITEMS), lambda _, epoch: [[epoch * int(self.name[1:])]] * 30)
+        return Batches(range(ITEMS), lambda _, epoch: [[9, epoch * int(self.name[1:])]] * 30)
 
     assert is_broken(launch(variant(Script, data=data)), "must depend only on its seed and epoch")
 
@@ -131,11 +136,15 @@ def test_a_worker_with_other_settings_is_turned_away_and_harms_nobody(launch):
     check_against_plain_pytorch(crew.ends(0, 0, BROKEN))
 
 
+def misspell(self):
+    self.model.misspelt()
+
+
 @pytest.mark.parametrize(("place", "step"), [("loss", 0), ("loss", 12), ("update", 12)])
 def test_a_scripts_own_error_is_shown_with_its_line_and_not_restarted(launch, place, step):
     def at(self, here):
         if here == place and self.job.step == step:
-            self.model.misspelt()
+            misspell(self)
 
     assert is_broken(launch(variant(Script, at=at)), "AttributeError", "self.model.misspelt()")
 
@@ -224,7 +233,10 @@ def test_a_worker_that_fails_where_others_succeed_leaves_and_no_batch_is_lost(la
     ("arguments", "advice"),
     [
         ({"state": {"best": 3.0}}, "Keep it in a dict"),
-        ({"state": {"seen": {"by speaker": defaultdict(int)}}}, "seen/by speaker is a defaultdict"),
+        (
+            {"state": {"seen": {"by speaker": defaultdict(int)}}},
+            "seen/by speaker holds a defaultdict",
+        ),
         ({"state": {"scaler": torch.amp.GradScaler("cpu")}}, "loss_scale="),
         ({"state": {"model": {}}}, "rename"),
         ({"save_evry": 10}, "no argument 'save_evry'"),
@@ -237,3 +249,52 @@ def test_bad_arguments_are_refused_at_once_with_advice(tmp_path, arguments, advi
     with pytest.raises(JobError, match=advice) as raised:
         Job(model, optimizer, checkpoints=tmp_path, **arguments)
     assert raised.value.code == BROKEN
+
+
+@pytest.mark.parametrize("processes", [0, 1])
+def test_an_outage_of_the_storage_on_every_worker_is_waited_out_and_costs_no_batch(
+    launch, processes
+):
+    class Remote(Files):
+        def __getitem__(self, item):
+            if os.path.exists("outage"):
+                raise OSError("503 Slow Down")
+            return item
+
+    def data(_):
+        return Batches(Remote(None), 4, num_workers=processes)
+
+    crew = launch(variant(Script, data=data, epochs=None))
+    crew.reach(3)
+    (outage := crew.folder / "outage").touch()
+    crew.wait_for(lambda: crew.output("w0").count("503 Slow Down") >= 6)
+    outage.unlink()
+    crew.reach(30)
+    crew.release()
+    check_each_item_once(crew.ends())
+    check_against_plain_pytorch(crew)
+
+
+def test_a_joiner_takes_no_wrong_value_from_a_member_that_has_yet_to_be_found_out(launch):
+    class Large(Script):
+        epochs, options = None, {"save_every": None}
+
+        def make_state(self):
+            return super().make_state() | {"table": torch.zeros(48 << 20)}
+
+        def at(self, place):
+            if (self.name, place, self.job.step) == ("w0", "update", 2):
+                self.state["table"][32 << 20 :: 1000] = 1.0
+            if (self.name, place) == ("w3", "loss") and self.once("look"):
+                self.record("copy", is_wrong=self.state["table"].any())
+
+        def outcome(self):
+            return super().outcome() | {"table": self.state["table"].any()}
+
+    crew = launch(Large)
+    crew.reach(3)
+    crew.start("w3")
+    crew.wait_until_it_counts("w3")
+    crew.release()
+    check_against_plain_pytorch(crew.ends())
+    assert [event["is_wrong"] for event in crew.events("copy")] == [False]

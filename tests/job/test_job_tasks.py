@@ -160,7 +160,7 @@ def test_a_bad_batch_of_an_evaluation_is_named_and_left_out(launch):
 
     crew = launch(variant(Evaluating, score=score)).ends()
     assert {event["words"] for event in crew.events("judge")} == {len(VALID) - 8}
-    assert "dropped the batch of valid with the items [516, " in crew.output()
+    assert "dropped the batch of valid with the items [16, " in crew.output()
 
 
 @pytest.mark.parametrize(

@@ -1,13 +1,21 @@
 """With no fault, a job computes what one plain PyTorch loop does."""
 
+import re
+import subprocess
+import sys
+from pathlib import Path
+
 import pytest
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import Script, check_against_plain_pytorch, check_each_item_once, history, variant
+from ringsum.checkpoints import Folder
 from ringsum.torch import Batches
+from support import until
 from torch import nn
 from torch.nn.functional import cross_entropy
 from torch.utils.checkpoint import checkpoint
+from tqdm import tqdm
 
 
 def test_weights_optimizer_scheduler_average_and_buffers_are_those_of_plain_pytorch(launch):
@@ -60,7 +68,8 @@ class Branches(nn.Module):
 
 
 def test_tied_unused_frozen_recomputed_and_normed_layers_and_caches_need_no_declaring(launch):
-    crew = launch(variant(Script, make_model=lambda _: Branches())).ends()
+    script = variant(Script, make_model=lambda _: Branches(), update=lambda s: s.optimizer.step())
+    crew = launch(script).ends()
     check_against_plain_pytorch(crew)
     steps = {int(each["step"]) for each in crew.result()[0]["state"].values()}
     assert len(steps) == 2, "the rare layer has no gradient in some steps"
@@ -189,3 +198,65 @@ def test_two_optimizers_share_one_loss_and_are_stepped_by_default(launch):
     check_against_plain_pytorch(crew := launch(Split).ends())
     told = crew.result()
     torch.testing.assert_close(launch(Defaults).ends().result(), told, rtol=0, atol=0)
+
+
+def test_the_guides_example_trains_under_ringsum_run(tmp_path):
+    guide = (Path(__file__).parents[2] / "docs/job.md").read_text()
+    script = re.search(r"```python\n(.*?)```", guide, re.DOTALL)[1]
+    (tmp_path / "train.py").write_text(script + 'assert best["errors"] < 60\n')
+    command = [sys.executable, "-m", "ringsum", "run", "-n", "2", "--", sys.executable, "train.py"]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    assert Folder(tmp_path / "exp").newest("best")
+
+
+def test_duration_buckets_from_loader_processes_are_weighed_by_their_frames(launch):
+    frames = 5 + torch.arange(190) * 37 % 100
+
+    class Spoken(Script):
+        def data(self):
+            return Batches.by_duration(range(190), frames, 400, buckets=4, num_workers=2)
+
+        def make_model(self):
+            return nn.Linear(8, 4)
+
+        def loss(self, items):
+            losses = cross_entropy(self.model(self.x[items]), self.y[items], reduction="none")
+            return (losses * frames[items]).sum(), frames[items].sum()
+
+    check_against_plain_pytorch(crew := launch(Spoken).ends())
+    check_each_item_once(crew, epochs=3)
+
+
+def test_gradients_leave_while_the_backward_pass_still_runs(launch):
+    class Watching(Script):
+        steps, micro_batches = 3, 1
+
+        def make_model(self):
+            wide = [nn.Linear(512, 512) for _ in range(6)]
+            return nn.Sequential(nn.Linear(8, 512), *wide, nn.Linear(512, 4))
+
+        def loss(self, items):
+            ring, hidden = self.job._running[2]._exchange.ring, self.model[0](self.x[items])
+            enough = ring.bytes_sent + self.model[1].weight.nbytes
+            hidden.register_hook(lambda _: until(lambda: ring.bytes_sent > enough) and None)
+            return cross_entropy(self.model[1:](hidden), self.y[items])
+
+    assert launch(Watching, 2).ends().result()["step"] == 3
+
+
+def test_reentrant_checkpointing_a_bar_and_a_metric_of_the_scripts_own_are_let_be(launch):
+    from torchmetrics import MeanMetric
+
+    class Measuring(Mixed):
+        def make_model(self):
+            self.bar = tqdm()
+            return nn.ModuleDict({"layers": super().make_model(), "mean": MeanMetric()})
+
+        def loss(self, items):
+            layers = self.model["layers"]
+            logits = checkpoint(layers[1:], layers[0](self.x[items]), use_reentrant=True)
+            self.model["mean"].update((loss := cross_entropy(logits, self.y[items])).detach())
+            self.bar.update()
+            return loss
+
+    check_against_plain_pytorch(launch(Measuring, 2).ends())

@@ -40,7 +40,8 @@ class Script:
         self.state = self.make_state()
 
     def make_model(self):
-        layers = nn.Linear(8, 32, bias=False), nn.BatchNorm1d(32), nn.Tanh(), nn.Dropout(0.1)
+        norm = nn.BatchNorm1d(32, eps=0.1)  # With less, batches this small would blow rounding up.
+        layers = nn.Linear(8, 32, bias=False), norm, nn.Tanh(), nn.Dropout(0.1)
         return nn.Sequential(*layers, nn.Linear(32, 4))
 
     def make_optimizer(self):

@@ -25,7 +25,7 @@ is_saving = ContextVar("is_saving", default=False)
 class Calls:
     """A call's `kind`, such as "sum of float32[3]", says all that the workers must agree on."""
 
-    def __init__(self, ring: Ring) -> None:
+    def __init__(self, ring: Ring, names: tuple[str, ...] = ()) -> None:
         if not ring.lockstep:
             raise Error(
                 f"{ring.name}: collectives are matched by their order, so they need every worker. "
@@ -35,7 +35,7 @@ class Calls:
         self._ring = ring
         self._ended_by: str | None = None
         self.name, self.is_replaced = ring.name, ring.is_replaced
-        self.names = tuple(sorted(ring.members, key=by_number))
+        self.names = names or tuple(sorted(ring.members, key=by_number))
 
     @contextmanager
     def or_end_the_run(self) -> Iterator[None]:

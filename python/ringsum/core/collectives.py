@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal, TypeVar, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -50,6 +50,8 @@ class Collectives:
         self.name, self.members = self.calls.name, self.calls.names
         self.rank, self.size = self.members.index(self.name), len(self.members)
         self.leader, self.is_leader = self.members[0], self.rank == 0
+        self.leads = self.is_leader
+        """They differ only where a worker is several processes."""
         self.writer = Writer(self.name, self.calls.is_replaced, store_timeout=timeout / 2)
         """For a save that this worker makes alone."""
         self._lost_result: str | None = None
@@ -220,21 +222,17 @@ class Collectives:
 
     def _on_leader(self, work: Callable[[], T]) -> T:
         """All get what the leader's work returns, or its `SaveFailed`."""
-        cause = None
-
-        def report() -> bytes:
-            nonlocal cause
+        own: T | SaveFailed | None = None
+        with self.calls.or_end_the_run():
             self.writer.store_timeout = self.timeout / 2
             try:
-                return pickle.dumps(work())
+                own = work() if self.leads else None
             except SaveFailed as error:
-                cause = error.__cause__
-                return pickle.dumps(error)
-
-        outcome: T | SaveFailed = self._broadcast("the save's outcome", 0, report, pickle.loads)
+                own = error
+        outcome = self.broadcast_object(own, what="a save's outcome")
         if isinstance(outcome, SaveFailed):
-            raise outcome from cause
-        return outcome
+            raise outcome from getattr(own, "__cause__", None)
+        return cast(T, outcome)
 
 
 def _numbers(values: ArrayLike) -> NDArray[Any]:

@@ -1,19 +1,18 @@
 """Several processes to a worker, as on a server with a process for each GPU. See docs/replicas.md.
 
 Every process of a replica runs the script, and holds a `DataParallel`. Only the first has a real
-ring. The others are told all that it says, at the same points of the script, so all decide alike.
+ring, which is in lockstep. The others are told what it says, at the same points of the script.
 
+    place       which processes they are, and where in the job
     processes   the calls that they make together, and their common end
+    state       the model and its optimizer, or their shards, as one state to start from
     ring        what each of them sees of the first one's ring
-    exchange    a step, as the replica takes it
-    gradients   the sum inside the replica, and the shared memory that the ring reads and writes
-    state       the shards of the model and its optimizer, as one state to copy
+    fsdp        what is read of `fully_shard`
     layout      who holds what, and what is refused
-    scope       the calls of `torch.distributed` that would be taken for the whole job's
-    batches     whether the replicas train on the same samples
-    collectives sums and gathers over every process, the leader, and the job's end
+    gradients   the sum inside the replica, and the shared memory that the ring reads and writes
+    exchange    a step, as the replica takes it
     writing     a save that all the processes of one replica make
-    loading     a restarted script's load that fails
+    collectives sums and gathers over every process
     gloo        its threads at the exit
     parallel    the wrapper
 """
@@ -21,9 +20,8 @@ ring. The others are told all that it says, at the same points of the script, so
 import atexit
 
 from ringsum.replicas import gloo
-from ringsum.replicas.layout import rank, world_size
 from ringsum.replicas.parallel import DataParallel
-from ringsum.replicas.scope import locally
+from ringsum.replicas.place import locally, rank, world_size
 
 __all__ = ["DataParallel", "locally", "rank", "world_size"]
 

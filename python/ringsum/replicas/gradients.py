@@ -44,7 +44,7 @@ class Gradients:
     def __init__(self, processes: Processes, parameters: Sequence[Tensor], hand_in: HandIn) -> None:
         self._processes, self._parameters, self._hand_in = processes, parameters, hand_in
         self.is_sharded = private.local(parameters[0]) is not parameters[0]
-        self._group: Any = None if self.is_sharded else dist.new_group()
+        self._group: Any = None if self.is_sharded else processes.place.new_group()
         self._sizes = [_round_up(parameter.numel()) for parameter in parameters]
         memory = torch.frombuffer(processes.memory, dtype=torch.float32)
         *averages, self._sums = memory.split([*self._sizes, len(memory) - sum(self._sizes)])

@@ -4,7 +4,7 @@ It is the first process's bytes, and then each other's, without those that are t
 """
 
 import json
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -20,27 +20,26 @@ _PIECE_BYTES = 16 << 20
 class Shares:
     """A `SharedState` on the first process. On all, it serves the methods named `_own`."""
 
-    def __init__(
-        self, processes: Processes, own: SharedState, common: Callable[[], int] | None
-    ) -> None:
+    def __init__(self, processes: Processes, own: SharedState, common: int | None) -> None:
         """`common` counts the bytes that every process's state begins with. None stands for all."""
         self._processes, self._access = processes, Access(own, is_in_place=True)
         self._all = range(processes.size)
         self._holders = range(1) if common is None else self._all
-        self._common, self._common_bytes = common, 0
+        self._common = common or 0
 
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
         described = self.ask(self._holders, "describe_own")
-        common = described[0][1] if self._common is None else self._common()
-        return json.dumps([described, common]).encode(), self._parts(described, common)
+        return json.dumps(described).encode(), self._parts(described)
 
     def prepare(self, header: bytes) -> Sequence[Buffer]:
-        described, self._common_bytes = json.loads(header)
+        described = json.loads(header)
+        if len(described) == 1:
+            self._common = described[0][1]
         self.ask(self._all, "prepare_own", described)
-        return self._parts(described, self._common_bytes)
+        return self._parts(described)
 
     def loaded(self) -> None:
-        self.ask(self._all, "finish_own", self._common_bytes)
+        self.ask(self._all, "finish_own", self._common)
 
     def release(self) -> None:
         self._access.described = None
@@ -64,32 +63,33 @@ class Shares:
 
     def finish_own(self, common: int) -> None:
         self.release()
-        is_first = self._processes.rank == 0
+        is_first, group = self._processes.rank == 0, self._processes.group
         for start in range(0, common, _PIECE_BYTES):
             stop = min(start + _PIECE_BYTES, common)
             piece = self.read_own(start, stop) if is_first else np.empty(stop - start, np.uint8)
-            dist.broadcast(torch.from_numpy(piece), 0, self._processes.group)
+            dist.broadcast(torch.from_numpy(piece), dist.get_global_rank(group, 0), group)
             if not is_first:
                 self.write_own(start, piece)
         self._access.finish()
 
-    def _parts(self, described: list[tuple[str, int]], common: int) -> list[Buffer]:
-        sizes = [size for _, size in described]
-        return [_Part(self, rank, common if rank else 0, size) for rank, size in enumerate(sizes)]
+    def _parts(self, described: list[tuple[str, int]]) -> list[Buffer]:
+        return [
+            _Part(self, rank, self._common if rank else 0, size)
+            for rank, (_, size) in enumerate(described)
+        ]
 
 
 class _Part:
-    """One process's bytes, from `first` to `last`."""
+    """One process's bytes, from `offset` on."""
 
-    def __init__(self, shares: Shares, rank: int, first: int, last: int) -> None:
-        self._shares, self._rank, self._first = shares, range(rank, rank + 1), first
-        self.nbytes = last - first
+    def __init__(self, shares: Shares, rank: int, offset: int, size: int) -> None:
+        self._shares, self._rank = shares, range(rank, rank + 1)
+        self._offset, self.nbytes = offset, size - offset
 
     def read(self, start: int, stop: int) -> Bytes:
-        (values,) = self._shares.ask(
-            self._rank, "read_own", self._first + start, self._first + stop
-        )
-        return values  # type: ignore[no-any-return]
+        span = self._offset + start, self._offset + stop
+        values: Bytes = self._shares.ask(self._rank, "read_own", *span)[0]
+        return values
 
     def write(self, start: int, values: Bytes) -> None:
-        self._shares.ask(self._rank, "write_own", self._first + start, values)
+        self._shares.ask(self._rank, "write_own", self._offset + start, values)

@@ -1,19 +1,19 @@
-"""What a replica's processes do together in a save, and the saves that would hold half a model."""
+"""A save that all the processes of one replica make together."""
 
 import copy
-import copyreg
 import logging
 import os
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable
+from contextlib import ExitStack
 from typing import Any
 
 import torch
 from torch import Tensor
 
-from ringsum.core.awaiting import awaited
+from ringsum.core.errors import Error
+from ringsum.core.saving import PathLike, Writer, fill
 from ringsum.replicas.processes import Processes
-from ringsum.replicas.scope import locally
 from ringsum.torch import private
 from ringsum.torch.support import Unsupported
 
@@ -23,8 +23,6 @@ _FOLDER = (
     "every process of a replica calls a save's function, which so gets a folder to fill. For one "
     "file, give model.save() the state itself"
 )
-_files: set[str] = set()
-"""Those to which `torch.save` has written shards of this process's."""
 
 
 class WholeState:
@@ -47,68 +45,59 @@ class WholeState:
             torch.save(copy.deepcopy(self._state, tensors) if sharded else self._state, draft)
 
 
-def together(write: Callable[[str], object], processes: Processes) -> Callable[[str], object]:
-    """`write`, for all of the writer's processes to call at once."""
+class ReplicaWriter(Writer):
+    """Every process calls it, and fills the draft. The first alone changes any name.
 
-    def fill(draft: str) -> object:
-        earlier, value, failure = take_files(), None, None
+    A process whose function has failed waits `failure_timeout` seconds for the others, which may be
+    waiting for it in a collective, and then ends the replica.
+    """
+
+    def __init__(
+        self, processes: Processes, is_replaced: Callable[[], bool | None], failure_timeout: float
+    ) -> None:
+        super().__init__(processes.name, is_replaced)
+        self._processes, self._failure_timeout = processes, failure_timeout
+
+    def save(self, write: Callable[[str], object], path: PathLike, *, merge: bool = False) -> Any:
+        def begin(_: object) -> str:
+            with ExitStack() as opening:
+                draft = opening.enter_context(self.drafting(path, merge=merge))
+                if not isinstance(write, WholeState):
+                    os.makedirs(draft, exist_ok=True)  # Or all might write to one file.
+                drafting.push(opening.pop_all())
+            return draft
+
+        def end(outcomes: list[tuple[Any, str | None]]) -> Any:
+            with drafting:
+                if failures := [failure for _, failure in outcomes if failure]:
+                    raise Error(failures[0])
+            return outcomes[0][0]
+
+        why = "its save has failed, and the other processes have not finished theirs"
+        timer = threading.Timer(self._failure_timeout, self._processes.exit, [why])
+        with ExitStack() as drafting:
+            value, failure = self._fill(write, self._processes.call("a save", begin))
+            try:
+                if failure:
+                    timer.start()
+                return self._processes.call("the end of a save", end, (value, failure))
+            finally:
+                timer.cancel()
+
+    def remove(
+        self, paths: Iterable[PathLike], *, spare_last_save: bool = False
+    ) -> tuple[str, ...]:
+        if self._processes.rank:
+            return ()
+        return super().remove(paths, spare_last_save=spare_last_save)
+
+    def _fill(self, write: Callable[[str], object], draft: str) -> tuple[Any, str | None]:
         try:
-            if not isinstance(write, WholeState):
-                os.makedirs(draft, exist_ok=True)  # Or all might write to one file.
-            with locally():
-                value = write(draft)
-            value = awaited(value)
-        except BaseException as error:
-            # That of `torch.distributed.checkpoint`, as for a full disk, is no Exception.
-            if not isinstance(error, Exception) and type(error).__name__ != "CheckpointException":
-                raise
-            failure = error
-            # If another waits for it in a collective, the replica ends before this is raised.
-            logger.error(
-                "%s: process %d failed in a save: %s: %s",
-                *(processes.name, processes.rank, type(error).__name__, str(error)[-900:]),
-            )
-            processes.fall_out()
-        files = processes.gather("a save's files", take_files())
-        _files.update(earlier)
-        if failure is not None and "Is a directory" in str(failure):
-            raise Unsupported(_FOLDER) from failure
-        if failure is not None:
-            raise failure if isinstance(failure, Exception) else OSError(str(failure)[-900:])
-        if why := objection(files):
-            raise Unsupported(f"{processes.name} {why}")
-        return value
-
-    return fill
-
-
-def watch_shards() -> None:
-    """To pickle a DTensor keeps only this process's part, and says nothing."""
-    from torch.distributed.tensor import DTensor
-
-    def reduce(tensor: DTensor) -> Any:
-        is_part = any(each.is_shard() for each in tensor.placements)
-        is_script = threading.current_thread() is threading.main_thread()
-        if is_part and is_script and (file := private.file_being_saved()):
-            _files.add(file)
-        return tensor.__reduce_ex__(2)
-
-    copyreg.pickle(DTensor, reduce)
-
-
-def take_files() -> set[str]:
-    taken = set(_files)
-    _files.clear()
-    return taken
-
-
-def objection(files: Sequence[set[str]]) -> str | None:
-    """Given each process's. If one has saved its shards, each must have, to a file of its own."""
-    named = set[str]().union(*files)
-    if not named or (all(files) and len(named) == sum(map(len, files))):
-        return None
-    return (
-        f"has saved only some of its shards, in {min(named)}, since torch.save writes the part "
-        "that one process holds. Call model.save(state, path) on every process, which writes "
-        "whole tensors"
-    )
+            return fill(write, draft), None
+        except (KeyboardInterrupt, SystemExit):
+            raise
+        except BaseException as error:  # That of `torch.distributed.checkpoint` is no Exception.
+            why = _FOLDER if "Is a directory" in str(error) else str(error)[-800:]
+            failure = f"{type(error).__name__} in process {self._processes.rank}: {why}"
+            logger.error("%s: its save failed with %s", self.name, failure)
+            return None, failure

@@ -59,6 +59,10 @@ class Replica:
     def track(self, part: Tracked) -> None:
         self._tracked.append(part)
 
+    def add_optimizer(self, optimizer: Optimizer) -> None:
+        """A ZeroRedundancyOptimizer's own part, where each worker has the same one."""
+        self._whole.append(optimizer)
+
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
         return pack(self._state())
 

@@ -1,0 +1,53 @@
+"""All that replicas read of `fully_shard`'s private parts, which a new PyTorch may change."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import torch
+import torch.distributed as dist
+
+
+def is_fully_sharded(tensor: Any) -> bool:
+    """Whether it is a DTensor that is cut along one dimension, as `fully_shard` cuts it."""
+    return [type(each).__name__ for each in getattr(tensor, "placements", ())] == ["Shard"]
+
+
+def sharded_modules(module: torch.nn.Module) -> list[Any]:
+    return [each for each in module.modules() if hasattr(each, "_get_fsdp_state")]
+
+
+def reduces_gradients(sharded: Any) -> bool:
+    """Not after `set_requires_gradient_sync(False)`, or `set_requires_all_reduce(False)`."""
+    return all(group.reduce_grads and group.all_reduce_grads for group in _groups_of(sharded))
+
+
+def holds_unreduced(sharded: Any) -> bool:
+    """Whether FSDP has kept the gradients of a backward pass that it did not reduce."""
+    groups = [*_groups_of(sharded)]
+    return any(group._partial_reduce_output is not None for group in groups) or any(
+        getattr(each, "unsharded_accumulated_grad", None) is not None
+        or getattr(getattr(each, "_unsharded_param", None), "grad", None) is not None
+        for group in groups
+        for each in group.fsdp_params
+    )
+
+
+def reshard(sharded: Any) -> None:
+    """FSDP's own keeps a gather that `unshard(async_op=True)` began, for the next forward pass."""
+    for group in _groups_of(sharded):
+        if (pending := group._all_gather_result) is not None:
+            if pending.all_gather_event is not None:
+                group.device_handle.current_stream().wait_event(pending.all_gather_event)
+            if isinstance(pending.all_gather_work, dist.Work):
+                pending.all_gather_work.wait()
+            group._all_gather_result = None
+    sharded.reshard()
+
+
+def has_own_divisor(sharded: Any) -> bool:
+    return any(group.gradient_divide_factor is not None for group in _groups_of(sharded))
+
+
+def _groups_of(sharded: Any) -> Iterable[Any]:
+    state = sharded._get_fsdp_state()
+    return getattr(state, "_fsdp_param_groups", None) or filter(None, [state._fsdp_param_group])

@@ -1,0 +1,117 @@
+"""Which processes make up this replica, and where that is in the job.
+
+Usually the default group is the job, as under DDP, and the script names its replica's subgroup. In
+a *separate* launch, which sets RINGSUM_REPLICA, each replica has a default group of its own.
+"""
+
+import os
+from collections.abc import Mapping
+from contextlib import AbstractContextManager, nullcontext
+from itertools import chain
+from typing import Any
+
+import torch
+import torch.distributed as dist
+
+from ringsum.core import launchers
+from ringsum.core.errors import SettingError
+from ringsum.torch import backend
+from ringsum.torch.placing import placed
+from ringsum.torch.support import Unsupported
+
+_NAME_THE_REPLICA = (
+    "Launch all the processes as one group, as for DDP, and give DataParallel replica=, the "
+    "subgroup of this machine's"
+)
+_assumes_one_size = False
+"""The script has called `rank` or `world_size` in a separate launch."""
+
+
+class Place:
+    """Every process of the default group makes one, at the same point."""
+
+    def __init__(self, replica: Any, own_ranks: bool) -> None:
+        if not dist.is_initialized() or dist.get_backend(replica) == backend.NAME:
+            raise Unsupported("a replica needs a process group on nccl or gloo, so make that first")
+        self.group: Any = replica or dist.group.WORLD
+        self.size = dist.get_world_size(replica)
+        self.is_separate = _is_separate()
+        own = tuple(dist.get_process_group_ranks(self.group))
+        if self.is_separate:
+            self._replicas, (self.index, self.count) = [own], _separate_place()
+            if self.count > 1 and not own_ranks:
+                raise Unsupported(
+                    "in this launch RANK and torch.distributed cover only one replica, so "
+                    "samplers, sums and saves that rely on them would be wrong. "
+                    f"{_NAME_THE_REPLICA}. If the script uses ringsum.replicas.rank(), "
+                    "model.collectives and model.save for all that means the job, just give "
+                    "DataParallel own_ranks=True"
+                )
+        elif replica is None:
+            raise Unsupported(f"nothing says which processes are a replica. {_NAME_THE_REPLICA}")
+        else:
+            said: list[Any] = [None] * dist.get_world_size()
+            dist.all_gather_object(said, own)
+            self._replicas = sorted({*said})
+            self.index, self.count = self._replicas.index(own), len(self._replicas)
+        if [*chain(*self._replicas)] != [*range(dist.get_world_size())]:
+            raise Unsupported(
+                "replicas must divide the default group into runs of consecutive ranks, and these "
+                f"begin with {self._replicas[:4]}"
+            )
+
+    def settings(self, given: Mapping[str, Any], device: torch.device) -> dict[str, Any]:
+        """For `join`."""
+        settings = {"rank": self.index, "workers": self.count, **given}
+        if self.is_separate:  # Any other way in is refused there, for want of a name.
+            return {"name": launchers.place().name, **settings}
+        return placed(settings, None, device)
+
+    def new_group(self, backend: str | None = None) -> Any:
+        """Another of this replica's processes, apart from the script's own collectives."""
+        ranks = [[*each] for each in self._replicas]
+        backend = backend or dist.get_backend(self.group)
+        return dist.new_subgroups_by_enumeration(ranks, backend=backend)[0]
+
+
+def rank() -> int:
+    """This process's in the job. In a separate launch the replicas must be of one size."""
+    return _groups()[0] * dist.get_world_size() + dist.get_rank()
+
+
+def world_size() -> int:
+    """The job's processes. In a separate launch the replicas must be of one size."""
+    return _groups()[1] * dist.get_world_size()
+
+
+def locally() -> AbstractContextManager[None]:
+    """Marks calls of `torch.distributed` that mean this replica, as all do in a separate launch."""
+    if not _is_separate():
+        raise Unsupported("the default group is the whole job, so give those calls group=replica")
+    return nullcontext()
+
+
+def check_sizes(processes: float, members: int) -> None:
+    if _assumes_one_size and processes != members * dist.get_world_size():
+        raise Unsupported(
+            "the replicas have different numbers of processes, so ringsum.replicas.rank() and "
+            f"world_size() would give some the same data. {_NAME_THE_REPLICA}"
+        )
+
+
+def _groups() -> tuple[int, int]:
+    """The number of this default group in the job, and how many there are."""
+    global _assumes_one_size
+    _assumes_one_size = _is_separate()
+    return _separate_place() if _assumes_one_size else (0, 1)
+
+
+def _is_separate() -> bool:
+    return bool(os.environ.get("RINGSUM_REPLICA"))
+
+
+def _separate_place() -> tuple[int, int]:
+    _, index, count = launchers.place()
+    if index is None or count is None:
+        raise SettingError("set RINGSUM_WORKERS to the number of replicas")
+    return index, count

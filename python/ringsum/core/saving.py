@@ -66,6 +66,8 @@ class Writer:
         self._written: dict[Path, files.Stamp] = {}
         """What this run last put under each name."""
         self._last_save: list[Path] = []
+        self._put_off: dict[Path, files.Stamp] = {}
+        """What was to be removed while the store was silent."""
 
     def save(self, write: Callable[[str], object], path: PathLike, *, merge: bool = False) -> Any:
         """As `Collectives.save`. Returns what `write` did, if that was a dict."""
@@ -96,15 +98,26 @@ class Writer:
         """Returns those that are now gone. A link goes, and not what it leads to."""
         spared = self._last_save if spare_last_save else []
         chosen = [name for name in local_paths(paths) if not _overlaps(Path(name), spared)]
-        for name in filter(os.path.lexists, chosen):
-            with self._attempt(f"removal of {name}", draft := Draft(Path(name))):
-                draft.open()
-                taken = self._fence(draft, [draft.path])
-                draft.take(draft.path)
-                self._written.pop(_entry(draft.path), None)
-                for folder in taken:
-                    drafts.delete(folder)
-        return tuple(chosen)
+        named = [_entry(Path(name)) for name in chosen]
+        due = [*filter(os.path.lexists, dict.fromkeys([*named, *self._put_off]))]
+        # A run that has replaced this one unseen may be resuming from those.
+        if is_unsure := bool(due) and self._is_replaced() is None:
+            logger.warning("%s: the store does not answer, so %s stays for now", self.name, due[0])
+        for path in filter(os.path.lexists, due):
+            with self._attempt(f"removal of {path}", draft := Draft(path)):
+                if path in named:
+                    self._put_off[path] = files.stamp(path)
+                if not is_unsure and self._put_off.pop(path) == files.stamp(path):
+                    self._remove(draft)
+        return tuple(name for name in chosen if not os.path.lexists(name))
+
+    def _remove(self, draft: Draft) -> None:
+        draft.open()
+        taken = self._fence(draft, [draft.path])
+        draft.take(draft.path)
+        self._written.pop(draft.path, None)
+        for folder in taken:
+            drafts.delete(folder)
 
     @contextmanager
     def _attempt(self, what: str, draft: Draft) -> Iterator[None]:

@@ -111,7 +111,7 @@ faults: build
 replicas: everything
 	scripts/install-debian $(SPEECH_PACKAGES)
 	REPLICA_SIZES=4,4,4,4 REPLICA_LAYOUTS="whole zero sharded compiled compiled-sharded" \
-		$(PYTHON) -m pytest --timeout 3600 tests/pytorch/test_replica_parity.py
+		$(PYTHON) -m pytest --timeout 3600 tests/replicas/test_replica_parity.py
 	$(PYTHON) -m benchmarks.replicas.faults
 	$(PYTHON) -m benchmarks.replicas.accuracy
 	$(PYTHON) -m benchmarks.replicas.cost

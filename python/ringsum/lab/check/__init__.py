@@ -4,7 +4,7 @@ It knows only what callers submitted and got back, and nothing of how ringsum wo
 """
 
 import itertools
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 from ringsum.lab.check import checkpoints, conservation, recovery, steps
@@ -36,23 +36,8 @@ class Verdict:
 
 
 def check(folder: Path, allowance_s: float = recovery.BUSY_MACHINE_ALLOWANCE_S) -> Verdict:
-    """A recovery breaks its promise if it takes `allowance_s` longer than its bound.
-
-    Replicas have a record for each of their processes, and each must keep every promise.
-    """
-    shards = sorted({path.name for path in folder.glob("shard-*")})
-    if not shards:
-        return _check(History.read(folder), allowance_s)
-    verdicts = {shard: _check(History.read(folder, shard), allowance_s) for shard in shards}
-    broken = {
-        promise: [f"{name}: {how}" for name, v in verdicts.items() for how in v.broken[promise]]
-        for promise in verdicts[shards[0]].broken
-    }
-    apart = steps.shards_commit_together({name: v.history for name, v in verdicts.items()})
-    return replace(verdicts[shards[0]], broken={**broken, "shards commit together": list(apart)})
-
-
-def _check(history: History, allowance_s: float) -> Verdict:
+    """A recovery breaks its promise if it takes `allowance_s` longer than its bound."""
+    history = History.read(folder)
     ledger = conservation.Ledger(history)
     found = {
         "agreement": steps.agreement(history),

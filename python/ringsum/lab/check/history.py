@@ -56,9 +56,9 @@ class History:
     """The norm of each, by worker and step."""
 
     @classmethod
-    def read(cls, folder: Path, shard: str = "") -> "History":
+    def read(cls, folder: Path) -> "History":
         runs = defaultdict(list)
-        for path in sorted((folder / shard).rglob(record.RUNS), key=lambda path: path.name):
+        for path in sorted(folder.rglob(record.RUNS), key=lambda path: path.name):
             if entries := list(record.read(path)):
                 runs[entries[0]["worker"]].append(entries)
         if not runs:

@@ -28,17 +28,6 @@ def agreement(history: History) -> Iterator[str]:
             yield f"{worker} came to step {entry['number']} through other steps or refusals"
 
 
-def shards_commit_together(shards: dict[str, History]) -> Iterator[str]:
-    """Each shard's tickets show that it counted the members that it names."""
-    for number in sorted(set[int]().union(*(history.steps for history in shards.values()))):
-        seen = {
-            name: (step.members, step.skipped, step.is_flush) if step else None
-            for name, step in ((name, each.steps.get(number)) for name, each in shards.items())
-        }
-        if len(set(map(str, seen.values()))) > 1:
-            yield f"step {number} has these members, skips and flushes: {seen}"
-
-
 def no_gaps(history: History) -> Iterator[str]:
     for worker, run in history.all_runs():
         expected = 0

@@ -10,7 +10,6 @@ from pathlib import Path
 from ringsum.lab.errors import LabError
 from ringsum.lab.faults import record
 from ringsum.lab.faults.catalogue import FAULTS, Fault, Promise
-from ringsum.lab.faults.replica_faults import REPLICA_FAULTS
 from ringsum.lab.faults.scene import RecordedJob, Scene, Stuck
 
 _FEWEST_WORKERS = 3
@@ -51,8 +50,7 @@ def run(
 
 
 def _suitable(job: RecordedJob) -> dict[str, Fault]:
-    faults = REPLICA_FAULTS if job.processes else FAULTS
-    return {kind: fault for kind, fault in faults.items() if fault.suits(job)}
+    return {kind: fault for kind, fault in FAULTS.items() if fault.suits(job)}
 
 
 def _strike(scene: Scene, kind: str, log: record.Writer) -> None:

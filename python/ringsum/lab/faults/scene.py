@@ -66,10 +66,6 @@ class RecordedJob:
     """If not, ranks start at 1, so that w0 can be skipped and bypassed like any other."""
     outage: float = 5.0
     """Seconds for which a fault of the store lasts."""
-    processes: int | None = None
-    """If set, each worker is a replica of so many, which runs `replica_workload`."""
-    layout: str = "sharded"
-    """A replica's: `sharded`, `whole` or `zero`."""
 
     @property
     def skips(self) -> bool:
@@ -102,11 +98,6 @@ class Scene:
         command += [f"--spikes={job.spikes}", f"--flushes={job.flushes}"]
         command += [f"--rollbacks={job.rollbacks}", f"--absences={job.absences}"]
         command += [f"--outlier={job.outlier}"]
-        if job.processes:
-            command = [sys.executable, "-m", f"{__package__}.replica_workload", str(folder)]
-            command += [f"--values={job.values}", f"--compute={job.compute}"]
-            command += [f"--bad-input={job.bad_input}", f"--flushes={job.flushes}"]
-            command += [f"--layout={job.layout}"]
         env = {
             "RINGSUM_SCHEDULE": job.schedule,
             "RINGSUM_MIN_WORKERS": str(job.min_workers or job.workers // 2 + 1),
@@ -120,7 +111,6 @@ class Scene:
             fleet = Fleet(
                 command,
                 job.workers,
-                processes=job.processes,
                 store=job.store,
                 topology=job.topology,
                 env=env,

@@ -69,8 +69,6 @@ class Order(str, Enum):
     """Like `HANG`, but once the gradient is all but begun."""
     STALL_PART_WAY = "midway"
     STOP = "stop"
-    STRIKE = "strike"
-    """For a replica, and holds instead a stage, one of its processes, and the signal for that."""
 
     def path(self, folder: Path, worker: str) -> Path:
         return folder / f"{worker}.{self.value}"

@@ -42,9 +42,6 @@ def lab(
     schedule: Annotated[
         str, typer.Option(help="auto, flat, nested or direct.", rich_help_panel=_FAULTS)
     ] = "auto",
-    layout: Annotated[
-        str, typer.Option(help="A replica's: sharded, whole or zero.", rich_help_panel=_FAULTS)
-    ] = "sharded",
     values: Annotated[
         float, typer.Option(min=1, help="In each gradient.", rich_help_panel=_FAULTS)
     ] = 1e5,
@@ -65,6 +62,8 @@ def lab(
 ) -> None:
     """Like `run`, with each worker on a host of its own, in racks, on shaped links. Needs root."""
     topology = Topology(rate, rack_size, oversubscription, queue, mtu, loss=loss)
+    if record and processes:
+        raise typer.BadParameter("for faults on replicas, run python -m benchmarks.replicas.faults")
     if record and not command:
         require_checkout()
         from ringsum.lab.faults import nemesis
@@ -72,8 +71,6 @@ def lab(
 
         job = RecordedJob(workers, store, topology, schedule, int(values), compute)
         job = replace(job, signals=signals, forks=forks)
-        if processes:
-            job = replace(job, processes=processes, layout=layout, flushes=0.05)
         kinds = [*filter(None, faults.split(",")), *nemesis.draw(job, random_faults, seed)]
         nemesis.run(job, kinds, record, seed, lambda line: typer.echo(line, err=True))
         return check(record, allowance)

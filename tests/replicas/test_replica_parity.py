@@ -3,10 +3,10 @@
 import os
 
 import pytest
+import replica_parity
 import torch
-from launching import NEEDS_GPU, assert_identical, command, run
+from launching import HERE, NEEDS_GPU, assert_identical, run
 from replica_parity import CASES, LAYOUTS
-from ringsum.lab import Fleet
 from test_parity import tensors
 
 ALL = os.environ.get("REPLICA_LAYOUTS", "whole zero sharded").split()
@@ -26,15 +26,10 @@ SIZES = os.environ.get("REPLICA_SIZES", "2,2")
 def test_gradients_and_weights_match_ddp_and_hsdp(tmp_path, device, sizes, layouts):
     counts = [*map(int, sizes.split(","))]
     ours, theirs = tmp_path / "ours", tmp_path / "theirs"
-    ours.mkdir()
-    theirs.mkdir()
-    script = command("replica_parity.py", ours, device, sizes, *layouts)
-    with Fleet(script, len(counts), processes=1, env={"OMP_NUM_THREADS": "1"}) as fleet:
-        for worker, count in zip(fleet.workers.values(), counts, strict=True):
-            worker.command[-len(script) - 1] = str(count)
-        fleet.start()
-        run(sum(counts), "replica_parity.py", theirs, device, sizes, *layouts)
-        assert fleet.wait() == 0
+    for folder in (ours, theirs):
+        folder.mkdir()
+        arguments = folder, folder.name, device, sizes, *layouts
+        run(sum(counts), replica_parity.__file__, *arguments, PYTHONPATH=str(HERE))
 
     for layout in layouts:
         for name in LAYOUTS[layout]:

@@ -2,15 +2,15 @@
 
 import json
 import subprocess
+import sys
 from contextlib import contextmanager
-
-from launching import command
+from pathlib import Path
 
 
 @contextmanager
 def cases_of(script):
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-    with subprocess.Popen(command(script), **pipes) as server:
+    with subprocess.Popen([sys.executable, Path(__file__).with_name(script)], **pipes) as server:
 
         def run(folder, case):
             print(json.dumps([str(folder), *case.split()]), file=server.stdin, flush=True)

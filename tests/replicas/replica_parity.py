@@ -1,10 +1,9 @@
 """Trains the cases of `parity_cases` and a few more, unsharded, sharded and with ZeRO.
 
-In replicas it uses ringsum, and otherwise DDP and HSDP. Each process saves what it saw.
+It uses ringsum, or DDP and HSDP. Each process saves what it saw.
 """
 
 import contextlib
-import os
 import sys
 from pathlib import Path
 
@@ -88,8 +87,8 @@ def switched_off(switch):
     switch(True)
 
 
-def train(name, layout, rank, world, mesh, device):
-    is_ours, is_sharded = "RINGSUM_REPLICA" in os.environ, layout.endswith("sharded")
+def train(name, layout, rank, world, mesh, device, replica):
+    is_ours, is_sharded = replica is not None, layout.endswith("sharded")
     torch.manual_seed(0 if is_sharded else rank)  # HSDP does not make its replicas alike.
     case = CASES[name]().to(device, CASES[name].dtype)
     torch.manual_seed(rank)
@@ -98,7 +97,7 @@ def train(name, layout, rank, world, mesh, device):
     optimizer = case.optimizer()
     if layout == "zero":
         optimizer = ZeroRedundancyOptimizer(
-            case.parameters(), type(optimizer), **optimizer.defaults
+            case.parameters(), type(optimizer), replica, **optimizer.defaults
         )
     scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
     scaler = torch.amp.GradScaler(device, 1024, growth_interval=2, enabled=case.is_scaled)
@@ -107,7 +106,8 @@ def train(name, layout, rank, world, mesh, device):
             case.before_wrapping(),
             optimizer,
             bits=32,
-            own_ranks=True,
+            replica=replica,
+            scaler=scaler,
             quorum_timeout=30,
             job=f"{name}-{layout}",
         )
@@ -168,20 +168,21 @@ def whole(tensor):
     return None if tensor is None else tensor.cpu().clone()
 
 
-def main(directory, device, sizes, *layouts):
+def main(directory, whose, device, sizes, *layouts):
     """`sizes` has each replica's number of processes, as in 2,2."""
     sizes = [*map(int, sizes.split(","))]
     dist.init_process_group("gloo")
-    replica = os.environ.get("RINGSUM_REPLICA")
-    rank = dist.get_rank(dist.group.WORLD) + sum(sizes[: int(replica or 0)])
+    rank, replica = dist.get_rank(), None
+    if whose == "ours":
+        ranks = [part.tolist() for part in torch.arange(sum(sizes)).split(sizes)]
+        replica, _ = dist.new_subgroups_by_enumeration(ranks)
     for layout in layouts:
         mesh = None
-        if layout.endswith("sharded") and replica:
-            mesh = init_device_mesh(device, (sizes[0],))
-        elif layout.endswith("sharded"):
+        if layout.endswith("sharded"):
             mesh = init_device_mesh(device, (len(sizes), sizes[0]), mesh_dim_names=("r", "s"))
+            mesh = mesh["s"] if replica else mesh
         for name in LAYOUTS[layout]:
-            result = train(name, layout, rank, sum(sizes), mesh, device)
+            result = train(name, layout, rank, sum(sizes), mesh, device, replica)
             torch.save(result, Path(directory, f"{name}-{layout}-{rank}.pt"))
     dist.destroy_process_group()
 

@@ -1,0 +1,114 @@
+"""`model.save` in replicas, as cases for `forked_replicas`."""
+
+import errno
+import os
+import signal
+from functools import partial
+from pathlib import Path
+
+from forked_replicas import build, log, main, once, replica, run, train, wrap
+
+# isort: split
+import pytest
+import ringsum
+import torch
+import torch.distributed as dist
+import torch.distributed.checkpoint as checkpoints
+from ringsum.core import drafts
+
+
+def a_kill_in_a_save_leaves_the_old_checkpoint_or_the_new(layout, stage):
+    """Each is saved as one file too, to compare with."""
+
+    def strike():
+        if Path("1.pt").exists() and once("struck"):
+            signal.raise_signal(signal.SIGKILL)
+
+    class Writer(checkpoints.FileSystemWriter):
+        def write_data(self, *args):
+            if dist.get_rank() and stage == "shard":
+                strike()
+            return super().write_data(*args)
+
+    def script(_):
+        def fill(draft):
+            state = model.module.state_dict()
+            checkpoints.save(state, storage_writer=Writer(draft), process_group=replica())
+
+        model, optimizer = wrap(layout)
+        for step in model.steps(2):
+            train(model, optimizer)
+            model.save(model.module.state_dict(), f"{step}.pt")
+            if step and stage != "shard":
+                usual = getattr(owner := drafts if stage == "delete" else drafts.Draft, stage)
+                setattr(owner, stage, lambda *args, usual=usual: strike() or usual(*args))
+            model.save(fill, "last", remove=["old"] * step)
+
+    def assert_holds(step):
+        checkpoints.load(
+            found := build("whole")[0].state_dict(), checkpoint_id="last", no_dist=True
+        )
+        torch.testing.assert_close(found, torch.load(f"{step}.pt"), rtol=0, atol=0)
+
+    Path("old").touch()
+    assert all(run(script)) and Path("struck").exists() and Path("old").exists()
+    assert_holds(int(stage in ("delete", "take")))
+    assert not any(run(script)) and not any(Path().glob("*.draft")) and not Path("old").exists()
+    assert_holds(1)
+
+
+def a_save_that_fails_on_one_process_fails_on_all_and_keeps_the_last():
+    class FullDisk(checkpoints.FileSystemWriter):
+        def write_data(self, *args):
+            if dist.get_rank():
+                raise OSError(errno.ENOSPC, "No space left on device")
+            return super().write_data(*args)
+
+    def script(rank):
+        model, optimizer = wrap("sharded")
+        train(model, optimizer)
+        state = {"model": model.state_dict(), "optimizer": optimizer.state_dict()}
+        save = partial(checkpoints.save, state, process_group=replica())
+        begin_saving = partial(checkpoints.async_save, state, process_group=replica())
+        model.save(state, "last")
+        for words, given in [
+            ("No space", lambda at: save(storage_writer=FullDisk(at))),
+            ("a folder to fill", lambda at: torch.save(state, at)),
+            ("nothing was written", lambda at: None),
+            ("must give save", None if rank % 2 else state),
+        ]:
+            with pytest.raises(ringsum.SaveFailed, match=words):
+                model.save(given, "last")
+        for words, path in {"is a link": "link", "is a URL": "s3://bucket/last"}.items():
+            with pytest.raises(ringsum.SaveFailed, match=words):
+                model.save(state, path)
+        model.save(lambda at: torch.save(state, f"{at}/{rank}.pt"), "shards")
+        model.save(lambda at: begin_saving(checkpoint_id=at), "background")
+        whole = {key: value.full_tensor() for key, value in state["model"].items()}
+        torch.testing.assert_close(torch.load("last")["model"], whole, rtol=0, atol=0)
+        train(model, optimizer)
+
+    Path("link").symlink_to("last")
+    assert not any(run(script))
+    assert sorted(os.listdir("shards")) == ["0.pt", "1.pt"]
+    assert Path("background/.metadata").exists()
+
+
+def a_process_that_fails_in_a_save_says_why_and_keeps_no_other_waiting_in_gloo():
+    def script(rank):
+        model, optimizer = wrap("sharded")
+        train(model, optimizer)
+
+        def fill(draft):
+            if rank == 1:
+                raise OSError(errno.ENOSPC, "No space left on device")
+            checkpoints.save(model.state_dict(), checkpoint_id=draft, process_group=replica())
+
+        model.save(fill, "result")
+
+    assert all(run(script, step_timeout=10)) and not Path("result").exists()
+    assert "No space left on device" in log()
+
+
+if __name__ == "__main__":
+    main(globals())

@@ -1,0 +1,25 @@
+"""A save that a replica's processes make together is whole and stays, whatever becomes of them."""
+
+import pytest
+from replica_cases import cases_of
+
+KILL = "a_kill_in_a_save_leaves_the_old_checkpoint_or_the_new"
+
+
+@pytest.fixture(scope="module")
+def run():
+    with cases_of("replica_saves.py") as run:
+        yield run
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        *(f"{KILL} sharded {at}" for at in ("open", "shard", "seal", "publish", "delete", "take")),
+        f"{KILL} zero shard",
+        "a_save_that_fails_on_one_process_fails_on_all_and_keeps_the_last",
+        "a_process_that_fails_in_a_save_says_why_and_keeps_no_other_waiting_in_gloo",
+    ],
+)
+def test_in_a_replica(run, tmp_path, case):
+    run(tmp_path, case)

@@ -1,11 +1,7 @@
-"""Makes each call of torch.distributed on Gloo and on ringsum, and then again without rank 0."""
+"""Makes each call of torch.distributed on Gloo and on ringsum, as one of three ranks."""
 
 import os
-import signal
 import sys
-import time
-from datetime import timedelta
-from pathlib import Path
 
 import pytest
 import ringsum.torch
@@ -15,17 +11,20 @@ import torch.distributed as dist
 RANK = int(os.environ["RANK"])
 
 
-def calls():
-    def mine(dtype=torch.float32):
-        return (torch.arange(6).view(2, 3).T + 10 * RANK + 1).to(dtype).contiguous()
+def mine(dtype=torch.float32):
+    return (torch.arange(6).view(2, 3).T + 10 * RANK + 1).to(dtype).contiguous()
 
+
+def calls():
     results = {}
-    for op in ("SUM", "PRODUCT", "MIN", "MAX"):
-        for dtype in (torch.float32, torch.int64, torch.float64):
+    for op in ("SUM", "PRODUCT", "MIN", "MAX", "BAND", "BOR", "BXOR"):
+        for dtype in (torch.int64, *(() if op[0] == "B" else (torch.float32, torch.float64))):
             dist.all_reduce(
                 results.setdefault((op, dtype), mine(dtype)), getattr(dist.ReduceOp, op)
             )
     dist.all_reduce(results.setdefault("async", torch.tensor(RANK + 1)), async_op=True).wait()
+    dist.all_reduce(results.setdefault("large", torch.arange(2_500_001.0) % 1000 + RANK))
+    dist.all_reduce(results.setdefault("any", torch.tensor([RANK == 1, False])), dist.ReduceOp.MAX)
     with torch.inference_mode():
         dist.all_reduce(results.setdefault("inference", mine(torch.bfloat16)))
     dist.reduce(reduced := mine(), 1)
@@ -35,7 +34,20 @@ def calls():
     dist.all_gather_into_tensor(results.setdefault("into", torch.zeros(9, 2)), mine())
     results["gather"] = [mine() for _ in range(3)] if RANK == 2 else None
     dist.gather(mine(), results["gather"], 2)
+    dist.scatter(results.setdefault("scatter", torch.zeros(2)), [*mine()] if RANK == 1 else None, 1)
+    dist.reduce_scatter_tensor(results.setdefault("reduce_scatter", torch.zeros(1, 2)), mine())
+    dist.all_to_all_single(results.setdefault("all_to_all", torch.zeros(3, 2)), mine())
+    pair = dist.new_group([0, 2])
+    if RANK != 1:
+        dist.all_reduce(results.setdefault("pair's sum", mine()), group=pair)
+        dist.broadcast(results.setdefault("pair's broadcast", mine()), 2, pair)
     dist.barrier()
+    dist.monitored_barrier()
+
+    torch.manual_seed(RANK)
+    model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(2, 2))
+    model(3 * mine()).sum().backward()
+    results["ddp"] = model.module.weight.detach(), model.module.weight.grad
 
     objects = {"sent": [{"rank": RANK}, "x" * 100 * RANK], "all": [None] * 3}
     dist.broadcast_object_list(objects["sent"], 0)
@@ -45,7 +57,8 @@ def calls():
     return results, objects
 
 
-dist.init_process_group("gloo")
+# Not on MASTER_PORT, where a rank might find this store as it makes the next group.
+dist.init_process_group("gloo", f"file://{sys.argv[1]}/store", rank=RANK, world_size=3)
 expected, expected_objects = calls()
 dist.destroy_process_group()
 
@@ -58,39 +71,13 @@ for _ in range(2):  # Before there is a model, and with one.
         layer = torch.nn.Linear(2, 2)
         model = ringsum.torch.DataParallel(layer, torch.optim.SGD(layer.parameters()))
         model(torch.ones(2)).sum().backward()
-if RANK != 1:
-    with pytest.raises(ringsum.CollectiveTimeout, match="w1 did not come"):
-        dist.monitored_barrier(timeout=timedelta(seconds=0.2))
-    Path(sys.argv[1], f"timed-out-{RANK}").touch()
-else:
-    while len(os.listdir(sys.argv[1])) < 2:
-        time.sleep(0.01)
-    with pytest.raises(ringsum.CollectiveTimeout, match="w1 did not come"):
-        dist.barrier()
-with pytest.raises(ringsum.torch.Unsupported, match="every rank alive"):
-    dist.send(torch.ones(1), (RANK + 1) % 3)
-with pytest.raises(ringsum.torch.Unsupported, match="one group"):
-    dist.new_group([RANK], use_local_synchronization=True)
-with pytest.raises(ringsum.torch.Unsupported, match="no group on another"):
-    dist.new_group(backend="gloo")
-with pytest.raises(ringsum.torch.Unsupported, match="DataParallel instead"):
-    torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(2, 2))
-
-dist.barrier()
-if RANK == 0:
-    os.kill(os.getpid(), signal.SIGKILL)
-dist.all_reduce(total := torch.tensor(RANK + 1))
-assert total == 5
 dist.all_reduce(mean := torch.tensor(float(RANK)), dist.ReduceOp.AVG)
-assert mean == 1.5
-dist.broadcast_object_list(sent := [RANK], 2)
-assert sent == [2]
-for needs_rank_0 in (
-    lambda: dist.broadcast(torch.zeros(()), 0),
-    lambda: dist.broadcast_object_list([None], 0),
-    lambda: dist.all_gather([torch.zeros(()) for _ in range(3)], torch.ones(())),
-    lambda: dist.all_gather_object([None] * 3, RANK),
-):
-    with pytest.raises(ringsum.WorkerMissing, match="w0 is gone"):
-        needs_rank_0()
+assert mean == 1
+with pytest.raises(ringsum.torch.Unsupported, match="no send or recv"):
+    dist.send(torch.ones(1), (RANK + 1) % 3)
+gloo, sent = dist.new_group(backend="gloo"), torch.tensor(RANK)
+if RANK:
+    dist.send(sent, 1, gloo) if RANK == 2 else dist.recv(sent, 2, gloo)
+    assert sent == 2
 dist.barrier()
+dist.destroy_process_group()

@@ -1,11 +1,74 @@
 """The backend "ringsum" of torch.distributed."""
 
-from launching import command
-from ringsum.lab import Fleet
+import os
+import socket
+import subprocess
+import sys
+
+import pytest
+from launching import run
+from support import hold_a_port
+
+START = "import os, sys, datetime, torch, torch.distributed as dist, ringsum.torch\n"
+TRAIN = """
+layer = torch.nn.Linear(2, 2)
+model = ringsum.torch.DataParallel(layer, torch.optim.SGD(layer.parameters()), bits=32)
+model(torch.full([2], 2.0 * rank)).sum().backward()
+dist.all_reduce(count := torch.ones(()))
+print(dist.get_rank(), int(count), *model.ring.members, layer.weight.grad.mean().item())
+"""
 
 
-def test_calls_answer_as_on_gloo_and_make_up_nothing_when_rank_0_dies(tmp_path):
-    with Fleet(command("backend_calls.py", tmp_path), 3, env={"OMP_NUM_THREADS": "1"}) as fleet:
-        fleet.start()
-        fleet.wait()
-        assert [worker.returncode for worker in fleet.workers.values()] == [-9, 70, 70]
+def two_ranks(job, script, env=lambda rank: {}):
+    """No launcher gives them a place."""
+
+    def run_one(rank):
+        given = {"RINGSUM_COORDINATOR": job.coordinator.url, "RINGSUM_STATE_DIR": job.state_dir}
+        given = {key: str(value) for key, value in (os.environ | given | env(rank)).items()}
+        command = [sys.executable, "-c", f"{START}rank = {rank}\n{script}"]
+        return subprocess.run(command, env=given, capture_output=True, text=True)
+
+    return job.each(range(2), run_one)
+
+
+def assert_trained_together(ends):
+    outputs = [(each.returncode, each.stdout.strip()) for each in ends]
+    assert outputs == [(0, f"{rank} 2 w0 w1 1.0") for rank in range(2)], ends[0].stderr
+
+
+def test_every_call_answers_as_on_gloo(tmp_path):
+    run(3, "backend_calls.py", tmp_path)
+
+
+@pytest.mark.parametrize("ids", [(70, 70), (70, 71)], ids=["one allocation", "a job array"])
+def test_what_the_script_tells_init_process_group_wins_over_slurm(job, ids):
+    def slurm(rank):
+        return {"SLURM_PROCID": 0, "SLURM_NTASKS": 1, "SLURM_JOB_ID": ids[rank]}
+
+    with socket.socket() as held:
+        init = f"'ringsum', 'tcp://{hold_a_port(held)}', rank=rank, world_size=2"
+        assert_trained_together(two_ranks(job, f"dist.init_process_group({init}){TRAIN}", slurm))
+
+
+def test_ranks_may_meet_at_the_coordinator_with_no_master_address(job):
+    init = "dist.init_process_group('ringsum', 'ringsum://', rank=rank, world_size=2)"
+    assert_trained_together(two_ranks(job, init + TRAIN))
+
+
+@pytest.mark.parametrize(
+    ("fault", "call", "error"),
+    [
+        ("os.kill(os.getpid(), 9)", "dist.all_reduce(torch.ones(9))", "WorkerLost"),
+        (
+            "__import__('signal').pause()",
+            "dist.monitored_barrier(timeout=datetime.timedelta(seconds=0.2))",
+            "CollectiveTimeout",
+        ),
+    ],
+    ids=["dead", "late"],
+)
+def test_a_lost_rank_is_named_and_the_other_exits_for_a_restart(job, fault, call, error):
+    init = "dist.init_process_group('ringsum', 'ringsum://', rank=rank, world_size=2)"
+    lost, other = two_ranks(job, f"{init}\ndist.barrier()\n{call} if rank else {fault}")
+    assert lost.returncode in (-9, 75) and other.returncode == 75
+    assert any(error in line and "w0" in line for line in other.stderr.splitlines())

@@ -51,18 +51,19 @@ def as_it_lies(folder):
 
 
 def prepared(path, files, merge):
-    draft = Draft(str(path), drafts.new_token(), merge=merge, inside=merge)
-    earlier = draft.open()
+    draft = Draft(path, merge=merge)
+    draft.open()
     fill(draft.new, files)
     draft.seal()
     draft.check_nothing_is_lost()
-    return draft, draft.fence(earlier)
+    return draft, [*map(draft.fence, draft.rivals())]
 
 
 def save(path, files, merge):
     draft, fenced = prepared(path, files, merge)
     draft.publish()
-    drafts.delete([*fenced, draft.folder])
+    for folder in [*fenced, draft.folder]:
+        drafts.delete(folder)
 
 
 def is_killed(draft, renames):
@@ -77,8 +78,7 @@ def is_killed(draft, renames):
         return call
 
     with pytest.MonkeyPatch.context() as patch:
-        for name in ("rename", "replace"):
-            patch.setattr(Path, name, unless_dead(getattr(Path, name)))
+        patch.setattr(os, "replace", unless_dead(os.replace))
         try:
             draft.publish()
         except Killed:
@@ -88,7 +88,7 @@ def is_killed(draft, renames):
 
 @pytest.fixture(autouse=True)
 def as_on_nfs(monkeypatch):
-    monkeypatch.setattr(drafts, "_exchange", lambda *_: False)
+    monkeypatch.setattr("ringsum.core.files.exchange", lambda *_: False)
     monkeypatch.setattr(os, "fsync", lambda _: None)
 
 
@@ -134,7 +134,8 @@ def test_a_copy_that_followed_a_switchs_links_can_be_saved_over(tmp_path, merge)
             break
         # It complains of the dead links, and copies the rest.
         subprocess.run(["cp", "-rL", path, copy := path.with_name("copy")], capture_output=True)
-        drafts.delete(copy.glob("*.draft"))
+        for folder in [*copy.glob("*.draft")]:
+            drafts.delete(folder)
         save(copy, NEXT, merge)
         assert as_a_script_reads(copy) == read(NEXT) and not any(copy.glob("*.switch"))
     assert renames > 10
@@ -146,15 +147,6 @@ def test_a_merge_leaves_an_open_log_in_use(tmp_path):
         save(tmp_path, NEW, True)
         log.write("later")
     assert as_it_lies(tmp_path) == NEW | {"log": "later"}
-
-
-def test_a_name_that_is_the_scripts_link_is_replaced_and_what_it_led_to_stays(tmp_path):
-    fill(tmp_path / "epoch", OLD)
-    (path := tmp_path / "last").symlink_to("epoch")
-    for files in (NEW, NEXT):
-        save(path, files, False)
-        assert as_it_lies(path.resolve()) == files and as_it_lies(tmp_path / "epoch") == OLD
-    assert len(os.listdir(tmp_path)) == 3
 
 
 def test_a_file_does_not_take_a_folders_place(tmp_path):
@@ -169,15 +161,6 @@ def test_an_old_file_that_nfs_keeps_while_it_is_open_is_left_alone(tmp_path):
     fill(path := tmp_path / "last", OLD | kept)
     save(path, NEW, False)
     assert as_it_lies(path) == NEW | kept
-
-
-def test_a_hugging_face_folder_keeps_its_other_files_after_a_death_among_the_renames(tmp_path):
-    folders = pytest.importorskip("ringsum.integrations.folders")
-    fill(path := tmp_path / "last", OLD)
-    assert is_killed(prepared(path, NEW, False)[0], 10)
-    (copy := tmp_path / "copy").mkdir()
-    folders._keep_the_rest(path, copy)
-    assert as_it_lies(copy) == OLD
 
 
 def test_a_death_in_a_subfolders_save_and_one_in_the_folders_bar_no_later_save(tmp_path):

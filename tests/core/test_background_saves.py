@@ -62,7 +62,7 @@ def save_over_the_last(job, path, start):
         return start(Path(to))
 
     path.write_text("last")
-    ringsum.Collectives(*job.found(1, {"w": (8,)})).save(write, path)
+    ringsum.Collectives(*job.found(1, lockstep=True, exit_on_loss=False)).save(write, path)
 
 
 @pytest.mark.parametrize("kind", AWAITED)
@@ -78,7 +78,7 @@ def test_a_write_in_the_background_is_awaited(job, tmp_path, kind):
 
 
 @pytest.mark.parametrize("kind", AWAITED)
-def test_its_failure_fails_the_save(job, tmp_path, kind):
+def test_a_failure_in_the_background_fails_the_save(job, tmp_path, kind):
     with ThreadPoolExecutor(1) as pool, pytest.raises(ringsum.SaveFailed, match="by zero"):
         save_over_the_last(job, tmp_path / "model", lambda _: AWAITED[kind](pool, lambda: 1 / 0))
     assert (tmp_path / "model").read_text() == "last"
@@ -92,13 +92,3 @@ def test_what_is_no_future_is_refused(job, tmp_path, kind):
     if kind == "program":
         handle.wait()
     assert (tmp_path / "model").read_text() == "last"
-
-
-@pytest.mark.xfail(strict=True, raises=ringsum.SaveFailed, reason="its failure would not show")
-def test_a_function_may_return_a_thread_that_it_has_joined(job, tmp_path):
-    def start(to):
-        (thread := threading.Thread(target=to.write_text, args=["whole"])).start()
-        thread.join()
-        return thread
-
-    save_over_the_last(job, tmp_path / "model", start)

@@ -1,4 +1,4 @@
-"""What a restart makes of a run that is alive, has failed, or has yet to save anything."""
+"""What a restart makes of a run that is alive, has failed or has finished."""
 
 import contextlib
 import os
@@ -14,7 +14,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 import ringsum
-from ringsum.core import drafts
 from ringsum.tools.watch.observer import Observer
 from ringsum.tools.watch.status import State
 from support import until
@@ -68,73 +67,6 @@ def test_a_requeued_job_does_not_join_its_own_processes_that_still_answer(
     assert [ring.next_step for ring in job.found(2, SHAPES)] == [0, 0]
 
 
-@pytest.mark.parametrize("is_taken_in_the_save", [False, True])
-def test_a_job_that_dies_in_its_first_save_starts_again_and_in_its_second_must_resume(
-    job: Job, tmp_path: Path, is_taken_in_the_save: bool
-) -> None:
-    def run(dies_in: int) -> None:
-        ring = job.join("w0", SHAPES, workers=1)
-        calls = ringsum.Collectives(ring)
-
-        def write(path: str) -> None:
-            if is_taken_in_the_save:
-                ring.state_dict()
-            if ring.next_step == dies_in:
-                crash(ring)
-                raise KeyboardInterrupt
-            Path(path).touch()
-
-        with contextlib.suppress(KeyboardInterrupt):
-            while True:
-                ring.allreduce(ONES)
-                if not is_taken_in_the_save:
-                    ring.state_dict()
-                calls.save(write, tmp_path / "checkpoint")
-
-    run(dies_in=1)
-    assert not (tmp_path / "checkpoint").exists()
-    run(dies_in=2)
-    with pytest.raises(ringsum.Error, match="would start from step 0"):
-        run(dies_in=1)
-
-
-@pytest.mark.parametrize("is_renamed", [False, True])
-def test_a_first_save_must_be_resumed_from_once_it_is_in_place_and_no_sooner(
-    job: Job, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_renamed: bool
-) -> None:
-    (ring,) = job.found(1, SHAPES)
-    calls = ringsum.Collectives(ring)
-    call = calls._call
-
-    def die(*_: object) -> None:
-        crash(ring)
-        raise KeyboardInterrupt
-
-    if is_renamed:
-        monkeypatch.setattr(calls, "_call", lambda *a: (die if "(rename)" in a[1] else call)(*a))
-    else:
-        monkeypatch.setattr(drafts.Draft, "publish", die)
-    step(job, [ring])
-    ring.state_dict()
-    with pytest.raises(KeyboardInterrupt):
-        calls.save(lambda path: Path(path).touch(), tmp_path / "checkpoint")
-    [error] = job.errors(job.found(1, SHAPES), lambda ring: ring.allreduce(ONES))
-    assert (tmp_path / "checkpoint").exists() == is_renamed
-    assert "would start from step 0" in str(error) if is_renamed else error is None
-
-
-def test_a_script_that_dies_straight_after_its_own_first_checkpoint_must_resume(
-    job: Job, tmp_path: Path
-) -> None:
-    """It makes the same calls as one that dies in that checkpoint."""
-    (ring,) = job.found(1, SHAPES)
-    step(job, [ring])
-    (tmp_path / "checkpoint").write_text(str(ring.state_dict()))
-    crash(ring)
-    with pytest.raises(ringsum.Error, match="would start from step 0"):
-        step(job, job.found(1, SHAPES))
-
-
 def test_a_worker_that_is_catching_up_is_told_that_the_job_has_failed(job: Job) -> None:
     def fail(ring: ringsum.Ring) -> None:
         with contextlib.suppress(MemoryError), contextlib.closing(ring):
@@ -147,28 +79,13 @@ def test_a_worker_that_is_catching_up_is_told_that_the_job_has_failed(job: Job) 
         list(late.catch_up())
 
 
-def test_a_worker_that_is_behind_in_a_collective_is_told_that_the_job_has_finished(
-    job: Job,
-) -> None:
-    *others, late = job.found(3, SHAPES, step_timeout=1, save_state=bytes, load_state=len)
-    calls = ringsum.Collectives(late)
-    step(job, others)
-    job.each(others, ringsum.Ring.close)
-    with pytest.raises(ringsum.Error, match="has finished without this worker"):
-        calls.barrier()
-
-
 FROZEN_SCRIPT = """
 import os, signal, numpy as np, ringsum
 with ringsum.join({"w": (9,)}, state=[np.zeros(1)], min_workers=2) as ring:
-    group = ringsum.Collectives(ring)
     for step in range(6):
         if step == {"w1": 2, "w0": 4}.get(ring.name):
             os.kill(os.getpid(), signal.SIGSTOP)
-        group.barrier()
         ring.allreduce({"w": np.ones(9, np.float32)})
-    group.declare_result()
-    group.finish()
 """
 
 
@@ -196,41 +113,6 @@ def test_a_worker_that_wakes_after_the_end_is_told_so_though_another_is_still_fr
         for worker in workers:
             with worker:
                 worker.kill()
-
-
-GIVES_UP = """
-import sys, numpy, ringsum
-ring = ringsum.join({"w": (8,)}, sys.argv[1], name="w0", workers=1, state_dir=sys.argv[2])
-ring.allreduce({"w": numpy.ones(8, "f")})
-ring.state_dict()
-sys.exit(3)
-"""
-
-
-def test_a_run_that_ends_by_sys_exit_with_an_error_has_not_finished(job: Job) -> None:
-    command = [sys.executable, "-c", GIVES_UP, job.coordinator.url, str(job.state_dir)]
-    with pytest.raises(subprocess.CalledProcessError, match="exit status 3"):
-        subprocess.run(command, check=True)
-    [error] = job.errors(job.found(1, SHAPES), lambda ring: ring.allreduce(ONES))
-    assert "would start from step 0" in str(error)
-
-
-@pytest.mark.parametrize(
-    ("ending", "has_finished"),
-    [
-        ("ring.close(); raise SystemExit('no luck')", False),
-        ("sys.exit(0)", True),
-        ("ring.close(); os.wait() if os.fork() else sys.exit(3)", True),
-    ],
-)
-def test_a_run_has_finished_only_if_its_own_process_exits_0(
-    job: Job, ending: str, has_finished: bool
-) -> None:
-    script = GIVES_UP.replace("sys.exit(3)", f"import os; {ending}")
-    command = [sys.executable, "-c", script, job.coordinator.url, str(job.state_dir)]
-    assert (subprocess.run(command).returncode == 0) == has_finished
-    [error] = job.errors(job.found(1, SHAPES), lambda ring: ring.allreduce(ONES))
-    assert error is None if has_finished else "would start from step 0" in str(error)
 
 
 @contextlib.contextmanager
@@ -362,20 +244,6 @@ def test_a_restart_that_comes_after_the_end_is_told_that_the_job_has_finished(jo
     assert "finished" in str(error)
 
 
-@pytest.mark.parametrize("name", ["w2", "w0"], ids=["the lost one", "one that finished"])
-def test_a_restart_that_begins_with_a_collective_is_told_so_too(job: Job, name: str) -> None:
-    *others, lost = rings = job.found(3, SHAPES)
-    step(job, rings)
-    crash(lost)
-    step(job, others)
-    for ring in others:
-        ring.close()
-    settings = {"coordinator": job.coordinator.url, "state_dir": job.state_dir, "workers": 3}
-    with pytest.raises(ringsum.JoinError) as error:
-        ringsum.Collectives(name=name, join_timeout=1, **settings)
-    assert ("has finished without this worker" in str(error.value)) == (name == "w2")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the next job's worker")
 def test_a_restart_that_comes_after_the_end_does_not_wait_out_join_timeout(job: Job) -> None:
     *others, lost = rings = job.found(3, SHAPES)
@@ -401,7 +269,6 @@ def test_the_next_job_starts_though_the_worker_that_the_last_one_lost_comes_firs
     step(job, [*rest, first.result()])
 
 
-@pytest.mark.xfail(strict=True, raises=ringsum.Error, reason="taking a state counts as saving it")
 def test_a_script_that_dies_in_its_own_first_checkpoint_starts_again(job: Job) -> None:
     (ring,) = job.found(1, SHAPES)
     step(job, [ring])

@@ -1,0 +1,163 @@
+"""A run that another has replaced may live on, as after a requeue, and must spoil no save."""
+
+import itertools
+import os
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from ringsum import SaveFailed, WorkerLost
+from ringsum.core import drafts, files
+from ringsum.core.saving import Writer
+from saved_files import FORMS, contents, file_of, kept, saver, start, visible
+from support import until
+
+
+@pytest.fixture
+def out(tmp_path):
+    (folder := tmp_path / "out").mkdir()
+    return folder
+
+
+def answers(*said):
+    """As a store gives them, on whether the run has been replaced. The last is repeated."""
+    return itertools.chain(said, itertools.repeat(said[-1])).__next__
+
+
+@pytest.mark.parametrize("is_writing", [False, True], ids=["before its save", "inside its save"])
+@pytest.mark.parametrize("workers", [1, 3])
+def test_a_replaced_runs_save_raises_on_all_and_changes_nothing(job, out, workers, is_writing):
+    _, old = start(job, workers)
+    job.each(old, lambda group: group.save(file_of("10"), out / "10"))
+    has_begun, is_released = threading.Event(), threading.Event()
+
+    def write(draft):
+        has_begun.set()
+        is_released.wait()
+        Path(draft).write_text("20")
+
+    def save(group):
+        is_writing or is_released.wait()
+        group.save(write, out / "last", remove=[out / "10"])
+
+    saves = [job.start(save, group) for group in old]
+    until(lambda: has_begun.is_set() or not is_writing)
+    try:
+        start(job, workers, generation=1, state_dir=out.with_name("new"))
+    finally:
+        is_released.set()
+    assert all(isinstance(each.exception(), SaveFailed | WorkerLost) for each in saves)
+    assert visible(out) == {"10": "10"}
+
+
+class Stall:
+    """Stops one thread before its `n`th action on the disk."""
+
+    def __init__(self, patch, n):
+        self.thread, self.left = None, n
+        self.has_stalled, self.may_go_on = threading.Event(), threading.Event()
+        places = [(Path, name) for name in ("mkdir", "write_text", "symlink_to", "glob")]
+        for owner, name in [*places, (os, "replace"), (files, "exchange"), (drafts, "delete")]:
+            patch.setattr(owner, name, self._before(getattr(owner, name)))
+
+    def _before(self, action):
+        def act(*args, **kwargs):
+            if threading.current_thread() is self.thread:
+                self.left -= 1
+                if self.left == -1:
+                    self.has_stalled.set()
+                    self.may_go_on.wait()
+            return action(*args, **kwargs)
+
+        return act
+
+    def run(self, work, *args):
+        self.thread = threading.current_thread()
+        try:
+            return work(*args)
+        finally:
+            self.thread = None
+
+
+@FORMS
+def test_a_writer_that_stalls_at_any_point_and_wakes_after_the_next_run_changes_nothing(
+    job, out, monkeypatch, form
+):
+    """Until it wakes, it is as good as killed. By then both of its names stand for newer saves."""
+    save, held = saver(form, monkeypatch)
+
+    def lose_the_writer(out, stall):
+        old = Writer("w0", (is_replaced := threading.Event()).is_set)
+        for name, text in [("old", "0"), ("last", "0"), ("last", "1")]:
+            save(old, out / name, text)
+        rotation = job.start(
+            stall.run, lambda: save(old, out / "last", "2") or old.remove([out / "old"])
+        )
+        until(lambda: stall.has_stalled.is_set() or rotation.done())
+        if rotation.done():
+            assert rotation.result() and visible(out) == {"last": held("2")}
+            return False
+        before = {"old": held("0"), "last": held("1")}
+        assert visible(out) in (before, before | {"last": held("2")}, {"last": held("2")})
+        is_replaced.set()
+        for name in ("last", "old"):
+            save(Writer("w0"), out / name, "3")
+        stall.may_go_on.set()
+        with suppress(SaveFailed):
+            rotation.result()
+        assert visible(out) == {"last": held("3"), "old": held("3")}
+        return True
+
+    for n in itertools.count():
+        with pytest.MonkeyPatch.context() as patch:
+            stall = Stall(patch, n)
+            try:
+                if not lose_the_writer(out / str(n), stall):
+                    break
+            finally:
+                stall.may_go_on.set()
+    assert n > 12
+
+
+@FORMS
+def test_with_no_store_a_run_replaces_its_own_saves_and_waits_at_others(out, monkeypatch, form):
+    (save, held), store = saver(form, monkeypatch), answers(None)
+    writer = Writer("w0", lambda: store())
+    for text in "12":
+        save(writer, out / "last", text)
+    assert contents(out) == {"last": held("2")}
+    save(Writer("w0"), out / "last", "100")
+    store, writer.store_timeout = answers(None), 1
+    with pytest.raises(SaveFailed, match=r"Start the store.*whole draft is kept"):
+        save(writer, out / "last", "3")
+    store, writer.store_timeout = answers(None, None, True), 60
+    with pytest.raises(SaveFailed, match="another run has taken"):
+        save(writer, out / "last", "3")
+    assert visible(out) == {"last": held("100")}
+    store = answers(None, False)
+    save(writer, out / "last", "4")
+    assert visible(out) == {"last": held("4")}
+
+
+def test_with_no_store_a_file_from_before_the_run_holds_up_no_save(out):
+    (out / "last").write_text("1")
+    (clock := out / ".clock").touch()
+    until(lambda: clock.touch() or clock.stat().st_mtime > (out / "last").stat().st_ctime + 3)
+    Writer("w0", answers(None), store_timeout=0).save(file_of("2"), out / "last")
+    assert visible(out) == {"last": "2"} and kept(out) == ["1"]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_with_no_store_nothing_is_removed_until_it_answers(out, is_replaced):
+    """The next run may have resumed from it."""
+    store = answers(None)
+    writer = Writer("w0", lambda: store())
+    for name in "abc":
+        writer.save(file_of("1"), out / name)
+    assert writer.remove([out / "a", out / "b"]) == ()
+    writer.save(file_of("anew"), out / "b")
+    store = answers(is_replaced)
+    with suppress(SaveFailed):
+        writer.remove([])
+    assert contents(out) == {"b": "anew", "c": "1"} | ({"a": "1"} if is_replaced else {})

@@ -1,0 +1,414 @@
+"""What a save and a removal do on the disk, with workers that are threads of this process."""
+
+import errno
+import itertools
+import os
+import subprocess
+import sys
+import threading
+from concurrent.futures import wait
+from pathlib import Path
+
+import pytest
+from ringsum import CallMismatch, CollectiveTimeout, SaveFailed, Unfinished
+from ringsum.core import drafts, files
+from ringsum.core.saving import Writer
+from saved_files import FORMS, contents, file_of, folder_of, kept, refuse, saver, start, visible
+from support import needs_root, until
+
+
+@pytest.fixture
+def out(tmp_path):
+    (folder := tmp_path / "out").mkdir()
+    return folder
+
+
+def test_one_worker_writes_and_all_are_told_which(job, out):
+    _, groups = start(job)
+    drafts_given = []
+
+    def write(draft):
+        drafts_given.append(Path(draft))
+        Path(draft).write_text("1")
+        return {"size": 1}
+
+    saves = job.each(groups, lambda group: group.save(write, out / "new" / "last.npy"))
+    assert contents(out) == {"new": {"last.npy": "1"}}
+    assert [draft.name for draft in drafts_given] == ["last.npy"]
+    assert [saved.is_writer for saved in saves] == [True, False, False]
+    assert all((saved.writer, saved.value) == ("w0", {"size": 1}) for saved in saves)
+
+
+@pytest.mark.parametrize("can_exchange", [True, False])
+def test_a_folder_is_replaced_and_removed_whole(job, out, monkeypatch, can_exchange):
+    if not can_exchange:
+        monkeypatch.setattr(files, "exchange", lambda *_: False)
+    _, groups = start(job)
+    for text in "123":
+        job.each(groups, lambda g, t=text: g.save(folder_of(a=t, b=t), out / "last"))
+        assert contents(out / "last") == {"a": text, "b": text}
+    assert contents(out) == {"last": {"a": "3", "b": "3"}} and not (out / "last").is_symlink()
+    job.each(groups, lambda group: group.remove([out / "last", out / "never" / "there"]))
+    assert contents(out) == {}
+
+
+def test_a_folder_that_holds_other_things_is_never_replaced(job, out):
+    _, groups = start(job)
+    folder_of(model="old", log="kept")(out)
+    errors = job.errors(groups, lambda group: group.save(folder_of(model="new"), out))
+    assert all(isinstance(error, SaveFailed) and "merge=True" in str(error) for error in errors)
+    assert contents(out) == {"model": "old", "log": "kept"}
+    assert contents(Path(errors[1].draft)) == {"model": "new"}
+    job.each(groups, lambda group: group.save(folder_of(model="new"), out, merge=True))
+    assert visible(out) == {"model": "new", "log": "kept"} and kept(out) == ["old"]
+
+
+def test_a_merge_shows_no_folder_until_that_is_whole(job, out):
+    _, groups = start(job)
+
+    def write(draft):
+        folder_of(model="new")(draft)
+        return {"shown": visible(out)}
+
+    saves = job.each(groups, lambda group: group.save(write, out / "last", merge=True))
+    assert saves[1].value == {"shown": {}} and contents(out) == {"last": {"model": "new"}}
+
+
+def test_only_what_most_name_is_removed_and_never_what_was_saved(job, out):
+    _, groups = start(job)
+    folder_of(a="a", b="b")(out)
+    (out / "alias").symlink_to(out)
+    path = out / "run" / "c"
+    usual = [out / "a", path, path.parent, out / "alias" / "run" / "c"]
+    lists = [[*usual, out / "b"], usual, []]
+    saves = job.each(range(3), lambda r: groups[r].save(file_of("c"), path, remove=lists[r]))
+    (out / "alias").unlink()
+    assert contents(out) == {"b": "b", "run": {"c": "c"}}
+    assert {saved.removed for saved in saves} == {(str(out / "a"),)}
+
+
+@pytest.mark.parametrize("fault", ["full", "full at sync", "read-only", "nothing", "still open"])
+def test_a_write_that_fails_raises_on_all_and_leaves_the_old_files(job, out, monkeypatch, fault):
+    _, groups = start(job)
+    folder_of(last="old", older="older")(out)
+    opened = []
+
+    def write(draft):
+        if fault == "still open":
+            opened.append(open(draft, "w"))  # noqa: SIM115
+        elif fault != "nothing":
+            Path(draft).write_text("half")
+        if fault == "full":
+            refuse(errno.ENOSPC)()
+
+    def save(group, write=write):
+        return group.save(write, out / "last", remove=[out / "older"], is_result=True)
+
+    with monkeypatch.context() as patch:
+        if fault == "full at sync":
+            patch.setattr(os, "fsync", refuse(errno.ENOSPC))
+        if fault == "read-only":
+            patch.setattr(Path, "mkdir", refuse(errno.EROFS))
+        errors = job.errors(groups, save)
+    for file in opened:
+        file.close()
+    assert [(type(error), error.workers) for error in errors] == [(SaveFailed, ("w0",))] * 3
+    assert contents(out) == {"last": "old", "older": "older"}
+    job.each(groups, lambda group: save(group, file_of("new")))
+    assert contents(out) == {"last": "new", ".ringsum-kept-1-last": "old"}
+
+
+ON_A_SMALL_DISK = """
+import json, sys
+from pathlib import Path
+from ringsum.core.saving import SaveFailed, Writer
+
+def write(to):
+    json.dump("new" * 2000, open(to, "w"))
+    if sys.argv[1] == "freed":
+        Path("other").unlink()
+
+Path("state").write_text('"old"')
+Path("other").write_bytes(bytes(62 * 4096))
+try:
+    Writer("w0").save(write, "state")
+except SaveFailed as error:
+    print(error.__cause__.errno, Path("state").read_text())
+"""
+FREED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that close")
+
+
+@needs_root
+@pytest.mark.parametrize("kind", ["file", "model", pytest.param("freed", marks=FREED)])
+def test_a_full_disk_fails_a_save_whose_function_drops_the_error_of_its_close(out, kind):
+    mount = f'mount -t tmpfs -o size=256k small {out} && cd {out} && exec "$@"'
+    command = ["unshare", "-m", "sh", "-c", mount, "-", sys.executable, "-c", ON_A_SMALL_DISK, kind]
+    assert subprocess.check_output(command, text=True).split() == [str(errno.ENOSPC), '"old"']
+
+
+@pytest.mark.parametrize("merge", [False, True])
+def test_a_folder_is_not_replaced_at_the_cost_of_a_save_deep_inside_it(job, out, merge):
+    _, groups = start(job)
+
+    def save(group, name):
+        def write(draft):
+            Path(draft, "ckpt/model").mkdir(parents=True)
+            Path(draft, "ckpt/model", name).write_text(name)
+
+        group.save(write, out / "run", merge=merge)
+
+    for _ in range(2):
+        job.each(groups, lambda group: save(group, "1"))
+    errors = job.errors(groups, lambda group: save(group, "2"))
+    assert all(isinstance(error, SaveFailed) and "model/1" in str(error) for error in errors)
+    assert contents(out / "run/ckpt") == {"model": {"1": "1"}}
+
+
+def save_with_room_for_two(group, out):
+    """Beside the last save and the whole draft that a preemption has left. Returns the error."""
+
+    def write(draft):
+        if sum(each.is_file() for each in out.rglob("*")) >= 2:
+            raise OSError(errno.ENOSPC, "no space left")
+        Path(draft).write_text("3")
+
+    group.save(write, out / "last")
+    (left := drafts.Draft(out / "last")).open()
+    left.new.write_text("2")
+    left.seal()
+    try:
+        group.save(write, out / "last")
+    except SaveFailed as error:
+        return error
+
+
+def test_a_failed_save_names_an_earlier_whole_draft_that_takes_room(job, out, caplog):
+    _, (group,) = start(job, 1)
+    assert save_with_room_for_two(group, out)
+    (kept,) = out.glob(".ringsum-*/whole/last")
+    assert kept.read_text() == "2" and str(kept.parents[1]) in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the newest checkpoint")
+def test_a_whole_draft_of_a_preempted_run_blocks_no_later_save(job, out):
+    _, (group,) = start(job, 1)
+    assert save_with_room_for_two(group, out) is None
+
+
+def test_a_collective_inside_the_writers_function_fails_the_save_once(job, tmp_path):
+    _, groups = start(job)
+    writers = []
+
+    def save(group):
+        def write(draft):
+            if not writers:  # Or the save would start again for ever.
+                writers.append(group.name)
+                group.barrier()
+            Path(draft).write_text("1")
+
+        group.save(write, tmp_path / "out" / "last")
+
+    errors = job.errors(groups, save)
+    assert all(isinstance(each, SaveFailed) and "no collective" in str(each) for each in errors)
+    job.each(groups, save)
+    assert contents(tmp_path / "out") == {"last": "1"}
+
+
+def test_a_file_beside_the_draft_is_not_thrown_away_in_silence(job, tmp_path):
+    _, groups = start(job)
+    folder_of(last="old")(out := tmp_path / "out")
+
+    def write(draft):
+        Path(draft).write_text("graph")
+        Path(f"{draft}.data").write_text("weights")
+
+    errors = job.errors(groups, lambda group: group.save(write, out / "last"))
+    assert all(isinstance(each, SaveFailed) and "last.data" in str(each) for each in errors)
+    assert contents(out) == {"last": "old"}
+
+
+@pytest.mark.parametrize("merge", [True, False])
+def test_a_save_removes_none_of_the_files_that_it_has_written(job, out, merge):
+    _, (group,) = start(job, 1)
+    for text in "12":
+        group.save(folder_of(model=text), out, merge=merge, remove=[*out.iterdir()])
+    assert contents(out) == {"model": "2"}
+
+
+@pytest.mark.parametrize("saved_as", ["real", "alias/../real"])
+@pytest.mark.parametrize("removed_as", ["real", "alias"])
+def test_a_merge_still_removes_what_it_has_not_written(job, out, monkeypatch, saved_as, removed_as):
+    _, groups = start(job)
+    monkeypatch.chdir(out)
+    folder_of(model="1", old="1")(out / "real")
+    (out / "alias").symlink_to("real")
+    (out / "latest").symlink_to("real/model")
+
+    def write(to):
+        folder_of(model="2")(to)
+        folder_of(shard="2")(f"{to}/shards")
+
+    names = [out / removed_as / name for name in ("model", "old", "shards/shard")] + ["latest"]
+    saves = job.each(groups, lambda group: group.save(write, saved_as, merge=True, remove=names))
+    assert visible(out / "real") == {"model": "2", "shards": {"shard": "2"}}
+    assert {saved.removed for saved in saves} == {(str(out / removed_as / "old"), "latest")}
+
+
+def test_a_writer_is_waited_for_beyond_the_step_timeout(job, out):
+    _, groups = start(job, step_timeout=3.0)
+    is_released = threading.Event()
+
+    def write(draft):
+        is_released.wait()
+        Path(draft).write_text("1")
+
+    saves = [job.start(group.save, write, out / "last") for group in groups]
+    early = wait(saves, timeout=4).done
+    is_released.set()
+    assert not early and {each.result().writer for each in saves} == {"w0"}
+    assert contents(out) == {"last": "1"}
+
+
+def test_a_writer_that_hangs_times_out_on_all_and_the_last_save_stays(job, out):
+    _, groups = start(job, timeout=2.0)
+    job.each(groups, lambda group: group.save(file_of("0"), out / "last"))
+    is_released = threading.Event()
+
+    def write(draft):
+        is_released.wait()
+        Path(draft).write_text("1")
+
+    saves = [job.start(group.save, write, out / "last") for group in groups]
+    try:
+        until(lambda: sum(each.done() for each in saves) == 2)
+        assert visible(out) == {"last": "0"}
+    finally:
+        is_released.set()
+    errors = [each.exception() for each in saves]
+    assert [(type(each), each.workers) for each in errors] == [(CollectiveTimeout, ("w0",))] * 3
+
+
+def test_workers_that_name_different_paths_are_all_told_and_nothing_is_written(job, out):
+    _, groups = start(job)
+    errors = job.errors(groups, lambda group: group.save(file_of("1"), out / "abb"[group.rank]))
+    assert all(isinstance(e, CallMismatch) and "w0 called a save of" in str(e) for e in errors)
+    assert contents(out) == {}
+
+
+@pytest.mark.parametrize("then", ["nothing", "another save", "the script's word"])
+def test_a_job_whose_last_save_of_its_result_failed_has_not_succeeded(job, out, then):
+    _, groups = start(job)
+
+    def save(group, write):
+        group.save(write, out / "final", is_result=True)
+
+    job.each(groups, lambda group: save(group, file_of("1")))
+    assert all(job.errors(groups, lambda group: save(group, refuse(errno.ENOSPC))))
+    if then == "another save":
+        job.each(groups, lambda group: save(group, file_of("2")))
+    elif then == "the script's word":
+        job.each(groups, lambda group: group.declare_result())
+    errors = job.errors(groups, lambda group: group.finish())
+    assert [isinstance(each, Unfinished) for each in errors] == [then == "nothing"] * 3
+
+
+@pytest.mark.parametrize("kind", [str, Path])
+@pytest.mark.parametrize("url", ["s3://bucket/a", "gs://b/a", "file:///a", "zip::s3://b/a"])
+def test_a_url_is_refused_and_the_job_goes_on(job, out, monkeypatch, url, kind):
+    _, groups = start(job, 2)
+    monkeypatch.chdir(out)
+    for call in (
+        lambda group: group.save(file_of("1"), kind(url)),
+        lambda group: group.save(file_of("1"), "last", remove=[kind(url)]),
+        lambda group: group.remove([kind(url)]),
+    ):
+        errors = job.errors(groups, call)
+        assert all(isinstance(each, SaveFailed) and "is a URL" in str(each) for each in errors)
+    job.each(groups, lambda group: group.save(file_of("1"), "run:12:30"))
+    assert contents(out) == {"run:12:30": "1"}
+
+
+def test_a_tilde_means_the_home_folder(out, monkeypatch):
+    monkeypatch.setenv("HOME", str(out))
+    Writer("w0").save(file_of("1"), "~/last")
+    assert contents(out) == {"last": "1"}
+
+
+@pytest.mark.parametrize("merge", [False, True])
+@pytest.mark.parametrize("name", ["link", "link/", "link/."])
+@pytest.mark.parametrize("target", ["file", "folder", "nothing"])
+def test_a_name_that_is_a_link_is_refused_before_anything_is_written(job, out, target, name, merge):
+    _, groups = start(job, 2)
+    folder_of(file="9")(out), folder_of(model="9")(out / "folder")
+    (link := out.with_name("link")).symlink_to(out / target)
+    path = f"{out.parent}/{name}"
+    errors = job.errors(groups, lambda group: group.save(pytest.fail, path, merge=merge))
+    assert all(isinstance(each, SaveFailed) and "is a link" in str(each) for each in errors)
+    assert link.is_symlink() and contents(out) == {"file": "9", "folder": {"model": "9"}}
+
+
+def test_a_save_inside_a_linked_folder_keeps_what_another_run_wrote_there(out, tmp_path):
+    for text in "12":
+        (link := tmp_path / text).symlink_to(out)
+        Writer("w0").save(file_of(text), link / "last")
+    assert visible(out) == {"last": "2"} and kept(out) == ["1"]
+
+
+@FORMS
+def test_the_last_three_files_that_other_runs_wrote_are_kept(out, monkeypatch, caplog, form):
+    save, held = saver(form, monkeypatch)
+    for run in "abcde":
+        writer = Writer("w0")
+        for step in "12":
+            save(writer, out / "last", run + step)
+    assert visible(out) == {"last": held("e2")}
+    if form == "merge":
+        assert kept(out / "last") == ["b2", "b2", "c2", "c2", "d2", "d2"]
+    else:
+        assert kept(out) == [held("b2"), held("c2"), held("d2")]
+    assert caplog.text.count("this run did not write") == (8 if form == "merge" else 4)
+
+
+def test_saves_that_fail_push_no_kept_file_out(out, monkeypatch):
+    for text in "abc":
+        Writer("w0").save(file_of(text), out / "last")
+    monkeypatch.setattr(drafts.Draft, "publish", refuse(errno.EIO))
+    for _ in range(4):
+        with pytest.raises(SaveFailed):
+            Writer("w0").save(file_of("d"), out / "last")
+    assert kept(out) == ["a", "b", "c"]
+
+
+@FORMS
+def test_any_rename_may_be_made_and_reported_as_failed(out, monkeypatch, form):
+    """NFS does that when it loses a reply."""
+    (save, held), usual, left = saver(form, monkeypatch), os.replace, [0]
+
+    def replace(*paths):
+        usual(*paths)
+        left[0] -= 1
+        if left[0] == 0:
+            refuse(errno.ENOENT)()
+
+    monkeypatch.setattr(os, "replace", replace)
+    for count in itertools.count(1):
+        save(Writer("w0"), (folder := out / str(count)) / "last", "1")
+        (folder / "old").touch()
+        left[0] = count
+        save(writer := Writer("w0"), folder / "last", "2")
+        writer.remove([folder / "old"])
+        assert visible(folder) == {"last": held("2")} and not any(folder.rglob("*.draft"))
+        if left[0] > 0:
+            break
+    assert count > 3  # To seal, to keep and to remove, at the least.
+
+
+def test_a_rename_that_did_fail_fails_the_save_and_keeps_both_files(out, monkeypatch):
+    (writer := Writer("w0")).save(file_of("1"), path := out / "last")
+    usual = os.replace
+    monkeypatch.setattr(
+        os, "replace", lambda a, b: (refuse(errno.EIO) if b == path else usual)(a, b)
+    )
+    with pytest.raises(SaveFailed) as failure:
+        writer.save(file_of("2"), path)
+    assert (path.read_text(), Path(failure.value.draft).read_text()) == ("1", "2")

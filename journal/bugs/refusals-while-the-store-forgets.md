@@ -1,6 +1,6 @@
 # Both sides of a firewall that refuses go on if the store forgets
 
-**Given up.** It now ends aloud once both sides reach the store.
+**Given up at first, and since fixed in two ways: see [two rings](../two-rings.md).**
 
 **How it showed.** By reading, and now in a test. A firewall refuses between two of five workers and the other three. The two write a view without
 the three, for a collective or with restarted workers. The coordinator comes back empty, and the three restore it without the two.

@@ -65,9 +65,9 @@ impl fmt::Display for Blocked {
             ),
             Self::TooManySilent { silent } => write!(
                 f,
-                "{silent} members have gone silent, which is enough to go on without us, so new \
-                 workers cannot take their places; mend the network or, if they are gone for \
-                 good, restart the job from a checkpoint"
+                "{silent} members have gone silent or refuse connections, which is enough to go on \
+                 without us, so new workers cannot take their places; mend the network, restart \
+                 them or, if they are gone for good, restart the job from a checkpoint"
             ),
             Self::StoreForgot { acks, members } => write!(
                 f,

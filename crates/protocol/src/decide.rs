@@ -191,7 +191,16 @@ impl Decision<'_> {
 
     fn standing(&self) -> Standing {
         match self.memory {
-            StoreState::Current => Standing::First { buried: self.reports.dead() },
+            StoreState::Current => {
+                let admitted = self.candidates(&self.reports.reporters());
+                let next = admitted.into_iter().map(|candidate| &candidate.worker);
+                Standing::first(
+                    self.view,
+                    &self.reports.dead(),
+                    |m| self.reports.has_closed(m),
+                    next,
+                )
+            }
             StoreState::MaybeRolledBack | StoreState::Lost => Standing::MaybeRolledBack,
         }
     }

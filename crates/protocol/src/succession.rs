@@ -5,13 +5,14 @@
 //! one ring. So nobody acts on a view merely because it was written. Each member of the stopped
 //! ring *acknowledges* the first successor that it sees, and no other, and says so in the reports.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::blocked::Blocked;
 use crate::set::MemberSet;
-use crate::view::View;
+use crate::view::{Peer, View};
 
 /// The view that a member of a stopped ring acknowledges.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +32,28 @@ pub enum Standing {
 }
 
 impl Standing {
+    /// That of the first successor to `ring`, which has the workers `next`.
+    ///
+    /// A firewall refuses a connection just as a dead worker's host does, and the members behind it
+    /// would go on if the store forgot. So one of the `dead` is buried only if it said that it was
+    /// closing, or one of `next` has taken over its name or runs on its machine.
+    pub fn first<'a>(
+        ring: &View,
+        dead: &MemberSet,
+        has_closed: impl Fn(usize) -> bool,
+        next: impl Iterator<Item = &'a Peer>,
+    ) -> Self {
+        let (names, machines): (BTreeSet<_>, BTreeSet<_>) =
+            next.map(|worker| (&worker.name, worker.address.ip())).unzip();
+        let buried = dead.iter().filter(|&rank| {
+            let worker = &ring.members[rank].worker;
+            has_closed(rank)
+                || names.contains(&worker.name)
+                || machines.contains(&worker.address.ip())
+        });
+        Self::First { buried: buried.collect() }
+    }
+
     /// What has once been shown stays true, whatever becomes of the store.
     pub fn merge(&mut self, other: Self) {
         match (self, other) {

@@ -109,11 +109,9 @@ impl Scenario {
         }
     }
 
-    /// Refusals and a store that forgets are together beyond the promises: see docs/guarantees.md.
     pub fn draw_wide(rng: &mut Rng) -> Self {
         let mut scenario = Self { refuses: rng.percent(60), ..Self::draw(rng) };
         if scenario.refuses {
-            scenario.harms.retain(|harm| !matches!(harm, Harm::StoreForgets | Harm::OldStore));
             scenario.harms.push(rng.one_of([Harm::Split, Harm::PairPartition, Harm::Flap]));
         }
         scenario

@@ -63,6 +63,10 @@ impl Consensus {
         }
     }
 
+    fn is_known_to_close(&self, rank: usize) -> bool {
+        matches!(&self.phase, Phase::Stopped(change) if change.reports.has_closed(rank))
+    }
+
     /// We are outside a short ring, have the model of its start, and have found all its members dead.
     /// Call it again for as long as that holds.
     pub fn take_over(&mut self, candidate: Candidate) {
@@ -133,7 +137,8 @@ impl Consensus {
             Some(view) if view.ring.number > ours.number => {
                 let is_first = !view.restored && !may_be_rolled_back;
                 let standing = if is_first {
-                    Standing::First { buried: dead }
+                    let next = view.members.iter().map(|member| &member.worker);
+                    Standing::first(&self.view, &dead, |rank| self.is_known_to_close(rank), next)
                 } else {
                     Standing::MaybeRolledBack
                 };
@@ -235,8 +240,8 @@ mod tests {
 
     use super::*;
     use crate::consensus::Timing;
-    use crate::decide::bootstrap;
     use crate::decide::tests::candidate;
+    use crate::decide::{Proposal, bootstrap};
     use crate::reports::Fault;
     use crate::view::Quorum;
 
@@ -286,7 +291,7 @@ mod tests {
     fn both_sides_go_on(min_workers: usize, fault: Fault, is_empty: bool) -> bool {
         let founders = ["a", "b", "c", "d", "e"].into_iter().zip(0..);
         let founders =
-            Vec::from_iter(founders.map(|(name, id)| candidate(name, id, &[]).worker.into()));
+            Vec::from_iter(founders.map(|(name, id)| on_its_own_machine(name, id).worker.into()));
         let view = Arc::new(bootstrap(&founders, Quorum { workers: 5, min_workers }, 0));
         let timing = Timing {
             heartbeat_timeout: Duration::from_secs(1),
@@ -301,6 +306,10 @@ mod tests {
                 member.hand_in(Duration::ZERO);
                 for other in (0..5).filter(|other| !side.contains(other)) {
                     member.suspect(founders[other].worker.incarnation, fault, Duration::ZERO);
+                }
+                if side.len() < min_workers {
+                    let candidate = on_its_own_machine("spare", 5);
+                    member.propose(Proposal::Admit { candidate, ring: view.ring });
                 }
                 member
             };
@@ -339,6 +348,12 @@ mod tests {
             members.iter().any(|member| member.view.ring != view.ring)
         };
         goes_on(3..5, Some(view.clone())) && goes_on(0..3, (!is_empty).then(|| view.clone()))
+    }
+
+    fn on_its_own_machine(name: &str, id: u8) -> Candidate {
+        let mut candidate = candidate(name, id.into(), &[]);
+        candidate.worker.address = ([10, 0, 0, id], 1).into();
+        candidate
     }
 
     #[test]

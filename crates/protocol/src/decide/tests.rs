@@ -318,6 +318,23 @@ fn newcomers_may_replace_a_dead_majority_but_not_a_silent_one() {
 }
 
 #[test]
+fn a_majority_that_refuses_is_replaced_by_its_restarts_and_not_by_a_spare_elsewhere() {
+    let decide = |name, machine: u8| {
+        let mut newcomer = candidate(name, 10, &[]);
+        newcomer.worker.address = ([10, 0, 0, machine], 1).into();
+        let mut ring = Stopped::new(3, 2).reporting(&[READY]).admitting(newcomer);
+        for (member, machine) in ring.view.members.iter_mut().zip(0..) {
+            member.worker.address = ([10, 0, 0, machine], 2).into();
+        }
+        let ring = ring.suspecting(0, 1, Fault::Gone).suspecting(0, 2, Fault::Gone);
+        ring.decide(StoreState::Current).map(|view| names(&view))
+    };
+    assert_eq!(decide("x", 9), Err(Blocked::TooManySilent { silent: 2 }));
+    assert_eq!(decide("b", 9).unwrap(), "ab");
+    assert_eq!(decide("x", 1).unwrap(), "ax");
+}
+
+#[test]
 fn an_empty_store_is_restored_by_a_majority_and_not_by_fewer() {
     let restored = Stopped::new(5, 3).reporting(&[Progress::Partial; 3]).restore();
     assert_eq!(names(&restored.unwrap()), "abc");

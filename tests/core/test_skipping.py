@@ -8,7 +8,7 @@ from concurrent.futures import Future
 import numpy as np
 import pytest
 import ringsum
-from ringsum.core.settings import SettingError
+from ringsum.core.errors import SettingError
 from support import until
 from threaded_job import SHAPES, Job, Tensors, assert_conserved, bits_of, gradient
 

@@ -64,6 +64,7 @@ pub async fn find_job(
         due: Notify::new(),
         epoch: Instant::now(),
         better_ip,
+        failed_write: Mutex::default(),
     };
     let mut links = Vec::new();
     let view = tokio::select! {
@@ -87,6 +88,8 @@ struct Driver<'a> {
     due: Notify,
     epoch: Instant,
     better_ip: &'a Cell<Option<IpAddr>>,
+    /// Why the latest one failed. A full etcd still answers reads.
+    failed_write: Mutex<Option<String>>,
 }
 
 impl Driver<'_> {
@@ -94,6 +97,7 @@ impl Driver<'_> {
         let (registry, mut event) = (self.registry, Event::Waited);
         loop {
             let action = self.rendezvous.lock().advance(event, self.epoch.elapsed());
+            let is_write = matches!(action, Action::SwapView { .. } | Action::SwapHost { .. });
             let outcome = match action {
                 Action::PeekView => registry.peek_view().await.map(Event::View),
                 Action::ReadView => registry.view().await.map(Event::Stored),
@@ -120,6 +124,9 @@ impl Driver<'_> {
                 }
                 Action::Finish(found) => return found.map_err(|refusal| self.explain(refusal)),
             };
+            if is_write || matches!(outcome, Ok(Event::Reply(..))) {
+                *self.failed_write.lock() = outcome.as_ref().err().map(StoreError::to_string);
+            }
             event = match outcome {
                 Ok(event) => event,
                 Err(StoreError::Unreachable(why)) => Event::StoreUnreachable(why),
@@ -275,7 +282,8 @@ impl Driver<'_> {
     }
 
     fn waiting_for(&self) -> String {
-        let mut why = self.rendezvous.lock().waiting_for().to_owned();
+        let waiting_for = || self.rendezvous.lock().waiting_for().to_owned();
+        let mut why = self.failed_write.lock().clone().unwrap_or_else(waiting_for);
         if self.registry.follows_another_secret() {
             why += "; the job's last run had a different secret, so check this RINGSUM_SECRET";
         }

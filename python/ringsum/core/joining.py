@@ -13,10 +13,10 @@ from numpy.typing import NDArray
 
 from ringsum import _core
 from ringsum.core import launchers
-from ringsum.core.errors import JoinError
+from ringsum.core.errors import JoinError, SettingError
 from ringsum.core.options import Options
 from ringsum.core.ring import Ring
-from ringsum.core.settings import SettingError, Settings, resolve
+from ringsum.core.settings import Settings, resolve
 from ringsum.core.state import Access, Arrays, Serialized, SharedState
 from ringsum.core.widths import WIDTHS, is_compression_off, wider_tensors
 

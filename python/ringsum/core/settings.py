@@ -8,8 +8,7 @@ from typing import Any
 
 from ringsum.core import launchers
 from ringsum.core.addresses import socket_address
-from ringsum.core.errors import SettingError as SettingError
-from ringsum.core.launchers import rank_in as rank_in
+from ringsum.core.errors import SettingError
 from ringsum.core.widths import (
     DEFAULT_COMPRESSION,
     MOST_COMPRESSION,
@@ -213,11 +212,3 @@ def _folder(path: str | os.PathLike[str]) -> str:
     if "://" in os.fspath(path):
         raise ValueError("it must be a folder of this machine, and not a URL")
     return os.path.abspath(os.path.expanduser(path))
-
-
-def launcher_rank() -> tuple[str | None, str | None]:
-    _, rank, workers = launchers.place()
-    return None if rank is None else str(rank), None if workers is None else str(workers)
-
-
-launcher_job = launchers.job_name

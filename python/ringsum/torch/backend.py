@@ -10,8 +10,9 @@ from urllib.parse import parse_qsl, urlparse
 import torch.distributed as dist
 
 from ringsum.core import launchers
+from ringsum.core.errors import SettingError
 from ringsum.core.joining import join
-from ringsum.core.settings import SettingError, resolve
+from ringsum.core.settings import resolve
 from ringsum.torch.group import NAME, Group
 from ringsum.torch.support import Unsupported
 

@@ -39,7 +39,7 @@ def test_without_a_secret_only_the_same_user_gets_in(file, monkeypatch):
 
 @pytest.mark.parametrize("guide", ["pytorch.md", "replicas.md"])
 def test_a_guides_slurm_script_leaves_a_job_without_a_secret_working(file, guide):
-    lines = (Path(__file__).parents[1] / "docs" / guide).read_text().splitlines()
+    lines = (Path(__file__).parents[2] / "docs" / guide).read_text().splitlines()
     (line,) = [each for each in lines if "umask 077" in each]
     subprocess.run(
         ["sh", "-c", line.replace("openssl rand -hex 32", "echo " + "a" * 64)], check=True

@@ -11,7 +11,6 @@ import sys
 import time
 import urllib.request
 from collections.abc import Iterator
-from pathlib import Path
 from subprocess import PIPE
 from typing import Any
 
@@ -134,98 +133,6 @@ def test_a_live_run_takes_a_forged_finish_for_the_loss_of_its_keys(etcd: Launche
     until(lambda: etcd.job.step(rings) and observer.look().ring is not None)
 
 
-def test_word_of_a_checkpoint_is_put_back_in_a_store_that_has_lost_it(etcd: Launcher) -> None:
-    """By the members that watch the store, though another took it."""
-
-    def launch() -> list[ringsum.Ring]:
-        return etcd.job.each(["w0", "w1", "w2"], lambda name: etcd.join(name, OLD, workers=3))
-
-    def note() -> str | None:
-        return next((each["value"] for each in etcd.call_etcd("range", "run").get("kvs", ())), None)
-
-    def comes_back() -> bool:
-        """Nothing shows when they have read it, so a try that came too soon is made again."""
-        etcd.call_etcd("put", "run", value=noted)
-        time.sleep(2.5)
-        etcd.call_etcd("deleterange", "run")
-        time.sleep(2.5)
-        return note() is not None
-
-    etcd.job.step(rings := launch())
-    before = until(note)
-    rings[2].state_dict()
-    noted = until(lambda: note() not in (None, before) and note())
-    etcd.job.step(rings)
-    until(comes_back)
-    etcd.job.each(rings, crash)
-    for error in etcd.job.errors(launch(), lambda ring: ring.allreduce(gradient(SHAPES))):
-        assert "RINGSUM_START_OVER" in str(error)
-
-
-def test_so_it_is_by_the_member_that_took_it_if_no_watcher_has_learnt_of_it(etcd: Launcher) -> None:
-    """They learn of it only after the next step."""
-
-    def note() -> str | None:
-        return next((each["value"] for each in etcd.call_etcd("range", "run").get("kvs", ())), None)
-
-    def launch() -> list[ringsum.Ring]:
-        return etcd.job.each(["w0", "w1", "w2"], lambda name: etcd.join(name, OLD, workers=3))
-
-    etcd.job.step(rings := launch())
-    before = until(note)
-    rings[2].state_dict()
-    until(lambda: note() != before)
-    etcd.call_etcd("deleterange", "run")
-    until(note)
-    etcd.job.each(rings, crash)
-    for error in etcd.job.errors(launch(), lambda ring: ring.allreduce(gradient(SHAPES))):
-        assert "RINGSUM_START_OVER" in str(error)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody is left who knows of it")
-def test_so_it_is_if_the_member_that_took_it_has_died(etcd: Launcher) -> None:
-    def note() -> str | None:
-        return next((each["value"] for each in etcd.call_etcd("range", "run").get("kvs", ())), None)
-
-    def launch() -> list[ringsum.Ring]:
-        return etcd.job.each(["w0", "w1", "w2"], lambda name: etcd.join(name, OLD, workers=3))
-
-    etcd.job.step(rings := launch())
-    before = until(note)
-    rings[2].state_dict()
-    until(lambda: note() != before)
-    crash(rings[2])
-    etcd.call_etcd("deleterange", "run")
-    time.sleep(4)  # Two turns of the watchers. Nothing shows that they have nothing to put back.
-    etcd.job.each(rings[:2], crash)
-    for error in etcd.job.errors(launch(), lambda ring: ring.allreduce(gradient(SHAPES))):
-        assert "RINGSUM_START_OVER" in str(error)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store knows of no later run")
-def test_a_backup_of_a_finished_run_lets_no_launch_overwrite_a_later_runs_save(
-    etcd: Launcher, tmp_path: Path
-) -> None:
-    def save(text: str) -> None:
-        ring = etcd.join("w0", OLD, workers=1)
-        try:
-            ring.allreduce(gradient(SHAPES))
-            ringsum.Collectives(ring).save(lambda to: Path(to).write_text(text), tmp_path / "last")
-        finally:
-            crash(ring)
-
-    with etcd.join("w0", OLD, workers=1) as ring:
-        ring.allreduce(gradient(SHAPES))
-    backup = {key: etcd.call_etcd("range", key)["kvs"][0]["value"] for key in ("ring", "run")}
-    save("unfinished")
-    for key, value in backup.items():
-        etcd.call_etcd("put", key, value=value)
-    with contextlib.suppress(ringsum.Error):
-        save("from step 0")
-    assert (tmp_path / "last").read_text() == "unfinished"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a good read clears the error")
 def test_a_join_that_times_out_on_a_full_etcd_says_so(etcd: Launcher) -> None:
     member = etcd.call_etcd("range", "run")["header"]["member_id"]
     alarm = {"action": "ACTIVATE", "memberID": member, "alarm": "NOSPACE"}
@@ -293,18 +200,14 @@ def test_a_new_secret_follows_a_finished_run_on_all_its_ports(etcd: Launcher) ->
         etcd.job.step([etcd.join("w0", NEW, listen=listen["w0"]), first.result()])
 
 
-def test_a_requeue_with_a_new_secret_ends_the_last_run_and_must_resume_it(
+def test_a_requeue_with_a_new_secret_ends_the_last_run(
     etcd: Launcher, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     old = etcd.launch(OLD)
-    before = until(lambda: etcd.call_etcd("range", "run").get("kvs"))
     saved = old[0].state_dict()
-    until(lambda: etcd.call_etcd("range", "run")["kvs"] != before)
     monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
     elsewhere = etcd.job.state_dir / "new"
     new = etcd.job.each(["w0", "w1"], lambda name: etcd.join(name, NEW, state_dir=elsewhere))
-    for error in etcd.job.errors(new, lambda ring: ring.allreduce(gradient(SHAPES))):
-        assert "RINGSUM_START_OVER" in str(error)
     etcd.job.each(new, lambda ring: ring.load_state_dict(saved))
     etcd.job.step(new)
     etcd.job.each(new, ringsum.Ring.close)

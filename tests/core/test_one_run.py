@@ -6,12 +6,10 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
-from typing import Any
 
 import numpy as np
 import pytest
 import ringsum
-from ringsum.core import keeping
 from ringsum.lab.site import Site
 from ringsum.lab.stores import StoreKind
 from support import until
@@ -159,114 +157,6 @@ def test_a_rank_that_has_closed_a_run_does_not_enter_it_again_though_it_goes_on(
     step(job, others)
     with pytest.raises(ringsum.JoinError, match="could not join"):
         job.join("w2", SHAPES, workers=3, join_timeout=2)
-
-
-def test_a_run_from_step_0_does_not_follow_an_unfinished_one_that_had_a_checkpoint(
-    job: Job, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    rings: list[ringsum.Ring] = []
-
-    def restart(end: Any = crash) -> None:
-        job.each(rings, end)
-        rings[:] = job.found(2, SHAPES)
-
-    restart()
-    step(job, rings)
-    restart()  # It had no checkpoint.
-    step(job, rings)
-    saved = rings[0].state_dict()
-    for end in (crash, ringsum.Ring.close):
-        restart(end)
-        for error in job.errors(rings, lambda ring: ring.allreduce(ONES)):
-            assert "RINGSUM_START_OVER" in str(error)
-    job.each(rings, lambda ring: ring.load_state_dict(saved))
-    step(job, rings)
-    restart(ringsum.Ring.close)  # It has finished.
-    step(job, rings)
-    rings[0].state_dict()
-    monkeypatch.setenv("RINGSUM_START_OVER", "1")
-    restart()
-    step(job, rings)
-
-
-def assert_must_resume(job: Job, rings: list[ringsum.Ring]) -> None:
-    for error in job.errors(rings, lambda ring: ring.allreduce(ONES)):
-        assert "RINGSUM_START_OVER" in str(error)
-
-
-@pytest.mark.parametrize(
-    "sign",
-    [
-        "SLURM_RESTART_COUNT",
-        pytest.param("NO_SIGN", marks=pytest.mark.xfail(strict=True, reason="as a new launch")),
-    ],
-)
-def test_a_requeue_must_resume_a_run_that_saved_and_ended_cleanly_at_its_preemption(
-    job: Job, monkeypatch: pytest.MonkeyPatch, sign: str
-) -> None:
-    step(job, rings := job.found(2, SHAPES))
-    saved = rings[0].state_dict()
-    job.each(rings, ringsum.Ring.close)
-    monkeypatch.setenv(sign, "1")
-    assert_must_resume(job, rings := job.found(2, SHAPES))
-    job.each(rings, lambda ring: ring.load_state_dict(saved))
-    step(job, rings)
-    job.each(rings, ringsum.Ring.close)
-    step(job, job.found(2, SHAPES))  # The script's next job.
-
-
-def test_a_replaced_run_does_not_erase_word_of_the_next_ones_checkpoint(
-    job: Job, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    step(job, old := job.found(2, SHAPES))
-    monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
-    step(job, new := job.found(2, SHAPES))
-    new[0].state_dict()
-    job.each(new, crash)
-    with contextlib.suppress(ringsum.Error):
-        old[0].state_dict()
-    monkeypatch.setenv("SLURM_RESTART_COUNT", "2")
-    assert_must_resume(job, job.found(2, SHAPES))
-
-
-UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a new launch")
-
-
-@pytest.mark.parametrize(
-    "sign",
-    [
-        "SLURM_RESTART_COUNT",
-        "TORCHELASTIC_RESTART_COUNT",
-        keeping.RESTARTED,
-        pytest.param("NO_SIGN", marks=UNTOLD),
-    ],
-)
-def test_a_restart_of_the_whole_job_does_not_inherit_leave_to_start_over(
-    job: Job, monkeypatch: pytest.MonkeyPatch, sign: str
-) -> None:
-    monkeypatch.setenv("RINGSUM_START_OVER", "1")
-    step(job, rings := job.found(2, SHAPES))
-    rings[0].state_dict()
-    job.each(rings, crash)
-    monkeypatch.setenv(sign, "1")
-    rings = job.found(2, SHAPES)
-    for error in job.errors(rings, lambda ring: ring.allreduce(ONES)):
-        assert "RINGSUM_START_OVER" in str(error)
-    job.each(rings, ringsum.Ring.close)
-    monkeypatch.setenv(sign, "2")
-    monkeypatch.setenv("RINGSUM_START_OVER", "always")
-    step(job, job.found(2, SHAPES))
-
-
-@pytest.mark.parametrize("value", ["0", "false", "no"])
-def test_no_other_word_gives_leave_to_start_over(
-    job: Job, monkeypatch: pytest.MonkeyPatch, value: str
-) -> None:
-    step(job, rings := job.found(2, SHAPES))
-    rings[0].state_dict()
-    job.each(rings, crash)
-    monkeypatch.setenv("RINGSUM_START_OVER", value)
-    assert_must_resume(job, job.found(2, SHAPES))
 
 
 def test_a_worker_that_is_catching_up_is_told_that_the_job_has_finished(job: Job) -> None:

@@ -176,7 +176,7 @@ def test_a_wrong_address_of_the_store_is_named() -> None:
 
 
 def test_a_worker_that_the_others_await_in_a_collective_is_named(job: Job) -> None:
-    rings = job.found(3)
+    rings = job.found(3, lockstep=True, exit_on_loss=False)
     for _ in range(3):
         job.step(rings)
     waiting = [job.start(ringsum.Collectives(ring).barrier) for ring in rings[:2]]

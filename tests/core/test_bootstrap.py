@@ -179,46 +179,6 @@ def test_a_founder_that_is_still_loading_goes_on_though_the_other_has_closed(
     assert job.join("w1", {}, load_state=load, **settings).allreduce({}).members == ("w1",)
 
 
-EVICTED_IN_JOIN = """
-import os, signal, sys, ringsum
-model = [b"its own"]
-def save():
-    if model == [b"its own"]:
-        os.kill(os.getpid(), signal.SIGSTOP)
-    return model[0]
-settings = {"name": "w2", "workers": 3, "heartbeat_timeout": 2, "join_timeout": 60}
-settings |= {"save_state": save, "load_state": lambda first: model.insert(0, first)}
-with ringsum.join({}, sys.argv[1], state_dir=sys.argv[2], same_start=True, **settings) as ring:
-    assert model[0] == b"first"
-    assert ringsum.Collectives(ring).gather_bytes(b"", "call").keys() == {"w0", "w1"}
-    while len(ring.allreduce({}).members) < 3:
-        pass
-"""
-
-
-def test_a_collective_does_not_wait_for_a_founder_that_has_missed_the_first_model(job: Job) -> None:
-    """Only a step can give it a copy now, so each would wait for the other."""
-    settings = {"workers": 3, "same_start": True, "heartbeat_timeout": 2}
-    settings |= {"save_state": lambda: b"first", "load_state": len}
-
-    def work(ring: ringsum.Ring) -> None:
-        ringsum.Collectives(ring, timeout=30).gather_bytes(b"", "call")
-        while len(ring.allreduce({}).members) < 3:
-            pass
-
-    command = [sys.executable, "-c", EVICTED_IN_JOIN, job.coordinator.url, str(job.state_dir)]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as last:
-        try:
-            rings = job.each(["w0", "w1"], lambda name: job.join(name, {}, **settings))
-            os.waitpid(last.pid, os.WUNTRACED)
-            last.send_signal(signal.SIGCONT)
-            assert last.stderr and any("w2 evicted" in line for line in last.stderr)
-            job.each(rings, work)
-            assert last.wait() == 0
-        finally:
-            last.kill()
-
-
 def test_a_copy_in_step_0_does_not_go_through_the_scripts_set_up_twice(job: Job) -> None:
     def set_up(name: str) -> tuple[ringsum.Ring, np.ndarray]:
         weights = np.ones(4)

@@ -14,7 +14,7 @@ from playwright.sync_api import Page, expect, sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 from threaded_job import Job, crash
 
-ALERTS = Path(__file__).parents[1] / "examples/alerts.yml"
+ALERTS = Path(__file__).parents[2] / "examples/alerts.yml"
 HOSTILE_NAME = "<img src=x onerror=alert(1)>"
 expect.set_options(timeout=60_000)
 

@@ -37,9 +37,8 @@ def test_without_a_secret_only_the_same_user_gets_in(file, monkeypatch):
     assert stat.S_IMODE(file.stat().st_mode) == 0o600
 
 
-@pytest.mark.parametrize("guide", ["pytorch.md", "replicas.md"])
-def test_a_guides_slurm_script_leaves_a_job_without_a_secret_working(file, guide):
-    lines = (Path(__file__).parents[2] / "docs" / guide).read_text().splitlines()
+def test_a_guides_slurm_script_leaves_a_job_without_a_secret_working(file):
+    lines = (Path(__file__).parents[2] / "docs" / "running-a-fleet.md").read_text().splitlines()
     (line,) = [each for each in lines if "umask 077" in each]
     subprocess.run(
         ["sh", "-c", line.replace("openssl rand -hex 32", "echo " + "a" * 64)], check=True
@@ -77,7 +76,7 @@ def test_a_store_beyond_loopback_is_not_dialled_without_a_strong_secret(file, sc
     # TCP refuses a multicast address in the kernel, so even a dial would send nothing.
     observer = ringsum._core.Observer(f"{scheme}://224.0.0.1:2379", "job", secret)
     with pytest.raises(PermissionError, match="RINGSUM_SECRET"):
-        observer.set_up_log()
+        observer.try_a_write()
 
 
 def test_an_address_beyond_loopback_is_not_advertised_without_a_secret(file):

@@ -37,6 +37,10 @@ impl Observer {
         let status = py.detach(|| self.runtime.block_on(self.observer.look()));
         serde_json::to_string(&status.map_err(to_python)?).map_err(invalid)
     }
+
+    fn try_a_write(&self, py: Python<'_>) -> PyResult<()> {
+        py.detach(|| self.runtime.block_on(self.observer.try_a_write())).map_err(to_python)
+    }
 }
 
 fn to_python(error: StoreError) -> PyErr {

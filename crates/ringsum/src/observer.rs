@@ -53,6 +53,12 @@ impl Observer {
         self.registry.store.local_ip().await
     }
 
+    /// Of one empty key, which no worker reads. To lose the race for it shows as much as to win.
+    pub async fn try_a_write(&self) -> Result<(), StoreError> {
+        let (store, key) = (&self.registry.store, "ringsum/doctor");
+        store.swap(key, store.find(key).await?.or_missing().version, &[]).await.map(drop)
+    }
+
     pub async fn look(&self) -> Result<Status, StoreError> {
         let mut status = Status::default();
         let Stored { view, may_be_rolled_back, .. } = self.registry.inspect_view().await?;

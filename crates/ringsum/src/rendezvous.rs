@@ -32,6 +32,7 @@ use crate::status::RendezvousStatus;
 const REMIND_EVERY: Duration = Duration::from_secs(10);
 /// Less than a caller waits for its answer. It is tried again whenever it enrols.
 const CALL_BACK_WITHIN: Duration = Duration::from_millis(700);
+const FAILURE_IS_NEWS_FOR: Duration = Duration::from_secs(2);
 const COUNT_EVERY: Duration = Duration::from_millis(250);
 
 /// Returns the job's view, and the members that have already opened links to us. If it fails for
@@ -64,7 +65,7 @@ pub async fn find_job(
         due: Notify::new(),
         epoch: Instant::now(),
         better_ip,
-        failed_write: Mutex::default(),
+        store_failure: Mutex::default(),
     };
     let mut links = Vec::new();
     let view = tokio::select! {
@@ -88,8 +89,8 @@ struct Driver<'a> {
     due: Notify,
     epoch: Instant,
     better_ip: &'a Cell<Option<IpAddr>>,
-    /// Why the latest one failed. A full etcd still answers reads.
-    failed_write: Mutex<Option<String>>,
+    /// The latest. A full etcd answers reads in between.
+    store_failure: Mutex<Option<(String, Instant)>>,
 }
 
 impl Driver<'_> {
@@ -97,7 +98,6 @@ impl Driver<'_> {
         let (registry, mut event) = (self.registry, Event::Waited);
         loop {
             let action = self.rendezvous.lock().advance(event, self.epoch.elapsed());
-            let is_write = matches!(action, Action::SwapView { .. } | Action::SwapHost { .. });
             let outcome = match action {
                 Action::PeekView => registry.peek_view().await.map(Event::View),
                 Action::ReadView => registry.view().await.map(Event::Stored),
@@ -124,12 +124,12 @@ impl Driver<'_> {
                 }
                 Action::Finish(found) => return found.map_err(|refusal| self.explain(refusal)),
             };
-            if is_write || matches!(outcome, Ok(Event::Reply(..))) {
-                *self.failed_write.lock() = outcome.as_ref().err().map(StoreError::to_string);
-            }
             event = match outcome {
                 Ok(event) => event,
-                Err(StoreError::Unreachable(why)) => Event::StoreUnreachable(why),
+                Err(StoreError::Unreachable(why)) => {
+                    *self.store_failure.lock() = Some((why.clone(), Instant::now()));
+                    Event::StoreUnreachable(why)
+                }
                 Err(error) => return Err(Error::Join(error.to_string())),
             };
         }
@@ -282,8 +282,13 @@ impl Driver<'_> {
     }
 
     fn waiting_for(&self) -> String {
-        let waiting_for = || self.rendezvous.lock().waiting_for().to_owned();
-        let mut why = self.failed_write.lock().clone().unwrap_or_else(waiting_for);
+        let mut why = self.rendezvous.lock().waiting_for().to_owned();
+        if let Some((failure, at)) = &*self.store_failure.lock()
+            && at.elapsed() < FAILURE_IS_NEWS_FOR
+            && *failure != why
+        {
+            why += &format!("; just before, {failure}");
+        }
         if self.registry.follows_another_secret() {
             why += "; the job's last run had a different secret, so check this RINGSUM_SECRET";
         }

@@ -2,7 +2,6 @@
 
 import json
 import os
-import socket
 from typing import Any
 
 from ringsum import _core
@@ -35,8 +34,8 @@ class Observer:
         return self._core.local_ip()
 
     def _try_a_write(self) -> None:
-        """Of one empty key for this machine, which no worker reads. Raises OSError if it fails."""
-        self._core.write_career(f"the doctor on {socket.gethostname()}", b"")
+        """Of one empty key, which no worker reads. Raises OSError if it fails."""
+        self._core.try_a_write()
 
     def look(self) -> Status:
         try:

@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::block::BlockCodec;
 use crate::context::Context;
 use crate::header::Header;
-use crate::layout::{BLOCK_LEN, Form, Run};
+use crate::layout::{Form, Run};
 use crate::masked::Masked;
 use crate::measure::{Measure, Measures};
 use crate::message::Message;
@@ -55,12 +55,10 @@ pub fn decode<'a>(
             }
             Form::Plain => simd::run(level, plain::Deliver { run, message, sink }),
             Form::Compressed { vectors } => {
-                let outliers =
-                    extras.outliers.0.chunk_by(|a, b| a.0 / BLOCK_LEN == b.0 / BLOCK_LEN);
-                energies.outliers = extras.outliers.0.len();
                 let mut outlier_energy = 0.0;
-                for block in outliers {
-                    let energy = block.iter().map(|&(_, value)| f64::from(value).powi(2)).sum();
+                for (_, block) in extras.outliers.blocks() {
+                    energies.outliers += block.iter().filter(|&&value| value != 0.0).count();
+                    let energy = block.iter().map(|&value| f64::from(value).powi(2)).sum();
                     energies.outlier_peak = energies.outlier_peak.max(energy);
                     outlier_energy += energy;
                 }
@@ -98,7 +96,6 @@ impl<const N: usize> Kernel for Compressed<'_, '_, N> {
     #[inline(always)]
     fn run<V: Vector>(self) -> f64 {
         let Delivery { context, run, mut tally, energies, message, extras, mut sink } = self.0;
-        let mut later_outliers = &extras.outliers.0[..];
         let bits = run.bits;
         let matrix = context.state.matrix(run.tensor);
         let mut weigher = Weigher::new(matrix, run);
@@ -112,11 +109,8 @@ impl<const N: usize> Kernel for Compressed<'_, '_, N> {
             let (segments, weights) = weigher.next_block::<V, N>(false);
             let coder = BlockCodec::new(context.tables, key, weights);
             let header = Header::read(message);
-            let is_here = |(place, _): &&(usize, f32)| place / BLOCK_LEN == index;
-            let outliers;
-            (outliers, later_outliers) =
-                later_outliers.split_at(later_outliers.iter().take_while(is_here).count());
-            if header.is_zero() && outliers.is_empty() {
+            let outliers = extras.outliers.get(index);
+            if header.is_zero() && outliers.is_none() {
                 sink.write::<V, N>(index, inlined!(|_| V::splat(0.0)));
                 continue;
             }
@@ -131,7 +125,7 @@ impl<const N: usize> Kernel for Compressed<'_, '_, N> {
                 shape.mul(signs).mul(factor)
             });
             let mask = extras.masks.get(index);
-            let is_usual = scale.is_some() && mask.is_none() && outliers.is_empty();
+            let is_usual = scale.is_some() && mask.is_none() && outliers.is_none();
             if let Some(lines) = sink.float32_lines::<N>(index).filter(|_| is_usual) {
                 let write = inlined!(|i: usize, shape, signs| decode(i, shape, signs)
                     .mul(after)
@@ -159,8 +153,9 @@ impl<const N: usize> Kernel for Compressed<'_, '_, N> {
                         sums.0 = store(&coder.values::<V>(message, bits));
                     }
                 }
-                for (place, value) in outliers {
-                    sums.0.as_flattened_mut()[place % BLOCK_LEN] += value;
+                if let Some(outliers) = outliers {
+                    let sums = sums.0.as_flattened_mut().iter_mut();
+                    sums.zip(outliers).for_each(|(sum, outlier)| *sum += outlier);
                 }
                 sink.write::<V, N>(index, inlined!(|i| V::load(&sums.0[i])));
             }

@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::header::Header;
 use crate::holdback::Holdback;
 use crate::hop::{Hop, Outcome};
-use crate::layout::{BLOCK_LEN, Form, Offset, Run};
+use crate::layout::{Form, Offset, Run};
 use crate::measure::Measures;
 use crate::message::Message;
 use crate::outliers::{Outliers, Sieve};
@@ -139,8 +139,7 @@ pub(crate) fn encode(
             extras: &mut extras,
         };
         let outcome = perform(level, hop, waits, sends).filter(|_| {
-            extras.outliers.0.extend(children.iter().flat_map(|child| &child.extras.outliers.0));
-            extras.outliers.merge();
+            children.iter().for_each(|child| extras.outliers.add(&child.extras.outliers));
             fit_together(&run, &extras.outliers, &job.message[bytes])
         });
         let Some(outcome) = outcome else {
@@ -187,8 +186,10 @@ fn perform(level: Level, hop: Hop<'_>, waits: bool, sends: Sends) -> Option<Outc
 
 /// Whether each outlier is sure to stay finite when its block's value is added to it.
 fn fit_together(run: &Run, outliers: &Outliers, message: &[u8]) -> bool {
-    outliers.0.iter().all(|&(place, value)| {
-        let header = Header::read(&message[place / BLOCK_LEN * (message.len() / run.blocks)..]);
-        ((f64::from(value.abs()) + LARGEST_SHAPE * header.scale()) as f32).is_finite()
+    outliers.blocks().all(|(index, block)| {
+        let header = Header::read(&message[index * (message.len() / run.blocks)..]);
+        // As integers, so that a NaN is the largest.
+        let largest = f32::from_bits(block.iter().fold(0, |most, it| it.abs().to_bits().max(most)));
+        ((f64::from(largest) + LARGEST_SHAPE * header.scale()) as f32).is_finite()
     })
 }

@@ -22,6 +22,13 @@ impl Mask {
         Self(from_fn(|word| ones(len.saturating_sub(64 * word).min(64))))
     }
 
+    #[inline(always)]
+    pub fn of_places(has: impl Fn(usize) -> bool) -> Self {
+        Self(from_fn(|word| {
+            (0..64).fold(0, |all, bit| all | u64::from(has(64 * word + bit)) << bit)
+        }))
+    }
+
     /// The zeros among the first `len` values, if there are any.
     #[inline(always)]
     pub fn of<V: Vector, const N: usize>(values: &Values<N>, len: usize) -> Option<Self> {

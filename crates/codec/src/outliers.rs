@@ -6,8 +6,11 @@
 //!
 //! So it is with every value of a large spike. A milder one is followed by a flush: see `spikes`.
 
+use std::collections::BTreeMap;
+
 use crate::bits::Bits;
 use crate::layout::BLOCK_LEN;
+use crate::mask::Mask;
 use crate::random::Key;
 use crate::simd::{LANES, Vector, inlined};
 use crate::source::Source;
@@ -18,42 +21,85 @@ const FAR_ABOVE: f64 = 64.0;
 /// A tensor that has had no sum yet is judged by so many of its own values, but for the largest few.
 const SAMPLED: usize = 256;
 const MOST_SAMPLED_OUTLIERS: usize = SAMPLED / 8;
-const PLACE_BITS: usize = 32;
+const GAP_BITS: usize = 32;
+/// So few outliers of a block are listed by their places. More take a bit for each value.
+const MOST_LISTED: usize = 28;
 
-/// A run's outliers, each with its place in the run.
+/// A run's blocks that have outliers, by their places in it. Their other values are zero.
 #[derive(Clone, Debug, Default)]
-pub struct Outliers(pub Vec<(usize, f32)>);
+pub struct Outliers(BTreeMap<usize, Box<[f32; BLOCK_LEN]>>);
 
 impl Outliers {
-    /// Puts them in order, and adds up those of one place in the order that they came in.
-    pub fn merge(&mut self) {
-        self.0.sort_by_key(|&(place, _)| place);
-        self.0.dedup_by(|next, sum| (next.0 == sum.0).then(|| sum.1 += next.1).is_some());
+    pub const NONE: Self = Self(BTreeMap::new());
+
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
-    pub fn write(&self, bits: &mut Bits) {
+    #[inline(always)]
+    pub fn get(&self, index: usize) -> Option<&[f32; BLOCK_LEN]> {
+        if self.is_empty() { None } else { self.0.get(&index).map(|block| &**block) }
+    }
+
+    pub fn blocks(&self) -> impl Iterator<Item = (usize, &[f32; BLOCK_LEN])> {
+        self.0.iter().map(|(&index, block)| (index, &**block))
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        for (index, block) in other.blocks() {
+            self.block_mut(index).iter_mut().zip(block).for_each(|(sum, value)| *sum += value);
+        }
+    }
+
+    /// Their places go to `bits`, and their values to `bytes`.
+    pub fn write(&self, bits: &mut Bits, bytes: &mut Vec<u8>) {
         let mut next = 0;
-        for &(place, value) in &self.0 {
+        for (index, block) in self.blocks() {
             bits.push_flag(true);
-            if bits.push_flag(place != next) {
-                bits.push((place - next) as u64, PLACE_BITS);
+            if bits.push_flag(index != next) {
+                bits.push((index - next) as u64, GAP_BITS);
             }
-            bits.push(value.to_bits().into(), 32);
-            next = place + 1;
+            next = index + 1;
+            let places = Mask::of_places(|place| block[place] != 0.0);
+            if bits.push_flag(places.count() > MOST_LISTED) {
+                places.write(BLOCK_LEN, bits);
+            } else {
+                places.for_each_place(|place| bits.push((place as u64) << 1 | 1, 9));
+                bits.push_flag(false);
+            }
+            places.for_each_place(|place| bytes.extend_from_slice(&block[place].to_le_bytes()));
         }
         bits.push_flag(false);
     }
 
-    /// Of a run of `len` values.
-    pub fn read(len: usize, bits: &mut Bits) -> Self {
-        let (mut outliers, mut next) = (Vec::new(), 0);
+    /// Of a run of so many blocks.
+    pub fn read(blocks: usize, bits: &mut Bits, bytes: &mut &[u8]) -> Self {
+        let (mut outliers, mut next) = (Self::NONE, 0);
         while bits.take_flag() {
-            let place = next + if bits.take_flag() { bits.take(PLACE_BITS) as usize } else { 0 };
-            let value = f32::from_bits(bits.take(32) as u32);
-            outliers.extend((place < len).then_some((place, value)));
-            next = place + 1;
+            let index = next + if bits.take_flag() { bits.take(GAP_BITS) as usize } else { 0 };
+            if index >= blocks {
+                break;
+            }
+            next = index + 1;
+            let mut places = Mask::NONE;
+            if bits.take_flag() {
+                places = Mask::read(BLOCK_LEN, bits);
+            } else {
+                while bits.take_flag() {
+                    places.flip(bits.take(8) as u8);
+                }
+            }
+            let values = bytes.split_off(..4 * places.count()).unwrap_or_default();
+            let mut values = values.as_chunks().0.iter().copied().map(f32::from_le_bytes);
+            let block = outliers.block_mut(index);
+            places.for_each_place(|place| block[place] = values.next().unwrap_or(0.0));
         }
-        Self(outliers)
+        outliers
+    }
+
+    fn block_mut(&mut self, index: usize) -> &mut [f32; BLOCK_LEN] {
+        self.0.entry(index).or_insert_with(|| Box::new([0.0; BLOCK_LEN]))
     }
 }
 
@@ -92,10 +138,9 @@ impl<'a> Sieve<'a> {
             if energy <= self.limit() || !energy.is_finite() {
                 return;
             }
-            for (place, value) in (index * BLOCK_LEN..).zip(block) {
-                if FAR_ABOVE * f64::from(*value).powi(2) > usual {
-                    outliers.0.push((place, std::mem::take(value)));
-                }
+            for (value, outlier) in block.iter_mut().zip(outliers.block_mut(index)) {
+                let is_outlier = FAR_ABOVE * f64::from(*value).powi(2) > usual;
+                (*value, *outlier) = if is_outlier { (0.0, *value) } else { (*value, 0.0) };
             }
         }));
     }

@@ -1,9 +1,10 @@
 //! The *sparse* form of a message, for blocks that are not just one usual block after another.
 //!
-//! It has the length of a string of bits, that string, and then the bytes of the blocks that are not
-//! zero. For each run the string has its [`Marks`], its outliers, and its blocks' masks. A message
-//! of nothing but absent tensors is empty. The two forms never have the same length, and that is how
-//! they are told apart, so the usual *full* form pays nothing for this one.
+//! It has the length of a string of bits, that string, and then the bytes of the outliers and of
+//! the blocks that are not zero. For each run the string has its [`Marks`], its outliers' places,
+//! and its blocks' masks. A message of nothing but absent tensors is empty. The two forms never
+//! have the same length, and that is how they are told apart, so the usual *full* form pays nothing
+//! for this one.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -43,13 +44,13 @@ pub struct Extras {
 
 impl Extras {
     pub fn is_none(&self) -> bool {
-        self.marks == Marks::USUAL && self.masks.is_empty() && self.outliers.0.is_empty()
+        self.marks == Marks::USUAL && self.masks.is_empty() && self.outliers.is_empty()
     }
 }
 
 /// Of a run in the full form.
 pub static NO_EXTRAS: Extras =
-    Extras { marks: Marks::USUAL, masks: Masks::NONE, outliers: Outliers(Vec::new()) };
+    Extras { marks: Marks::USUAL, masks: Masks::NONE, outliers: Outliers::NONE };
 
 /// `full` has each block in its usual place, however short it is. `extras` are by run, and may end early.
 pub fn pack(
@@ -74,7 +75,7 @@ pub fn pack(
         if marks.is_empty {
             continue;
         }
-        outliers.write(&mut bits);
+        outliers.write(&mut bits, &mut values);
         if run.form == Form::Plain || !bits.push_flag(!masks.is_empty()) {
             values.extend_from_slice(bytes);
             continue;
@@ -131,7 +132,6 @@ impl<'a> Reader<'a> {
     pub fn part(&mut self, run: &Run) -> Part<'a> {
         let Message { extra_bits, bytes: rest } = &mut self.message;
         let block_len = run.block_message_len(*extra_bits);
-        let mut take = |len: usize| rest.split_off(..len);
         let mut part =
             Part { extra_bits: *extra_bits, bytes: Default::default(), extras: Extras::default() };
         let Extras { marks, masks, outliers } = &mut part.extras;
@@ -142,7 +142,8 @@ impl<'a> Reader<'a> {
             if marks.is_empty {
                 return part;
             }
-            *outliers = Outliers::read(run.values().len(), bits);
+            *outliers =
+                Outliers::read(if run.form == Form::Plain { 0 } else { run.blocks }, bits, rest);
             if run.form != Form::Plain && bits.take_flag() {
                 let (mut code, full) = (MaskCode::new(self.layout, *run), part.bytes.to_mut());
                 full.resize(run.blocks * block_len, 0);
@@ -154,13 +155,15 @@ impl<'a> Reader<'a> {
                     mask.into_iter().for_each(|mask| masks.push(index, mask));
                     let width = run.hop_bits(*extra_bits);
                     let len = masked::message_len(run, mask.unwrap_or_default(), width);
-                    take(len).into_iter().for_each(|bytes| block[..len].copy_from_slice(bytes));
+                    rest.split_off(..len)
+                        .into_iter()
+                        .for_each(|bytes| block[..len].copy_from_slice(bytes));
                 }
                 return part;
             }
         }
         let len = run.blocks * block_len;
-        part.bytes = take(len).map_or_else(|| vec![0; len].into(), Into::into);
+        part.bytes = rest.split_off(..len).map_or_else(|| vec![0; len].into(), Into::into);
         part
     }
 }

@@ -232,9 +232,13 @@ impl Codec {
     /// A step `is_partial` if some member added no gradient.
     pub fn commit(&mut self, is_partial: bool) {
         let (load, settings) = (self.load(), &self.current_settings().clone());
+        let was_early = self.state.steps < self.settings.early_steps;
         let Self { state, tallies, measures, layout, delivers_all, .. } = self;
         with_standard_floats(|| {
-            state.follow(tallies, measures, layout, settings, load, (is_partial, *delivers_all))
+            state.follow(tallies, measures, layout, settings, load, (is_partial, *delivers_all));
+            if was_early && state.steps == self.settings.early_steps {
+                state.expect_holdback(layout, &self.settings);
+            }
         });
         tallies.clear();
         layout.set_flushes(state.flushes());

@@ -55,6 +55,11 @@ impl Pacing {
         Self { intake: intake as f32, release: settings.release, full_above }
     }
 
+    /// The part of a sum's energy that its own step delivers.
+    pub fn delivered_energy(self) -> f64 {
+        f64::from(1.0 - self.intake).powi(2)
+    }
+
     /// Stages the holdback. Gives what to send in place of the input, and the rest of the residual,
     /// each with its energy. For `share`, see [`Load::share`](crate::feedback::Load::share).
     #[inline(always)]

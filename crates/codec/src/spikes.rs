@@ -185,6 +185,13 @@ impl SpikeWatch {
         }
     }
 
+    /// From now on sums will have this part of the energy that they had, which is no fall.
+    pub fn rescale(&mut self, part: f64) {
+        for energy in [&mut self.residual, &mut self.latest, &mut self.usual] {
+            *energy *= part;
+        }
+    }
+
     pub fn write(&self, write: &mut impl FnMut(&[u8])) {
         write(bytemuck::bytes_of(&[self.residual, self.latest, self.usual]));
         write(&[self.flush_bits.unwrap_or(0)]);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::feedback::Load;
+use crate::holdback::Pacing;
 use crate::layout::Layout;
 use crate::matrix::Dimensions;
 use crate::measure::Measures;
@@ -127,6 +128,16 @@ impl SharedState {
             self.zero_steps = if is_zero { self.zero_steps.saturating_add(1) } else { 0 };
         }
         self.steps = self.steps.saturating_add(has_gradient.into());
+        self.save();
+    }
+
+    /// The holdback begins with the next step, and will shrink every sum.
+    pub fn expect_holdback(&mut self, layout: &Layout, settings: &Settings) {
+        for (tensor, watch) in self.watches.iter_mut().enumerate() {
+            if let bits @ ..PLAIN_BITS = layout.usual_bits(tensor) {
+                watch.rescale(Pacing::new(settings, bits).delivered_energy());
+            }
+        }
         self.save();
     }
 

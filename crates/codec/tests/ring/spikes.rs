@@ -67,9 +67,7 @@ fn so_it_is_across_the_hundredth_step() {
     assert_recovers_across_the_hundredth_step(|_| 0);
 }
 
-/// Expected to fail: see journal/bugs/a-mild-spike-is-flushed-late.md.
 #[test]
-#[should_panic(expected = "6 times in step 98")]
 fn so_it_is_across_the_hundredth_step_with_a_view_change() {
     assert_recovers_across_the_hundredth_step(|size| size as usize % 5);
 }

@@ -1,5 +1,6 @@
 """The memory that every step's sums are written to, which a caller may hand back as a gradient."""
 
+import mmap
 from collections.abc import Set
 
 import numpy as np
@@ -37,7 +38,7 @@ class Sums:
         self._steps_begun, self._has_delivered = 0, True
         self._aside, self.is_dropped = None, False
         unwritten = {name: sums for name, sums in self._by_name.items() if name in absent}
-        zeros = np.zeros(sum(sums.size for sums in unwritten.values()), np.float32)
+        zeros = _untouched_zeros(sum(sums.size for sums in unwritten.values()))
         for name, sums in unwritten.items():
             unwritten[name], zeros = zeros[: sums.size].reshape(sums.shape), zeros[sums.size :]
         return self._by_name | unwritten
@@ -63,3 +64,10 @@ class Sums:
 
     def _holds(self, values: Array | np.generic) -> bool:
         return values.base is not None and np.may_share_memory(values, self._buffer)
+
+
+def _untouched_zeros(count: int) -> Array:
+    """`np.zeros` may be given used memory, which it must then clear."""
+    if count == 0:
+        return np.zeros(0, np.float32)
+    return np.frombuffer(mmap.mmap(-1, 4 * count, mmap.MAP_PRIVATE), np.float32)

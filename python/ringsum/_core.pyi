@@ -67,6 +67,7 @@ class RawStep:
     attempts: int
     measures: list[list[float]]
     totals: list[float]
+    waiting_share: float
     summary: tuple[float, float, int, float] | None
     outlier: tuple[int, float] | None
     tensors: list[tuple[int, list[float]]]

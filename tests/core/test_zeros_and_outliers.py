@@ -55,3 +55,17 @@ def test_a_mask_holds_in_the_step_after_any_run_of_zero_gradients(job, zero_step
     masks = {name: np.broadcast_to(live("rows", shape), shape) for name, shape in SHAPES.items()}
     sums = job.step(rings, [{k: v * masks[k] for k, v in gradient(SHAPES).items()}] * 3)
     assert not any(sums[name][~mask].any() for name, mask in masks.items())
+
+
+@pytest.mark.parametrize("frozen", [np.s_[48:], np.s_[:, ::2]], ids=["rows", "columns"])
+def test_the_residual_of_a_frozen_part_causes_no_warning_as_the_rest_converges(job, caplog, frozen):
+    def train(ring):
+        rng = np.random.default_rng(int(ring.name[1:]))
+        for number in range(200):
+            values = rng.standard_normal((96, 96), np.float32) * 0.98**number
+            values[frozen] *= number < 5
+            step = ring.allreduce({"weight": values})
+        return step.report.residual
+
+    assert min(job.each(job.found(2, {"weight": (96, 96)}), train)) > 32
+    assert "keeps growing" not in caplog.text

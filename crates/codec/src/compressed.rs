@@ -103,6 +103,7 @@ impl<const N: usize> Kernel for Sum<'_, N> {
                 gradient.prefetch::<N>(index + PREFETCH_BLOCKS);
                 message.fill(0);
                 extras.masks.push(index, Mask::first(run.block_len));
+                ledger.count_waiting(residual_energy);
                 match residual_energy {
                     0.0 => stream(&zeros::<V, N>(), stage.staged),
                     _ => ledger.stage_extreme(stage, &zeros()),
@@ -119,7 +120,10 @@ impl<const N: usize> Kernel for Sum<'_, N> {
                     live_fed[i] = mask.clear(i, V::load(&fed.0[i])).to_array();
                 }
                 sent = (live_sent, energy::<V, N>(live_sent));
-                fed = (live_fed, energy::<V, N>(live_fed));
+                let (whole, live) = (fed.1, energy::<V, N>(live_fed));
+                // An owner's holdback is taken to lie as the rest of its residual does.
+                ledger.count_waiting(residual_energy * (1.0 - live / whole).max(0.0));
+                fed = (live_fed, live);
             }
 
             let fraction = feedback.fraction(share, input.fresh_energy, fed.1);

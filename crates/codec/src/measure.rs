@@ -12,6 +12,8 @@ pub struct Measure {
     pub error_energy: f64,
     /// `|staged|²`
     pub residual_energy: f64,
+    /// The part of that which lies where the input was zero or absent.
+    pub waiting_energy: f64,
     pub sum_energy: f64,
     /// Of this member's own gradient.
     pub gradient_energy: f64,
@@ -29,6 +31,7 @@ impl Measures {
         let measure = &mut self.lock(tensor).0;
         measure.error_energy += part.error_energy;
         measure.residual_energy += part.residual_energy;
+        measure.waiting_energy += part.waiting_energy;
         measure.sum_energy += part.sum_energy;
         measure.gradient_energy += part.gradient_energy;
     }

@@ -82,6 +82,11 @@ impl<V: Vector> Ledger<V> {
         self.outcome.measure.gradient_energy += energy;
     }
 
+    #[inline(always)]
+    pub fn count_waiting(&mut self, energy: f64) {
+        self.outcome.measure.waiting_energy += energy;
+    }
+
     /// `None` if any value is not finite.
     #[inline(always)]
     pub fn close(self) -> Option<Outcome> {

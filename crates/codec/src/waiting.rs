@@ -30,6 +30,7 @@ impl Kernel for Wait<'_> {
             outcome.checksum = outcome.checksum.wrapping_add(checksum);
             outcome.measure.residual_energy += energy::<V, LANES>(block);
         }
+        outcome.measure.waiting_energy = outcome.measure.residual_energy;
         Some(outcome)
     }
 }

@@ -36,6 +36,8 @@ struct RawStep {
     measures: Vec<[f64; 3]>,
     /// The same, of all tensors.
     totals: [f64; 3],
+    /// The share of our residual's energy that waits for a gradient.
+    waiting_share: f64,
     /// All members' error and residual energies, who was last to hand in, and by how many seconds.
     summary: Option<(f64, f64, usize, f32)>,
     /// The member whose gradient was far out of line, and its norm over the others'.
@@ -370,7 +372,7 @@ impl Ring {
         };
         *self.names.lock() = Some((members, tuple.clone_ref(py)));
 
-        let Some(Report { measures, summary, tensors, attempts }) = report else {
+        let Some(Report { measures, waiting_share, summary, tensors, attempts }) = report else {
             let refusal = refusal.expect("only a refusal has no sums");
             let (message, repeats) = (refusal.to_string(), refusal.rounds());
             let skipped = PyTuple::new(py, skipped)?;
@@ -395,6 +397,7 @@ impl Ring {
             attempts,
             measures,
             totals,
+            waiting_share,
             summary,
             outlier,
             tensors,

@@ -6,9 +6,13 @@
 use ringsum_codec::Measure;
 use ringsum_protocol::{Gradients, Summary};
 
+use crate::backend::Sums;
+
 pub struct Report {
     /// This worker's own part, by tensor. Only the sums are measured in a step that was replayed.
     pub measures: Vec<Measure>,
+    /// See [`Sums::waiting_share`].
+    pub waiting_share: f64,
     /// Over all members, unless the step was replayed or committed through a view change.
     pub summary: Option<Summary>,
     /// The tensors whose turn it was, with all members' error and residual over their sum's energy.
@@ -18,7 +22,7 @@ pub struct Report {
 
 impl Report {
     pub(crate) fn new(
-        measures: Vec<Measure>,
+        Sums { measures, waiting_share, .. }: Sums,
         summary: Option<Summary>,
         step: u64,
         attempts: u32,
@@ -26,7 +30,7 @@ impl Report {
         let tensors = summary.map_or(Vec::new(), |Summary { tensors, .. }| {
             in_turn(step, tensors.len(), measures.len()).zip(tensors).collect()
         });
-        Self { measures, summary, tensors, attempts }
+        Self { measures, waiting_share, summary, tensors, attempts }
     }
 }
 

@@ -26,8 +26,9 @@ class GrowthWatch:
         self._lows: deque[float] = deque(maxlen=_RISES + 1)
         self._warn_above = _HARMLESS
 
-    def note(self, report: Report) -> None:
-        if math.isfinite(residual := report.residual):
+    def note(self, report: Report, waiting_share: float) -> None:
+        """The share that waits for a gradient, as in a table's untouched rows, is no growth."""
+        if math.isfinite(residual := report.residual * (1 - waiting_share)):
             self._window.append(residual)
         if len(self._window) < _WINDOW_STEPS:
             return

@@ -640,7 +640,7 @@ class Ring:
         # A new dict, since earlier reports still look at the old one.
         self._measured = self._measured | measured
         report = Report(raw, self._measured, time.perf_counter() - began)
-        self._growth.note(report)
+        self._growth.note(report, raw.waiting_share)
         self._outliers.note(raw.number, report)
         absent = frozenset(self._tensors[number] for number in raw.absent)
         sums, skipped = self._sums.deliver(set() if raw.flushed else absent), tuple(raw.skipped)

@@ -52,6 +52,8 @@ impl Readable for Vec<f32> {
 pub struct Sums {
     /// Of this worker's own part, by tensor.
     pub measures: Vec<Measure>,
+    /// The share of our residual's energy that lies where gradients were zero or absent.
+    pub waiting_share: f64,
     /// The tensors that no member added.
     pub absent: Vec<usize>,
     /// Kept if we were late, and in a job with a divisor, whose caller may need it decoded again.
@@ -319,8 +321,11 @@ impl Backend for Workspace {
         failpoint::reach("ready", step);
         let measures = self.codec.measures();
         let mut summary = report::summarize(&measures, step);
-        summary.residual_energy += *self.waiting_energy.lock();
-        (Sums { measures, absent: self.codec.absent(), result: None }, summary)
+        let unread = *self.waiting_energy.lock();
+        summary.residual_energy += unread;
+        let waiting = measures.iter().fold(unread, |total, it| total + it.waiting_energy);
+        let waiting_share = if waiting == 0.0 { 0.0 } else { waiting / summary.residual_energy };
+        (Sums { measures, waiting_share, absent: self.codec.absent(), result: None }, summary)
     }
 
     fn commit(&mut self, at: Position, sums: &mut Sums, result: &[Frame], is_partial: bool) {
@@ -343,7 +348,7 @@ impl Backend for Workspace {
             unsafe { decode_all(&self.codec, step, frames, &self.outputs, self.threads) };
         let absent = self.codec.absent();
         self.codec.commit(is_partial);
-        Sums { measures, absent, result }
+        Sums { measures, waiting_share: 0.0, absent, result }
     }
 
     fn is_flush(&self, at: Position) -> bool {

@@ -5,7 +5,7 @@ use ringsum_protocol::{Goal, Notes, Outcome, Round, WriteOff};
 
 use super::{Caller, Ring};
 use crate::Error;
-use crate::backend::{Gradient, Sums, Workspace};
+use crate::backend::{Gradient, Workspace};
 use crate::report::Report;
 use crate::timeline::Activity;
 
@@ -103,8 +103,7 @@ impl Ring {
         let Outcome { at, round, notes, sums, summary, attempts, .. } = outcome;
         *self.last_result.lock() = sums.as_ref().and_then(|sums| sums.result.clone());
         let absent = sums.as_ref().map(|sums| sums.absent.clone()).unwrap_or_default();
-        let report =
-            sums.map(|Sums { measures, .. }| Report::new(measures, summary, at.step, attempts));
+        let report = sums.map(|sums| Report::new(sums, summary, at.step, attempts));
         Step { number: at.step, round, notes, flushed: at.is_flush(), absent, report }
     }
 }

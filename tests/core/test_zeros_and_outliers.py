@@ -69,3 +69,17 @@ def test_the_residual_of_a_frozen_part_causes_no_warning_as_the_rest_converges(j
 
     assert min(job.each(job.found(2, {"weight": (96, 96)}), train)) > 32
     assert "keeps growing" not in caplog.text
+
+
+def test_a_table_with_few_rows_in_use_spends_its_saved_bytes_on_them(job):
+    rings, rng = job.found(3, {"table": (2000, 256)}), np.random.default_rng(0)
+
+    def error_and_bytes(share):
+        rows = rng.random((3, 2000, 1)) < share
+        given = [{"table": each} for each in rng.standard_normal((3, 2000, 256), "f4") * rows]
+        before = rings[0].bytes_sent
+        error = np.linalg.norm(total([job.step(rings, given)]) - total(given))
+        return error / np.linalg.norm(total(given)), rings[0].bytes_sent - before
+
+    errors, sent = zip(*map(error_and_bytes, [0.01] * 12 + [1] * 4), strict=True)
+    assert np.median(errors[4:12]) < min(errors[:4]) / 2 and max(sent[4:12]) < sent[-1] / 2

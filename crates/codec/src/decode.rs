@@ -6,7 +6,7 @@ use crate::block::BlockCodec;
 use crate::context::Context;
 use crate::header::Header;
 use crate::layout::{Form, Run};
-use crate::masked::Masked;
+use crate::masked::{self, Masked};
 use crate::measure::{Measure, Measures};
 use crate::message::Message;
 use crate::simd::{self, Kernel, LANES, Level, Vector, inlined, rarely};
@@ -161,6 +161,7 @@ impl<const N: usize> Kernel for Compressed<'_, '_, N> {
             }
 
             let shape = Shape { squares: &squares.0, energy: energy.sum(), scale: header.scale() };
+            energies.quantized += LANES * mask.map_or(N, |mask| masked::vectors(&run, *mask));
             sum_energy += shape.block_energy();
             energies.add(header.content(), shape.block_energy());
             if let (Some(tally), Some(matrix), Some(segments)) = (&mut tally, matrix, segments) {

@@ -27,7 +27,7 @@ pub struct Masked<'a> {
 
 /// The vectors that a block with this mask travels as.
 #[inline(always)]
-fn vectors(run: &Run, mask: Mask) -> usize {
+pub fn vectors(run: &Run, mask: Mask) -> usize {
     rotation_len(run.block_len - mask.count()) / LANES
 }
 

@@ -1,6 +1,7 @@
 //! What all members remember of a tensor's last few steps, besides its scales and its spikes.
 
-use crate::spikes::{Energies, Seen};
+use crate::settings::Settings;
+use crate::spikes::{CHEAP_FLUSH_BITS, Energies, Seen};
 use crate::state::{StateError, take};
 
 /// How fast the peak may fall, so that a gradient which wavers has no outliers.
@@ -15,6 +16,8 @@ const FEW_OUTLIERS: usize = 1024;
 const STRAIN_OF_OUTLIERS: u8 = 4;
 /// Outliers that have come so often are usual, and must not travel as float32 for good.
 const MOST_STRAIN: u8 = 4 * STRAIN_OF_OUTLIERS;
+/// A tensor is sparse once so many of its sums in a row have been mostly zeros.
+const SPARSE_AFTER: u8 = 4;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Recent {
@@ -22,25 +25,37 @@ pub struct Recent {
     pub peak: f64,
     /// Grows with each step that outliers make much longer.
     strain: u8,
+    /// The sums in a row that even as cheap flushes would have taken half their usual bytes at most.
+    sparse_sums: u8,
     /// The steps since the last whose sum was thrown away, not counting that. Zero if none was.
     pub since_discard: u64,
 }
 
 impl Recent {
-    pub const SAVED_LEN: usize = 17;
+    pub const SAVED_LEN: usize = 18;
 
-    /// Takes in a committed step of a tensor of so many values.
-    pub fn follow(&mut self, seen: &Seen, values: usize) {
+    /// A row of a sparse tensor may wait long for its next gradient, and so would its residual.
+    /// Every step of it is therefore a cheap flush, which its zeros pay for.
+    pub fn is_sparse(&self) -> bool {
+        self.sparse_sums >= SPARSE_AFTER
+    }
+
+    /// Takes in a committed step of a tensor of so many values, whose usual width is `bits`.
+    pub fn follow(&mut self, seen: &Seen, values: usize, bits: u8, settings: &Settings) {
         self.since_discard = match self.since_discard {
             _ if seen.energies.marks.is_discarded => 1,
             0 => 0,
             steps => steps.saturating_add(1),
         };
-        let Energies { peak, outlier_peak, outliers, .. } = seen.energies;
+        let Energies { peak, outlier_peak, outliers, quantized, .. } = seen.energies;
         if seen.load.weight == 0.0 || peak + outlier_peak == 0.0 {
             return;
         }
         let are_many = outliers > (values / FEW_OUTLIERS).max(1);
+        let may_widen = bits < CHEAP_FLUSH_BITS && !settings.feedback_is_fixed();
+        let wide_bits = (quantized + outliers) * usize::from(CHEAP_FLUSH_BITS);
+        let is_sparse = may_widen && 2 * wide_bits <= values * usize::from(bits);
+        self.sparse_sums = if is_sparse { self.sparse_sums.saturating_add(1) } else { 0 };
         self.strain = match are_many {
             true => self.strain.saturating_add(STRAIN_OF_OUTLIERS).min(MOST_STRAIN),
             false => self.strain.saturating_sub(1),
@@ -57,13 +72,18 @@ impl Recent {
 
     pub fn write(&self, write: &mut impl FnMut(&[u8])) {
         write(&self.peak.to_le_bytes());
-        write(&[self.strain]);
+        write(&[self.strain, self.sparse_sums]);
         write(&self.since_discard.to_le_bytes());
     }
 
     /// `bytes` must be long enough.
     pub fn read(bytes: &mut &[u8]) -> Result<Self, StateError> {
-        let recent = Self { peak: take(bytes), strain: take(bytes), since_discard: take(bytes) };
+        let recent = Self {
+            peak: take(bytes),
+            strain: take(bytes),
+            sparse_sums: take(bytes),
+            since_discard: take(bytes),
+        };
         (0.0..f64::INFINITY).contains(&recent.peak).then_some(recent).ok_or(StateError::Damaged)
     }
 }

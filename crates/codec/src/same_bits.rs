@@ -132,12 +132,12 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x7663_7597_2c82_da69),
-        (2, 0xece5_8262_600c_162f),
-        (3, 0x9eb8_a032_0f85_2262),
-        (4, 0x54a1_6a46_c81e_424b),
-        (8, 0x1ddb_4647_6b10_919a),
-        (32, 0x7ba5_0a0d_3759_ae2a),
+        (1, 0xef4b_9b27_ce82_26de),
+        (2, 0xb40b_f84f_12db_66ce),
+        (3, 0x0fc0_fa3e_e9a6_cb88),
+        (4, 0xb900_1eee_0c01_b254),
+        (8, 0x925d_5532_6a70_4917),
+        (32, 0x8718_063c_192e_842f),
     ];
     let found =
         expected.map(|(bits, _)| (bits, xxh3_64(&transcript(Level::chosen(), bits, WHOLE))));

@@ -16,7 +16,7 @@ use crate::sparse::Marks;
 use crate::state::{StateError, take};
 
 /// The width of a flush, unless that would leave too much behind.
-const CHEAP_FLUSH_BITS: u8 = 8;
+pub const CHEAP_FLUSH_BITS: u8 = 8;
 /// The part of its size that a residual loses when all of it is fed back, with an input of zero.
 const DRAINED_WHEN_IDLE: f64 = 0.5;
 /// All members' residuals have about this many times the energy of their sum's own quantization error.
@@ -74,6 +74,8 @@ pub struct Energies {
     /// The same of the outliers, which have no part in the other energies.
     pub outlier_peak: f64,
     pub outliers: usize,
+    /// The values that were quantized, with their padding.
+    pub quantized: usize,
     pub marks: Marks,
 }
 
@@ -98,6 +100,7 @@ impl Energies {
         self.has_idle |= other.has_idle;
         self.peak = self.peak.max(other.peak);
         self.outliers += other.outliers;
+        self.quantized += other.quantized;
         self.outlier_peak = self.outlier_peak.max(other.outlier_peak);
         self.marks.is_absent |= other.marks.is_absent;
         self.marks.is_discarded |= other.marks.is_discarded;

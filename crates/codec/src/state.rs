@@ -12,7 +12,7 @@ use crate::measure::Measures;
 use crate::recent::Recent;
 use crate::scales::Matrix;
 use crate::settings::{PLAIN_BITS, Settings};
-use crate::spikes::{Seen, SpikeWatch};
+use crate::spikes::{CHEAP_FLUSH_BITS, Seen, SpikeWatch};
 use crate::tally::Tallies;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -86,7 +86,9 @@ impl SharedState {
 
     /// For each tensor, the width at which the next step flushes it, if it does.
     pub fn flushes(&self) -> impl Iterator<Item = Option<u8>> + Clone {
-        self.watches.iter().map(SpikeWatch::flush_bits)
+        self.watches.iter().zip(&self.recent).map(|(watch, recent)| {
+            watch.flush_bits().or(recent.is_sparse().then_some(CHEAP_FLUSH_BITS))
+        })
     }
 
     /// Takes in what was seen while a committed step was decoded.
@@ -110,8 +112,12 @@ impl SharedState {
             let has_waited = has_no_sum && !delivers_all;
             let seen = Seen { energies, flush_bits, has_waited, load, is_partial };
             let spec = &layout.tensors()[tensor];
-            self.recent[tensor].follow(&seen, spec.value_count());
-            watch.follow(&seen, layout.usual_bits(tensor), settings);
+            let (recent, bits) = (&mut self.recent[tensor], layout.usual_bits(tensor));
+            match recent.is_sparse() {
+                true => *watch = SpikeWatch::default(),
+                false => watch.follow(&seen, bits, settings),
+            }
+            recent.follow(&seen, spec.value_count(), bits, settings);
 
             is_left |= flush_bits != Some(PLAIN_BITS) || has_waited;
             if !energies.marks.is_absent && !spec.exact && spec.value_count() > 0 {

@@ -23,7 +23,7 @@ logger = logging.getLogger("ringsum")
 
 VALUES_SAMPLED = 64
 _FILES = "ringsum-{}.pt"
-_TENSOR_BYTES, _LAST_BYTES, _RECENT_BYTES = 25, 12, 17
+_TENSOR_BYTES, _LAST_BYTES, _RECENT_BYTES = 25, 12, 18
 """The codec's state ends with so many for each tensor, in the order of their names, and for all."""
 
 

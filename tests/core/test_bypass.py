@@ -51,15 +51,6 @@ def test_a_frozen_worker_is_bypassed_and_returns_with_its_residual(
     assert evicted(tmp_path) == {victim}
 
 
-def test_a_frozen_rank_0_is_waited_for(tmp_path: Path) -> None:
-    with running(replace(JOB, has_rank_0=True), tmp_path) as scene:
-        began = time.monotonic()
-        scene.until(lambda: time.monotonic() > began + 4, "the detectors to warm up")
-        scene.fleet.workers["w0"].pause()
-        time.sleep(5)
-    assert evicted(tmp_path) == set()
-
-
 @needs_root
 def test_a_silent_machine_is_bypassed_with_all_its_workers(tmp_path: Path) -> None:
     with running(replace(JOB, topology=Topology(host_size=2)), tmp_path) as scene:

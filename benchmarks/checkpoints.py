@@ -1,0 +1,110 @@
+"""`make bench-checkpoints`: for how long a save stalls training, and how long a resume takes.
+
+A sleep stands in for the accelerator's work. A save's stall is how much longer than quiet steps
+all the steps take from its start until after it is confirmed.
+"""
+
+import argparse
+import json
+import sys
+import tempfile
+import time
+from pathlib import Path
+from statistics import median, pstdev
+from typing import Any
+
+from ringsum.checkpoints import Folder
+from ringsum.lab import Fleet
+
+SHAPES = (1024, 4096), (4096,), (4096, 1024), (1024,), (3072, 1024), (1024, 31), (1024, 1024)
+
+
+def work(options: argparse.Namespace) -> None:
+    import torch
+    from ringsum.torch import Batches, Job
+
+    def weights(values: float) -> torch.nn.ParameterList:
+        made = torch.nn.ParameterList()
+        while values > 0:
+            made.append(torch.rand(SHAPES[len(made) % len(SHAPES)], device=options.device))
+            values -= made[-1].numel()
+        return made
+
+    def loss(_: object) -> torch.Tensor:
+        end = time.monotonic() + options.compute
+        while busy.is_cuda and time.monotonic() < end:
+            sum(busy @ busy for _ in range(4)).sum().item()
+        time.sleep(max(0.0, end - time.monotonic()))
+        return torch.stack([each.mean() for each in model["trained"]]).sum()
+
+    def say(record: dict[str, Any]) -> None:
+        print(json.dumps({"time": time.monotonic(), **record}))
+
+    frozen = weights(options.bytes * (1 - options.trained) / 4).requires_grad_(False)
+    model = torch.nn.ModuleDict({"trained": weights(options.bytes * options.trained / 12)})
+    model["frozen"], busy = frozen, torch.empty(8192, 8192, device=options.device)
+    optimizer = torch.optim.AdamW(model["trained"].parameters(), fused=True)
+    settings = {"save_every": options.every, "keep": 1, "log": say, "progress": False}
+    job = Job(model, optimizer, checkpoints=options.worker, **settings)
+    job.every(lambda: say({"updated": job.step}), steps=1)
+    say({"launched": True})
+    job.run(loss, Batches(range(10**6), 1), steps=options.steps)
+    say({"sum": sum(each.data.double().sum().item() for each in frozen[::7])})
+
+
+def launch(folder: str, workers: int, steps: int) -> list[dict[str, Any]]:
+    records = []
+
+    def keep(name: str, line: str, is_error: bool) -> None:
+        print(name, line) if is_error else records.append({"name": name, **json.loads(line)})
+
+    command = [sys.executable, __file__, *sys.argv[1:], f"--worker={folder}", f"--steps={steps}"]
+    with Fleet(command, workers, output=keep) as fleet:
+        fleet.start()
+        if fleet.wait():
+            sys.exit("the job has failed")
+    return records
+
+
+def measure(options: argparse.Namespace, folder: str) -> None:
+    steps = options.every * (options.saves + 1) - 1
+    records = launch(folder, options.workers, steps)
+    ends = {r["updated"]: r["time"] for r in records if "updated" in r and r["name"] == "w0"}
+    periods = {step: ends[step] - ends[step - 1] for step in range(3, steps + 1)}
+    confirmed = {r["step"]: r["time"] for r in records if "saved" in r and not r["tags"]}
+    during = {
+        saved: [step for step in periods if step > saved and ends[step - 1] < at]
+        for saved, at in confirmed.items()
+    }
+    quiet = [periods[step] for step in set(periods).difference(*during.values())]
+    print(f"{Folder(folder).find().nbytes / 1e9:.2f} GB of state on {options.workers} workers")
+    print(f"{len(quiet)} quiet steps: median {median(quiet):.3f} s, deviation {pstdev(quiet):.3f}")
+    for saved, busy in during.items():
+        extra = [round(periods[step] - median(quiet), 3) for step in busy]
+        took = confirmed[saved] - ends[saved]
+        print(f"step {saved}: stall {sum(extra):.3f} s {extra}, confirmed after {took:.1f} s")
+
+    again = launch(folder, options.workers, steps + 1)
+    began = max(r["time"] for r in again if "launched" in r)
+    print(f"join and resume: {next(r['time'] for r in again if 'resumed' in r) - began:.1f} s")
+    if len({r["sum"] for r in records + again if "sum" in r}) != 1:
+        sys.exit("the resumed job has other frozen weights")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workers", type=int, default=8)
+    parser.add_argument("--bytes", type=float, default=2.4e9, help="of weights and AdamW's moments")
+    parser.add_argument("--trained", type=float, default=1.0, help="the rest of those is frozen")
+    parser.add_argument("--compute", type=float, default=1.5, help="seconds a step")
+    parser.add_argument("--device", default="cpu")
+    parser.add_argument("--every", type=int, default=12, help="steps between saves")
+    parser.add_argument("--saves", type=int, default=5)
+    parser.add_argument("--disk", type=Path, help="a folder on the storage to be used")
+    parser.add_argument("--worker", help=argparse.SUPPRESS)
+    parser.add_argument("--steps", type=int, help=argparse.SUPPRESS)
+    if (given := parser.parse_args()).worker:
+        work(given)
+    else:
+        with tempfile.TemporaryDirectory(prefix="checkpoints-", dir=given.disk) as scratch:
+            measure(given, scratch)

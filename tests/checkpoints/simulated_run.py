@@ -6,6 +6,7 @@ import json
 import logging
 import threading
 import time
+from collections import Counter
 from types import SimpleNamespace
 
 import numpy as np
@@ -116,6 +117,7 @@ class Run:
     def _add(self, name):
         self.workers[name] = worker = Worker(name, self.location, self.options)
         ring = SimpleNamespace(name=name, run_id=self.id, is_replaced=lambda: False)
+        ring.tensor_bits = dict.fromkeys(worker.checkpoints.shapes, 32)
         worker.checkpoints.open(ring)
         return worker
 
@@ -130,12 +132,15 @@ class Run:
 
     def round(self):
         """Checks that all members hear the same news, or raise the same, and stay alike."""
+        sums = Counter()
+        for name in self.workers.keys() - self.silent:
+            sums.update(self.workers[name].checkpoints.parts())
         notes = {w.name: w.checkpoints.note() for w in self if w.name not in self.silent}
         self.longest_note = max([self.longest_note, *map(len, notes.values())])
         outcomes = []
         for worker in self:
             try:
-                outcomes.append(worker.checkpoints.apply(notes, self.workers))
+                outcomes.append(worker.checkpoints.apply(notes, self.workers, sums))
             except Exception as error:
                 outcomes.append(error)
         assert len(set(map(repr, outcomes))) == 1, outcomes

@@ -9,9 +9,9 @@ from collections.abc import Iterable, Mapping, Sequence
 from concurrent import futures
 from copy import deepcopy
 from dataclasses import asdict, fields
-from typing import Any, Protocol
+from typing import Any
 
-from ringsum.checkpoints import chores, lease, opening
+from ringsum.checkpoints import carrier, chores, lease, opening
 from ringsum.checkpoints.errors import Refused, Unavailable
 from ringsum.checkpoints.folder import Folder, name_of
 from ringsum.checkpoints.identity import flatten
@@ -23,7 +23,9 @@ from ringsum.checkpoints.saving import Confirming, Resting, Writing
 from ringsum.checkpoints.stage import OVERDUE, WELL, Ledger, Member, News, Note, Stage, half_say
 from ringsum.checkpoints.state import State
 from ringsum.core.launchers import is_restart
+from ringsum.core.ring import Ring
 from ringsum.core.state import Buffer
+from ringsum.core.step import Array
 
 logger = logging.getLogger("ringsum")
 
@@ -36,21 +38,11 @@ _LONGEST_PAUSE = 0.05
 _WARNINGS = 10
 
 
-class Worker(Protocol):
-    """What is needed of a `ringsum.Ring`."""
-
-    @property
-    def name(self) -> str: ...
-    @property
-    def run_id(self) -> int: ...
-    def is_replaced(self) -> bool | None: ...
-
-
 class Checkpoints:
     """One member's part in resuming and saving. No call but `peek` waits for the storage.
 
-    Put `note()` in every round, and give every committed round to `apply` before the state is
-    changed. All members call `want` and `begin` alike, between the same two rounds.
+    Put `parts()` and `note()` in every round, and give every committed round to `apply` before the
+    state is changed. All members call `want` and `begin` alike, between the same two rounds.
 
     Args:
         location: A path that all workers share, or an object store's URL.
@@ -91,12 +83,15 @@ class Checkpoints:
             keep=keep,
             keep_older=keep_older,
             deadline=_seconds(deadline, "RINGSUM_SAVE_DEADLINE", 10.0),
+            carrier_size=carrier.size_for(sum(each.buffer.nbytes for each in state.tensors()[1])),
             ledger=Ledger(digest_of([json.dumps(leaves).encode()])),
         )
+        self.shapes = {carrier.NAME: (self._member.carrier_size,)}
+        """Add these to the ring's shapes, and name them in its `exact`."""
         self._overdue = _seconds(overdue, "RINGSUM_SAVE_OVERDUE", 900.0)
         self._stage: Stage | None = Gathering(self._member)
         self._crew: frozenset[str] = frozenset()
-        self._ring: Worker | None = None
+        self._ring: Ring | None = None
         self._renewal: lease.Renewal | None = None
         self._recovery: futures.Future[None] | None = None
         self._applied_at, self._has_failed = time.monotonic(), False
@@ -104,8 +99,10 @@ class Checkpoints:
         if not is_restart():
             chores.start(opening.mark, self.folder.storage)
 
-    def open(self, ring: Worker) -> None:
+    def open(self, ring: Ring) -> None:
         """Call it once, after `join`."""
+        if ring.tensor_bits.get(carrier.NAME) != 32:
+            raise ValueError("give join() checkpoints.shapes among its shapes, and in exact=")
         self._ring, self._applied_at = ring, time.monotonic()
         self._member.name, self._member.run = ring.name, f"{ring.run_id:016x}"
 
@@ -158,6 +155,10 @@ class Checkpoints:
             self._recovery = chores.start(self._try_storage, ledger.last)
         self._advance()
 
+    def parts(self) -> dict[str, Array]:
+        """The tensors to add to the next round. There are none but during a resume."""
+        return self._stage.parts() if isinstance(self._stage, Loading) else {}
+
     def note(self) -> bytes:
         """This member's part of the next round. If that holds no training, it is paced here."""
         if stage := self._stage:
@@ -170,8 +171,15 @@ class Checkpoints:
             flags |= WELL
         return bytes([self._member.ledger.turn % 256, flags]) + body if stage or flags else b""
 
-    def apply(self, notes: Mapping[str, bytes | memoryview], crew: Iterable[str]) -> News:
+    def apply(
+        self,
+        notes: Mapping[str, bytes | memoryview],
+        crew: Iterable[str],
+        sums: Mapping[str, Array],
+    ) -> News:
         """Takes in a committed round, whose `members` and `skipped` together are `crew`.
+
+        A refused round has no `sums`.
 
         Raises:
             Refused: The run must end, and a restart would not help.
@@ -192,6 +200,8 @@ class Checkpoints:
         self._count_time()
         if stage := self._stage:
             stage.rounds += 1
+            if isinstance(stage, Loading):
+                stage.carried = sums.get(carrier.NAME)
             try:
                 if half_say(OVERDUE, heard, len(heard) + 1):
                     raise Unavailable(

@@ -1,22 +1,21 @@
-"""A resume: each file is read by one member, and reaches the others in its notes."""
+"""A resume: each file is read by one member, which says so, and then passes it round in the sum."""
 
-import struct
-from collections.abc import Mapping, Sequence, Set
+import json
+from collections.abc import Iterator, Mapping, Sequence, Set
 from concurrent import futures
 from dataclasses import dataclass, field
 from typing import Any
 
-from ringsum._core import NOTES_BYTES
-from ringsum.checkpoints import chores
+import numpy as np
+
+from ringsum.checkpoints import carrier, chores
 from ringsum.checkpoints.errors import Damaged, Unavailable
-from ringsum.checkpoints.layout import File, Layout
+from ringsum.checkpoints.layout import File, Layout, digest_of
 from ringsum.checkpoints.log import Checkpoint
 from ringsum.checkpoints.stage import LATE, News, Note, Stage, Start, half_say
 from ringsum.core.state import Buffer
+from ringsum.core.step import Array
 
-ROUND_BYTES = NOTES_BYTES // 2
-_PART = struct.Struct("<Iq")  # A file's number, and an offset in it or one of these:
-_DAMAGED, _UNREADABLE = -1, -2
 _READ_AHEAD = 4
 _WITNESSES = 3
 
@@ -34,6 +33,8 @@ class Loading(Stage):
     """How many members read each file. It grows when nothing arrives for too long."""
     failed: dict[str, int] = field(default_factory=dict)
     """The file that each of these members could not read."""
+    plan: list[tuple[str, int, int]] = field(default_factory=list)
+    """For the next round: who sends from which file, and how many bytes."""
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -43,7 +44,8 @@ class Loading(Stage):
         """What had begun to go round when this member joined."""
         self._index = bytearray()
         self._target: tuple[Layout, Sequence[Buffer]] | None = None
-        self._quota = 0
+        self.carried: Array | None = None
+        """The carrier's sum in the round that is being applied."""
 
     def advance(self) -> None:
         able, sick = [n for n in self.crew if n not in self.failed], set(self.member.ledger.sick)
@@ -58,30 +60,36 @@ class Loading(Stage):
             file.number: self._reads.get(file.number) or chores.start(read, name, file)
             for file in ours[:_READ_AHEAD]
         }
-        is_open = self._is_whole(0)
-        self._quota = ROUND_BYTES // min(len(readers), self.copies * (len(owed) if is_open else 1))
+
+    def parts(self) -> dict[str, Array]:
+        if not (ours := list(self._ours())):
+            return {}
+        values = np.zeros(self.member.carrier_size, np.float32)
+        for _, place, data in ours:
+            values[place] = carrier.pack(data)
+        return {carrier.NAME: values}
 
     def note(self) -> Note:
-        flags = self.late_after(self.deadline * 2 ** (self.copies - 1))
-        for number, read in self._reads.items():
-            if not read.done() or (number and not self._is_whole(0)):
-                continue
-            if error := read.exception():
-                kind = _DAMAGED if isinstance(error, Damaged) else _UNREADABLE
-                return Note(flags, _PART.pack(number, kind) + str(error).encode(errors="replace"))
-            at = self.done[number]
-            return Note(flags, _PART.pack(number, at) + read.result()[at : at + self._quota])
-        return Note(flags)
+        """The files that this member has read, a hash of each part that it sends, and a failure."""
+        errors = {number: read.exception() for number, read in self._reads.items() if read.done()}
+        held = [number for number, error in errors.items() if not error]
+        sent = [(number, digest_of([data])) for number, _, data in self._ours()]
+        failed = [(n, isinstance(e, Damaged), f"{e!s:.1000}") for n, e in errors.items() if e]
+        body = json.dumps([held, sent, failed[:1]]).encode() if errors else b""
+        return Note(self.late_after(self.deadline * 2 ** (self.copies - 1)), body)
 
     def apply(self, notes: Mapping[str, Note], crew: Set[str], news: News) -> Stage | None:
         self.crew = sorted(crew)
-        for name, note in sorted(notes.items()):
-            if note.body:
-                (number, at), data = _PART.unpack_from(note.body), note.body[_PART.size :]
-                if at < 0:
-                    self._fail(name, number, at, bytes(data).decode())
-                elif at == self.done[number]:
-                    self._take(self._files[number], memoryview(data))
+        said = {name: json.loads(bytes(body)) for name, (_, body) in sorted(notes.items()) if body}
+        for name, number, length, place in self._planned():
+            if self.carried is not None and name in said and (not number or self._is_whole(0)):
+                data = carrier.unpack(self.carried[place], length)
+                if [number, digest_of([data])] in said[name][1]:
+                    self._take(self._files[number], data)
+        for name, (_, _, failed) in said.items():
+            if failed:
+                self._fail(name, *failed[0])
+        self._make_plan({number: name for name, (held, _, _) in said.items() for number in held})
         if not self._owed():
             self._finish()
             checkpoint = Checkpoint(**self.checkpoint)
@@ -94,18 +102,38 @@ class Loading(Stage):
             self.reset_clock()
         return self
 
+    def _make_plan(self, holders: Mapping[int, str]) -> None:
+        self.plan, room = [], self.member.carrier_size
+        for file in self._owed() if self._is_whole(0) or 0 in holders else ():
+            if room and file.number in holders:
+                length = min(file.size - self.done[file.number], room * carrier.WIDTH)
+                self.plan.append((holders[file.number], file.number, length))
+                room -= carrier.values_for(length)
+
+    def _planned(self) -> Iterator[tuple[str, int, int, slice]]:
+        """Each part of the plan, with its place in the carrier."""
+        at = 0
+        for name, number, length in self.plan:
+            yield name, number, length, slice(at, at := at + carrier.values_for(length))
+
+    def _ours(self) -> Iterator[tuple[int, slice, memoryview]]:
+        for name, number, length, place in self._planned():
+            read = self._reads.get(number)
+            if name == self.member.name and read and read.done() and not read.exception():
+                yield number, place, read.result()[self.done[number] :][:length]
+
     def _owed(self) -> list[File]:
         return [file for file in self._files if self.done[file.number] < file.size]
 
     def _is_whole(self, number: int) -> bool:
         return self.done[number] == self._files[number].size
 
-    def _fail(self, name: str, number: int, kind: int, message: str) -> None:
+    def _fail(self, name: str, number: int, is_damaged: bool, message: str) -> None:
         """One member's word does not condemn a file, since its mount may be at fault."""
         self.failed[name] = number
         witnesses = list(self.failed.values()).count(number)
         if witnesses >= _WITNESSES or self.failed.keys() >= set(self.crew):
-            if kind == _DAMAGED:
+            if is_damaged:
                 raise Damaged(message)
             raise Unavailable(f"{name} and others cannot read the checkpoint: {message}")
         self.member.mark_sick(name, message)

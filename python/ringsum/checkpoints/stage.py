@@ -86,6 +86,7 @@ class Member:
     keep: int
     keep_older: bool
     deadline: float
+    carrier_size: int
     ledger: Ledger
     name: str = ""
     run: str = ""

@@ -74,7 +74,8 @@ class Rounds:
         report_finished()
 
     def _take_part(self, quorum_timeout: float, options: Mapping[str, Any]) -> None:
-        recipe, sizes = self._recipe, self._machine.training.sizes
+        sizes = {name: size for name, (size,) in self._checkpoints.shapes.items()}
+        recipe, sizes = self._recipe, sizes | self._machine.training.sizes
         with ExitStack() as stack:
             # Loaders are forked first, while this process has none of the ring's threads.
             for each in (recipe.catalogue, *(task.catalogue for task in recipe.tasks.values())):
@@ -114,7 +115,7 @@ class Rounds:
             if not (exact or note.details or is_held):
                 time.sleep(_SECONDS_IDLE)  # Or rounds would spin while a late worker has the work.
         else:
-            exchange.begin(None)
+            exchange.begin(0.0 if (exact := self._checkpoints.parts()) else None)
         note.flags |= self._requests.flags()
         if note.flags & Flag.SIGNALLED and "failed" in note.details:
             del note.details["failed"]  # The signal may have killed a process that was reading.
@@ -127,7 +128,8 @@ class Rounds:
         machine, course, ring = self._machine, self._course, exchange.ring
         notes, crew = Notes(self._format, outcome.notes), (*outcome.members, *outcome.skipped)
         is_held, self._is_new = self._is_held, self._is_new and ring.name not in notes.names
-        news = self._checkpoints.apply(notes.of_checkpoints, crew)
+        sums = outcome.sums if isinstance(outcome, Step) else {}
+        news = self._checkpoints.apply(notes.of_checkpoints, crew, sums)
         if not self._checkpoints.is_ready:
             if ring.name in notes.having(Flag.LEAVING):
                 raise _paused("the job had yet to start, so there is nothing to save", _SIGNALLED)

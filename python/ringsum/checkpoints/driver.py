@@ -274,8 +274,8 @@ class Checkpoints:
         if self._ring is None:
             raise ValueError("call open(ring) after join(), and before the first round")
         if not isinstance(self._stage, _UNCLAIMED):
-            storage, run = self.folder.storage, self._member.run
-            self._renewal = self._renewal or lease.Renewal(storage, run, self._ring.is_replaced)
+            lease_of = self.folder.storage, self._member.run, len(self._crew)
+            self._renewal = self._renewal or lease.Renewal(*lease_of, self._ring.is_replaced)
             self._renewal.members = len(self._crew)
         if self._stage:
             self._stage.advance()

@@ -11,15 +11,16 @@ from ringsum.checkpoints.storage import Storage
 
 SECONDS = 6.0
 _CLOCK_STEP = 1.0  # S3 gives times in whole seconds.
-_RENEWERS = 4
+_WATCHERS = 4
 
 
 def path(run: str) -> str:
     return f"_ringsum/leases/{run}"
 
 
-def renew(storage: Storage, run: str) -> None:
-    storage.replace(path(run), uuid.uuid4().hex.encode())
+def renew(storage: Storage, run: str) -> bytes:
+    storage.replace(path(run), content := uuid.uuid4().hex.encode())
+    return content
 
 
 def is_alive(storage: Storage, run: str) -> bool:
@@ -44,10 +45,16 @@ def is_alive(storage: Storage, run: str) -> bool:
 
 
 class Renewal:
-    """Renews a lease on a thread of its own. In a large job, a few members at random do so."""
+    """Renews a lease on a thread of its own.
 
-    def __init__(self, storage: Storage, run: str, is_replaced: Callable[[], bool | None]) -> None:
-        self.members = 1
+    A few members at random watch it, and one that sees it stand still takes over. They do not all
+    write, since an object store takes only about one write a second to a name.
+    """
+
+    def __init__(
+        self, storage: Storage, run: str, members: int, is_replaced: Callable[[], bool | None]
+    ) -> None:
+        self.members = members
         self._storage, self._run, self._is_replaced = storage, run, is_replaced
         self._stopped, self._releases = threading.Event(), False
         self._thread = threading.Thread(target=self._renew, name="ringsum-lease", daemon=True)
@@ -59,11 +66,15 @@ class Renewal:
         self._thread.join(SECONDS / 3)
 
     def _renew(self) -> None:
-        dice = random.SystemRandom()
-        while not self._stopped.wait(SECONDS / 6):
-            if dice.random() * self.members < _RENEWERS and not self._is_replaced():
-                with suppress(OSError):
-                    renew(self._storage, self._run)
+        dice, seen, watches = random.SystemRandom(), None, False
+        while not self._stopped.is_set():
+            watched, watches = watches, dice.random() * self.members < _WATCHERS
+            with suppress(OSError):
+                if watched or watches:
+                    before, seen = seen, _read(self._storage, self._run)
+                    if watched and seen == before and not self._is_replaced():
+                        seen, watches = renew(self._storage, self._run), True
+            self._stopped.wait(SECONDS / 6)
         if self._releases:
             with suppress(OSError):
                 self._storage.remove(path(self._run))

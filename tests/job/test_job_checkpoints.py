@@ -17,6 +17,7 @@ from job_scripts import (
     variant,
 )
 from ringsum.checkpoints import Folder, lease, storage
+from ringsum.checkpoints.snapshot import Snapshot
 from ringsum.core.errors import BROKEN
 from ringsum.tools.cli import app
 from s3_server import client_of, s3_environment  # noqa: F401
@@ -136,6 +137,44 @@ def test_a_frozen_job_that_wakes_after_another_launch_has_its_folder_saves_nothi
     assert "has taken over exp" in old.ends(BROKEN, BROKEN).output()
     assert Folder(old.folder / "exp").checkpoints() == kept
     check_none_is_lost(old)
+
+
+@pytest.mark.parametrize(("place", "workers"), [("score", 3), ("loss", 1), ("loss", 2)])
+def test_weights_that_work_swaps_out_and_back_are_saved_as_they_were(launch, place, workers):
+    class Swapping(Script):
+        def main(self):
+            self.swapped, self.read = threading.Event(), threading.Event()
+
+            def take_late(snapshot, *arguments, take=Snapshot._take):
+                self.swapped.wait(0.5)
+                digest = take(snapshot, *arguments)
+                self.read.set()
+                return digest
+
+            Snapshot._take = take_late
+            super().main()
+
+        def swap(self, where, value):
+            if where == place and self.job.step == 10:
+                before = (weight := self.model[0].weight.data).clone()
+                weight.fill_(value)
+                self.swapped.set()
+                self.read.wait()
+                self.swapped.clear()
+                weight.copy_(before)
+            return {"batches": 1}
+
+        def at(self, where):
+            self.swap(where, 100 + os.getpid())
+
+        def add_tasks(self):
+            self.job.evaluate("valid", lambda _: self.swap("score", 100), self.data(), steps=10)
+
+    folder = Folder(launch(Swapping, workers).ends().folder / "exp")
+    assert folder.checkpoints()[0].step < 20
+    for checkpoint in folder.checkpoints():
+        (weight,) = folder.tensors(checkpoint, "model/0.weight")[1]
+        assert weight.buffer.view("float32").max() < 100
 
 
 def test_a_job_may_resume_with_another_compression(launch):

@@ -135,8 +135,13 @@ class Checkpoints:
         ledger = self._member.ledger
         ledger.wanted = sorted({*(ledger.wanted or ()), *([tag] if tag else ())})
 
-    def begin(self, step: int, info: Mapping[str, Any] | None = None) -> None:
-        """Saves the state as it is now. Its weights must not change before the next `apply`."""
+    def begin(
+        self, step: int, info: Mapping[str, Any] | None = None, *, wait: bool = False
+    ) -> None:
+        """Saves the state as it is now. Its weights must not change before the next `apply`.
+
+        With `wait` they may, since all is then read before this returns.
+        """
         if not self.is_due:
             raise ValueError("begin() may be called only when is_due")
         ledger = self._member.ledger
@@ -149,8 +154,10 @@ class Checkpoints:
         }
         ledger.wanted = None
         ledger.sick = [] if self._crew <= set(ledger.sick) else ledger.sick
-        self._enter(stage := Writing(self._member, save, sorted(self._crew - set(ledger.sick))))
-        stage.take_snapshot()
+        writers = sorted(self._crew - set(ledger.sick))
+        self._enter(stage := Writing(self._member, save, writers, ledger.has_disagreed))
+        # Only another member's hash would show that work had swapped a weight out and back.
+        stage.take_snapshot(wait=wait or ledger.has_disagreed or len(self._crew) < 2)
         if self._member.name in ledger.sick and (not self._recovery or self._recovery.done()):
             self._recovery = chores.start(self._try_storage, ledger.last)
         self._advance()

@@ -4,7 +4,7 @@ import logging
 import time
 from collections import Counter
 from collections.abc import Mapping, Set
-from concurrent.futures import Future
+from concurrent import futures
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -32,6 +32,7 @@ logger = logging.getLogger("ringsum")
 
 _DIGEST_BYTES = 8
 _LOOKERS = 32
+_SECONDS_FOR_A_SMALL_STATE = 0.03
 
 
 @dataclass
@@ -41,6 +42,8 @@ class Writing(Stage):
     save: dict[str, Any]
     """The checkpoint's name, step, tags and info."""
     writers: list[str]
+    is_at_rest: bool
+    """No member works while it hashes, so a difference is one of their states."""
     digests: dict[str, str] = field(default_factory=dict)
     """Of each member's whole state. Empty for one that has joined since, and so has none."""
     agreed: str = ""
@@ -52,11 +55,12 @@ class Writing(Stage):
 
     def __post_init__(self) -> None:
         super().__post_init__()
-        self._own: Future[float] | None = None
-        self._spare: Future[float] | None = None
+        self._own: futures.Future[float] | None = None
+        self._spare: futures.Future[float] | None = None
 
-    def take_snapshot(self) -> None:
+    def take_snapshot(self, *, wait: bool) -> None:
         self.member.snapshot = Snapshot(self.member.state, len(self.writers), set(self._shares()))
+        futures.wait([self.member.snapshot.digest], None if wait else _SECONDS_FOR_A_SMALL_STATE)
 
     def advance(self) -> None:
         if not (snapshot := self.member.snapshot) or not (shares := self._shares()):
@@ -92,7 +96,8 @@ class Writing(Stage):
         self._compare(crew, news)
         if not self.agreed:
             is_hopeless = self.lateness > 1 or crew <= self.digests.keys()
-            return self._give_up("too few of its workers are left", crew) if is_hopeless else self
+            reason = "too few of its workers are left, or have the same hashes"
+            return self._give_up(reason, crew) if is_hopeless else self
         good = {name for name, digest in self.digests.items() if digest == self.agreed}
         for name in sorted(name for name, note in notes.items() if note.flags & NOT_FINITE):
             if name in good:
@@ -151,13 +156,14 @@ class Writing(Stage):
                 self.spared.setdefault(name, False)
 
     def _compare(self, crew: Set[str], news: News) -> None:
+        votes = Counter(filter(None, self.digests.values()))
+        self.member.ledger.has_disagreed |= len(votes) > 1
         if not self.agreed:
-            votes = Counter(filter(None, self.digests.values()))
             digest, count = votes.most_common(1)[0] if votes else ("", 0)
             voters = votes.total() + len(crew - self.digests.keys())
             if 2 * count > voters and count >= min(2, len(crew)):
                 self.agreed = digest
-            elif all(map(self.digests.get, crew)):
+            elif self.is_at_rest and all(map(self.digests.get, crew)):
                 raise Diverged(
                     f"at step {self.save['step']}, {voters} workers hold {len(votes)} different "
                     "states, and none has a majority, so nothing is saved. Something changes the "

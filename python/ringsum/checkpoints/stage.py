@@ -69,6 +69,8 @@ class Ledger:
     """The tags of a save that has yet to begin."""
     failures: int = 0
     """Of saves, in a row."""
+    has_disagreed: bool = False
+    """Members have had different hashes at a save, so they no longer work while they hash."""
     sick: list[str] = field(default_factory=list)
     """Members whose storage has failed. They are spared its use until they find it well."""
     trouble: str = ""

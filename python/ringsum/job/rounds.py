@@ -166,7 +166,9 @@ class Rounds:
         course.round += 1
         machine.log.follow(ring.name, notes)
         if self._checkpoints.is_due and not self._ending:
-            self._checkpoints.begin(course.step, machine.before_save(ring))
+            # A score may swap an average in for the weights, and then back, on all workers alike.
+            info, is_scoring = machine.before_save(ring), bool(course.agenda)
+            self._checkpoints.begin(course.step, info, wait=is_scoring)
 
     def _take_copy(self, exchange: Exchange, why: str) -> None:
         self._copies += 1

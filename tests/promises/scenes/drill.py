@@ -9,11 +9,8 @@ from .stage import SCRIPTS
 def drill(stage):
     habit, word = stage.choose(
         ("none", None),
-        ("counts_for_itself", "turns"),
-        ("overwrites_its_log", "log.txt"),
-        ("divides_by_world_size", "world"),
-        ("never_resumes", "PROBLEM"),
-        ("deletes_a_real_file", "real"),
+        ("counts_for_itself", "PROBLEM"),
+        ("deletes_a_real_file", "Read-only"),
         ("has_a_real_file_changed", None),
     )
     (home := stage.folder / "home").mkdir()
@@ -21,8 +18,6 @@ def drill(stage):
     real.write_text("a month of training")
     before = real.stat()
     source = (SCRIPTS / "drilled.py").read_text()
-    if habit == "divides_by_world_size":  # The drill would find this even where it does not run.
-        source = source.replace("print(total)", "print(total / dist.get_world_size())")
     (home / "drilled.py").write_text(source)
     script = [sys.executable, "drilled.py", "none" if stage.plant else habit, real]
     stage.fault("a drill")

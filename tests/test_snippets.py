@@ -14,7 +14,13 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[1]
-DOCUMENTS = ["README.md", "docs/collectives.md", "docs/interface.md", "docs/pytorch.md"]
+DOCUMENTS = [
+    "README.md",
+    "docs/checkpoints.md",
+    "docs/collectives.md",
+    "docs/interface.md",
+    "docs/pytorch.md",
+]
 BLOCK = re.compile(r"^(<!-- not run: .+? -->\n+)?```(\w*)\n((?s:.*?))^```$", re.MULTILINE)
 NOT_CODE = {"text", "mermaid", "diff"}
 

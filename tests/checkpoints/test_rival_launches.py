@@ -5,8 +5,11 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
+import obstore
 import pytest
+from obstore.exceptions import AlreadyExistsError
 from ringsum.checkpoints import Folder, InUse, Refused, lease
 from ringsum.checkpoints.storage import storage_at
 from simulated_run import assert_readable
@@ -27,6 +30,15 @@ def test_of_many_that_create_one_name_one_wins(location):
             won = list(pool.map(create, [name] * 8, range(8)))
             assert sum(won) == 1
             assert storage.read(name) == bytes([won.index(True)]) * 1000
+
+
+@pytest.mark.parametrize("location", ["s3"], indirect=True)
+def test_a_create_that_met_anothers_unfinished_write_is_made_again(location):
+    storage = storage_at(location)
+    with mock.patch("obstore.put", wraps=obstore.put) as put:
+        put.side_effect = [AlreadyExistsError("409 Conflict"), mock.DEFAULT]
+        assert storage.create("entry", b"ours")
+    assert storage.read("entry") == b"ours"
 
 
 @both_kinds

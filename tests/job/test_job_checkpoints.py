@@ -168,7 +168,8 @@ def test_weights_that_work_swaps_out_and_back_are_saved_as_they_were(launch, pla
             self.swap(where, 100 + os.getpid())
 
         def add_tasks(self):
-            self.job.evaluate("valid", lambda _: self.swap("score", 100), self.data(), steps=10)
+            if place == "score":
+                self.job.evaluate("valid", lambda _: self.swap(place, 100), self.data(), steps=10)
 
     folder = Folder(launch(Swapping, workers).ends().folder / "exp")
     assert folder.checkpoints()[0].step < 20

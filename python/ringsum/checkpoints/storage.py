@@ -1,6 +1,7 @@
 """Named files on a disk or in an object store. Each appears whole, and every failure is OSError."""
 
 import os
+import time
 import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -12,6 +13,8 @@ from obstore.exceptions import AlreadyExistsError, BaseError
 from obstore.store import from_url
 
 from ringsum.checkpoints.errors import Refused
+
+_ATTEMPTS = 6
 
 
 class Stat(NamedTuple):
@@ -122,10 +125,14 @@ class Bucket:
             raise Refused(f"{url} cannot hold checkpoints: {_brief(error)}") from None
 
     def create(self, name: str, data: bytes | memoryview) -> bool:
-        with _as_os_error(), suppress(AlreadyExistsError):
-            obstore.put(self._store, name, data, mode="create")
-            return True
-        return False
+        for attempt in range(_ATTEMPTS):
+            with _as_os_error(), suppress(AlreadyExistsError):
+                obstore.put(self._store, name, data, mode="create")
+                return True
+            if self.stat(name):
+                return False
+            time.sleep(0.1 * 2**attempt)  # S3 also refuses while another's write is under way.
+        raise OSError(f"{name} can neither be created nor found")
 
     def replace(self, name: str, data: bytes) -> None:
         with _as_os_error():

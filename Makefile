@@ -14,7 +14,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload differential oldest-frameworks
-.PHONY: recipe recipe-gate bench-checkpoints
+.PHONY: recipe recipe-gate bench-checkpoints checkpoint-faults
 
 # A release build, in .venv.
 build: toolchain
@@ -51,6 +51,10 @@ bench-codec: toolchain
 bench-pytorch: everything
 	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES)
 	$(PYTHON) -m benchmarks.pytorch
+
+# On S3, `make test` kills at every fifth write of a save. This kills at each, in about 10 minutes.
+checkpoint-faults: everything
+	S3_STRIDE=1 $(PYTHON) -m pytest tests/checkpoints -k s3
 
 # Needs 16 idle cores and 80 GiB. `OPTIONS="--workers 2 --trained 0.05"` needs 4 and 12.
 bench-checkpoints: everything

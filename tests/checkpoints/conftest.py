@@ -1,3 +1,4 @@
+import os
 import uuid
 
 import pytest
@@ -14,6 +15,12 @@ def location(request, tmp_path):
         return
     with client_of(request.getfixturevalue("s3_environment")):
         yield f"s3://tests/{uuid.uuid4().hex}/exp"
+
+
+@pytest.fixture
+def stride(location):
+    """SeaweedFS takes seconds over writes that race, so a loop may skip some of its cases there."""
+    return int(os.environ.get("S3_STRIDE", 5)) if isinstance(location, str) else 1
 
 
 @pytest.fixture

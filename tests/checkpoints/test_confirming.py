@@ -215,10 +215,10 @@ def test_a_confirmation_that_was_given_up_may_still_land(launch, location):
 
 @pytest.mark.parametrize("location", ["disk", "s3"], indirect=True)
 def test_a_kill_at_each_write_of_a_claim_save_and_clean_up_loses_nothing(
-    launch, location, short_lease
+    launch, location, short_lease, stride
 ):
     options = {"keep": 1, "keep_older": False}
-    for fatal in itertools.count():
+    for fatal in itertools.count(0, stride):
         at = f"{location}/{fatal}"
         launch(at=at, **options).start().save(10).close()
         run, writes, is_dead = launch(at=at, **options), itertools.count(), threading.Event()

@@ -18,7 +18,7 @@ both_kinds = pytest.mark.parametrize("location", ["disk", "s3"], indirect=True)
 
 
 @both_kinds
-def test_of_many_that_create_one_name_one_wins(location):
+def test_of_many_that_create_one_name_one_wins(location, stride):
     storage, barrier = storage_at(str(location)), threading.Barrier(8)
 
     def create(name, racer):
@@ -26,7 +26,7 @@ def test_of_many_that_create_one_name_one_wins(location):
         return storage.create(name, bytes([racer]) * 1000)
 
     with ThreadPoolExecutor(8) as pool:
-        for name in map(str, range(20)):
+        for name in map(str, range(0, 20, stride)):
             won = list(pool.map(create, [name] * 8, range(8)))
             assert sum(won) == 1
             assert storage.read(name) == bytes([won.index(True)]) * 1000

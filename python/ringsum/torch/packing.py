@@ -5,6 +5,7 @@ sending nor loading copies one that is contiguous.
 """
 
 import json
+import threading
 from bisect import bisect
 from collections import Counter, OrderedDict, deque
 from collections.abc import Mapping
@@ -161,14 +162,23 @@ class Unpacking:
 
 
 class OnDevice:
-    """A tensor's bytes. Each copy waits for the work that is queued before it."""
+    """A tensor's bytes. Each copy waits for the work that is queued before it.
+
+    Another thread's read, as a save's is, waits only for what was queued when this was made.
+    """
 
     def __init__(self, raw: Tensor) -> None:
         self._raw = raw
         self.nbytes = len(raw)
+        self._thread = threading.get_ident()
+        self._made = torch.cuda.current_stream(raw.device).record_event() if raw.is_cuda else None
 
     def read(self, start: int, stop: int) -> Bytes:
-        return self._raw[start:stop].cpu().numpy()
+        if self._made is None or threading.get_ident() == self._thread:
+            return self._raw[start:stop].cpu().numpy()
+        self._made.synchronize()
+        with torch.cuda.device_of(self._raw), torch.cuda.stream(torch.cuda.Stream()):
+            return self._raw[start:stop].cpu().numpy()
 
     def write(self, start: int, values: Bytes) -> None:
         self._raw[start : start + len(values)].copy_(torch.from_numpy(values))

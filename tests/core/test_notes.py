@@ -63,6 +63,14 @@ def test_a_round_of_notes_only_leaves_a_checkpoint_as_exact_as_it_was(job):
     assert not any(ring.state_dict()["exact"] for ring in rings)
 
 
+def test_a_round_of_exact_tensors_only_leaves_a_checkpoint_as_exact_as_it_was(job):
+    rings = job.found(3, SHAPES, exact=["bias"])
+    for name, is_exact in ("bias", True), ("weight", False), ("bias", False):
+        given = [{name: gradient(SHAPES, 0)[name]}, {}, {}]
+        job.each(range(3), lambda i, given=given: say(rings[i], None, given[i]))
+        assert {ring.state_dict()["exact"] for ring in rings} == {is_exact}
+
+
 @pytest.mark.parametrize("bad", [NAN, {"weight": NAN["bias"]}], ids=["nan", "shape"])
 def test_a_refused_round_commits_its_notes(job, bad):
     rings = job.found(3, SHAPES)

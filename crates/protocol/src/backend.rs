@@ -77,6 +77,10 @@ pub trait Backend {
     fn residual_norm(&self) -> Option<f64>;
     /// A round has been refused since its sum overflowed. Until the next step, the residual may be to blame.
     fn note_overflow(&mut self) {}
+    /// Whether every tensor that could leave a residual is absent from the result just decoded.
+    fn has_only_exact_sums(&self) -> bool {
+        false
+    }
     /// Whether the attempt under way has so far left out any of the residual.
     fn is_dropping(&self) -> bool {
         false

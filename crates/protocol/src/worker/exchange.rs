@@ -340,7 +340,8 @@ impl<B: Backend> Reduction<B> {
             (backend.state_digest(), backend.is_flush(at), backend.epoch());
         let rest_digest = sum_of(digests[HELD_CHUNK + 1..].iter().copied());
         let abstained = roll.abstained();
-        let stays_exact = at.is_exact(epoch) && abstained.len() == membership.names.len();
+        let stays_exact = at.is_exact(epoch)
+            && (abstained.len() == membership.names.len() || backend.has_only_exact_sums());
         let result = ResultDigest {
             digest: result_digest(digests[HELD_CHUNK], rest_digest, state_digest),
             refused: refusal.is_some(),

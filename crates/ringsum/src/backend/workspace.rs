@@ -427,6 +427,13 @@ impl Backend for Workspace {
         self.overflows = self.overflows.saturating_add(1);
     }
 
+    fn has_only_exact_sums(&self) -> bool {
+        let absent = self.codec.absent();
+        self.codec.layout().tensors().iter().enumerate().all(|(index, tensor)| {
+            tensor.exact || tensor.value_count() == 0 || absent.binary_search(&index).is_ok()
+        })
+    }
+
     fn is_dropping(&self) -> bool {
         self.residual.is_dropping()
     }

@@ -17,7 +17,9 @@ from job_scripts import (
     variant,
 )
 from ringsum.checkpoints import Folder, lease, storage
+from ringsum.checkpoints.resuming import Loading
 from ringsum.checkpoints.snapshot import Snapshot
+from ringsum.checkpoints.stage import Note
 from ringsum.core.errors import BROKEN
 from ringsum.tools.cli import app
 from s3_server import client_of, s3_environment  # noqa: F401
@@ -176,6 +178,39 @@ def test_weights_that_work_swaps_out_and_back_are_saved_as_they_were(launch, pla
     for checkpoint in folder.checkpoints():
         (weight,) = folder.tensors(checkpoint, "model/0.weight")[1]
         assert weight.buffer.view("float32").max() < 100
+
+
+@pytest.mark.parametrize("number", [SIGKILL, SIGSTOP], ids=["killed", "frozen"])
+def test_a_resume_outlasts_a_reader_that_is_lost_and_comes_back_in_the_middle(launch, number):
+    class Large(Script):
+        def make_state(self):
+            return super().make_state() | {"table": torch.zeros(3_000_001, dtype=torch.int8)}
+
+        def update(self):
+            super().update()
+            if self.job.step == 1:
+                self.state["table"].random_(-128, 128)
+
+    class Interrupted(Large):
+        def main(self):
+            def note(stage, note=Loading.note):
+                is_under_way = sum(stage.done) > 500_000
+                if is_under_way and self.name == "w1" and self.once("lost"):
+                    os.kill(os.getpid(), number)
+                if is_under_way and "w1" not in stage.crew:
+                    self.once("missed")
+                    return Note()  # So that it is back before the end.
+                return note(stage)
+
+            Loading.note = note
+            super().main()
+
+    launch(variant(Large, epochs=1)).ends()
+    crew = launch(Interrupted)
+    crew.wait_for((crew.folder / "once-missed").exists)
+    crew.start("w1") if number == SIGKILL else crew.signal("w1", SIGCONT)
+    check_against_plain_pytorch(crew.ends())
+    check_each_item_once(crew, epochs=3)
 
 
 def test_a_job_may_resume_with_another_compression(launch):

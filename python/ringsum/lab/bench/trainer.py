@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor, nn
 
 import ringsum.torch
@@ -20,6 +21,7 @@ from ringsum.core.timeline import Event
 from ringsum.lab.bench.backends import Meeting, Summer, sleep_until
 from ringsum.lab.bench.gradients import Floats, Gradients, Sampler, Tensors
 from ringsum.lab.bench.job import SIMULATED_BUS_BYTES_PER_S, BenchJob, Device
+from ringsum.torch.memory import allocate, as_array
 
 
 class _PacedModel(nn.Module):
@@ -70,6 +72,9 @@ class TorchAlone(Summer):
         if job.device is Device.SIMULATED:
             os.environ["RINGSUM_SIMULATED_DEVICE"] = str(SIMULATED_BUS_BYTES_PER_S)
         self._device = "cuda" if job.device is Device.CUDA else "cpu"
+        gradients.tensors = {
+            name: _owned(values.shape, torch.float32) for name, values in gradients.tensors.items()
+        }
         drawn = gradients.tensors.values()
         self._module = _PacedModel(job, [values.shape for values in drawn], self._device)
         self._model: nn.Module = self._module
@@ -77,7 +82,7 @@ class TorchAlone(Summer):
         self._optimizer.zero_grad()  # Its first call imports the compiler.
         self._dtype = self._module.weights[0].dtype
         is_float32 = self._dtype == torch.float32
-        self._memory = [v if is_float32 else np.ones(v.shape, np.int16) for v in drawn]
+        self._memory = [v if is_float32 else _owned(v.shape, torch.int16) for v in drawn]
 
     def join(self, meeting: Meeting) -> None:
         """There is nobody to meet."""
@@ -131,6 +136,11 @@ class Torch(TorchAlone):
 
     def timeline(self) -> AbstractContextManager[list[Event]]:
         return self._wrapper.ring.timeline() if self.job.traced else super().timeline()
+
+
+def _owned(shape: tuple[int, ...], dtype: torch.dtype) -> NDArray[Any]:
+    """The ring reads this in place, as it does autograd's memory. NumPy's it would first copy."""
+    return as_array(allocate(shape, dtype).fill_(1))
 
 
 def _zeros(shape: tuple[int, ...], dtype: str) -> Tensor:

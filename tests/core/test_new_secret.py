@@ -144,7 +144,8 @@ def test_a_join_that_times_out_on_a_full_etcd_says_so(etcd: Launcher) -> None:
         """Each gives up at another point of its round of reads and writes."""
         etcd.join("w0", OLD, workers=1, job=str(turn), join_timeout=1 + turn * 0.13)
 
-    assert all("space exceeded" in str(error) for error in etcd.job.errors(range(8), join))
+    for error in etcd.job.errors(range(8), join):
+        assert "space exceeded" in str(error)
 
 
 FREEZES = """

@@ -24,6 +24,8 @@ const CONCURRENT_CALLS: usize = 8;
 pub(crate) enum Failure {
     /// Another try may succeed.
     Passing(String),
+    /// None will until someone has mended the store.
+    Lasting(String),
     /// None will.
     Denied(String),
 }
@@ -123,6 +125,10 @@ impl<D: Dialer> Failover<D> {
             refusals_in_a_row = refusals;
             match failure {
                 Failure::Passing(why) => *reason = why,
+                Failure::Lasting(why) => {
+                    *reason = why;
+                    return None;
+                }
                 Failure::Denied(why) => {
                     return Some(Err(StoreError::Denied(format!(
                         "the store at {endpoint}: {why}"

@@ -86,6 +86,11 @@ pub(super) fn failure(status: Status) -> Failure {
              write {KEY_PREFIX}",
             status.message(),
         ))
+    } else if status.message().ends_with("database space exceeded") {
+        Failure::Lasting(format!(
+            "{}: compact and defragment it, and disarm its alarm",
+            status.message()
+        ))
     } else {
         Failure::Passing(status.message().to_owned())
     }

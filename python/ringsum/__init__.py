@@ -28,7 +28,8 @@ from ringsum.core.errors import (
     WorkerMissing,
 )
 from ringsum.core.joining import join
-from ringsum.core.ring import Pending, Ring, WriteOff
+from ringsum.core.pending import Pending
+from ringsum.core.ring import Ring, WriteOff
 from ringsum.core.saving import Saved
 from ringsum.core.state import SharedState
 from ringsum.core.step import Report, Step, TensorReport

@@ -21,7 +21,7 @@ from torch import Tensor, nn
 
 from ringsum.core.errors import BadInput, Error, OutcomeUnknown, StaleGradient, StepAborted
 from ringsum.core.joining import join
-from ringsum.core.ring import Pending
+from ringsum.core.pending import Pending
 from ringsum.core.step import Array, Step
 from ringsum.torch import private
 from ringsum.torch.autograd import GradientHooks

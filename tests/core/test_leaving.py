@@ -1,5 +1,6 @@
 """`leave()` is a flush and a close. Nobody waits for it, and it loses nothing or says so."""
 
+import math
 from collections.abc import Sequence
 from typing import Any
 
@@ -65,14 +66,61 @@ def test_a_restarted_worker_leaves_with_the_residual_of_its_last_life(job: Job) 
     assert_they_leave(job, others, [job.join("w2", workers=3)])
 
 
-def test_a_ring_at_min_workers_flushes_for_a_leaver_and_then_waits_for_a_newcomer(job: Job) -> None:
+def test_a_ring_at_min_workers_flushes_for_a_leaver_and_then_waits_for_a_newcomer(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
     stayer, leaver = rings = job.found(2, min_workers=2)
     job.step(rings)
-    leaving = job.start(leaver.leave)
-    steps = [stayer.allreduce(gradient(SHAPES, step)) for step in range(2)]
-    assert leaving.result() and steps[1].flushed
+    leaving = job.start(leaver.leave, 10)
+    until(lambda: stayer.allreduce(gradient(SHAPES, stayer.next_step)).flushed)
+    assert leaving.result() is False
+    until(lambda: "has left fewer than min_workers" in caplog.text)
     job.step([stayer, job.join("w2", workers=2, min_workers=2)])
     assert stayer.write_offs == []
+
+
+@pytest.mark.parametrize(("workers", "bits"), [(3, 2), (3, 32), (4, 2)])
+def test_leavers_that_min_workers_needs_stay_until_a_newcomer_has_come(
+    job: Job, caplog: pytest.LogCaptureFixture, workers: int, bits: int
+) -> None:
+    settings = {"min_workers": 3, "bits": bits}
+    rings = job.found(workers, **settings)
+    job.step(rings)
+    leaving = [job.start(ring.leave, math.inf) for ring in rings[2:]]
+    for _ in range(10):
+        job.each(rings[:2], lambda ring: ring.allreduce(gradient(SHAPES, 0)))
+    assert not any(call.done() for call in leaving)
+    until(lambda: "leave() stays" in caplog.text)
+
+    def train_until_they_have_gone(ring: ringsum.Ring) -> ringsum.Step:
+        while True:
+            list(ring.catch_up())
+            if not (step := ring.allreduce(gradient(SHAPES, 0))).skipped:
+                return step
+
+    training = [job.start(train_until_they_have_gone, ring) for ring in rings[:2]]
+    last = train_until_they_have_gone(job.join("x", workers=workers, **settings))
+    assert [call.result().members for call in training] == [last.members] * 2
+    assert last.members == ("w0", "w1", "x") and rings[0].write_offs == []
+    assert all(call.result() for call in leaving)
+
+
+def test_all_may_leave_one_after_another(job: Job) -> None:
+    rings, leaving = job.found(3, min_workers=3), []
+    while rings:
+        for _ in range(4):
+            job.each(rings, lambda ring: ring.allreduce(gradient(SHAPES, 0)))
+        leaving.append(job.start(rings.pop().leave, math.inf))
+    assert all(call.result() for call in leaving)
+
+
+def test_a_leaver_that_stays_goes_when_the_job_ends(job: Job) -> None:
+    stayer, leaver = job.found(2)
+    leaving = job.start(leaver.leave, math.inf)
+    for step in range(4):
+        stayer.allreduce(gradient(SHAPES, step))
+    stayer.close()
+    assert leaving.result() is False and [lost.worker for lost in leaver.write_offs].count("w1") == 1
 
 
 def test_all_may_leave_at_once(job: Job, caplog: pytest.LogCaptureFixture) -> None:

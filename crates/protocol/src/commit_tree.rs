@@ -46,6 +46,7 @@ pub struct Summary {
     pub traffic: Traffic,
     /// How many members' own gradients held a NaN or an infinity.
     pub non_finite: usize,
+    pub leavers: usize,
     pub gradients: Gradients,
 }
 
@@ -66,6 +67,7 @@ impl Summary {
             total_wait_s: self.total_wait_s + other.total_wait_s,
             traffic: self.traffic.add(other.traffic),
             non_finite: self.non_finite.saturating_add(other.non_finite),
+            leavers: self.leavers.saturating_add(other.leavers),
             gradients: self.gradients.add(other.gradients),
             ..last
         }

@@ -293,9 +293,10 @@ class Ring:
     def leave(self, timeout: float = 60.0) -> bool:
         """Goes while the job goes on: a flush, and then `close`. Nobody waits for this worker.
 
-        Returns whether its residual was delivered. If the flush has not come within `timeout`
-        seconds, or cannot come, the residual is written off aloud. The flush is the step after
-        next, and this worker is given neither step, so save anything first.
+        The flush is the step after next, and this worker is given neither step, so save anything
+        first. If no flush comes within `timeout` seconds, the residual is written off aloud.
+        While the others would be fewer than `min_workers`, it stays with no gradient, for up to
+        half of `timeout`. Returns True if its residual was delivered and the job can go on.
         """
         timeout = float(timeout)  # A bad one must close nothing.
         with self._handle.call():

@@ -32,9 +32,10 @@ pub(super) struct Farewell {
 
 impl Consensus {
     /// Our caller has no more gradients. This cannot be taken back.
-    pub fn leave(&mut self) {
+    pub fn leave(&mut self, stays_until: Duration) {
         if self.leaving == Leaving::No {
-            self.leaving = Leaving::AwaitsFlush;
+            (self.leaving, self.stay.until) = (Leaving::AwaitsFlush, Some(stays_until));
+            self.stay.leavers.iter_mut().for_each(|(_, leavers)| *leavers += 1);
         }
     }
 
@@ -65,7 +66,7 @@ impl Consensus {
 
     /// Whether we need the step after this one to be a flush.
     pub(super) fn needs_flush_to_leave(&self) -> bool {
-        self.leaving == Leaving::AwaitsFlush && !self.position.is_flush()
+        self.leaving == Leaving::AwaitsFlush && !self.position.is_flush() && !self.is_needed()
     }
 
     /// We have entered a view that needed a quorum's acknowledgements. If it lets us go, we stay
@@ -91,6 +92,10 @@ impl Consensus {
     /// This comes before any further attempt, in which to relay would give us a residual again.
     pub(super) fn tick_leaving(&mut self, now: Duration) {
         self.tick_farewell(now);
+        self.stay.until.take_if(|until| now >= *until);
+        if self.is_needed() {
+            return;
+        }
         // A view may have been written before its writer heard that we were flushed.
         if self.leaving == Leaving::No || (self.is_flushed() && self.is_stopped()) {
             return;
@@ -114,6 +119,9 @@ impl Consensus {
             if self.proposals.iter().any(is_our_loss) {
                 self.stop(now);
                 return;
+            }
+            if !self.is_flushed() {
+                (self.stay.left_behind, self.stay.until) = (self.stayers(), None);
             }
             self.leaving = Leaving::Flushed;
             self.excuse(Reason::Left, now);

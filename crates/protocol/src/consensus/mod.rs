@@ -14,6 +14,7 @@ mod detecting;
 mod lease;
 mod leaving;
 mod losing;
+mod staying;
 mod stepping;
 mod storing;
 #[cfg(test)]
@@ -27,6 +28,7 @@ use self::abstaining::Skipping;
 use self::alibi::Alibi;
 use self::lease::Lease;
 use self::leaving::{Farewell, Leaving};
+use self::staying::Stay;
 use crate::backoff::Backoff;
 use crate::blocked::Blocked;
 use crate::breaks::Breaks;
@@ -180,6 +182,7 @@ pub struct Consensus {
     /// The steps that our caller wants to be flushes.
     flushes: BTreeSet<u64>,
     leaving: Leaving,
+    stay: Stay,
     lockstep: Lockstep,
     farewell: Option<Farewell>,
     /// [`Output::StaleCopy`] is due, once this ring has ended.
@@ -227,6 +230,7 @@ impl Consensus {
             proposals: Vec::new(),
             flushes: BTreeSet::new(),
             leaving: Leaving::No,
+            stay: Stay::default(),
             lockstep: Lockstep { patience: DEFAULT_PATIENCE, ..Lockstep::default() },
             farewell: None,
             has_stale_copy: false,

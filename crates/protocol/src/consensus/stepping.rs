@@ -96,6 +96,7 @@ impl Consensus {
         }
         let mut summary = Summary { last_in: self.rank, ..vote.summary };
         summary.gradients.rank = self.rank;
+        summary.leavers = self.is_leaving().into();
         self.count(self.rank, Vote { summary, ..vote }, now);
     }
 
@@ -158,6 +159,7 @@ impl Consensus {
         let can_be_spared = members > self.view.quorum.min_workers;
         let non_finite = summary.map_or(members, |summary| summary.non_finite);
         self.non_finite.commit(result.refused && can_be_spared, non_finite, members);
+        self.stay.leavers = summary.map(|summary| (self.view.ring, summary.leavers.min(members)));
         let attempt = self.current_attempt();
         if let Some((sent, fate @ None)) = &mut self.sent {
             *fate = Some(*sent == attempt && !result.refused);

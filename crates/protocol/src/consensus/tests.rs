@@ -191,7 +191,7 @@ fn word_of_damage_outlasts_an_eviction() {
 #[test]
 fn a_leaver_waits_for_its_flush_to_be_carried_out_since_that_may_tell_of_damage() {
     let mut a = member_a(first_view());
-    a.leave();
+    a.leave(Duration::ZERO);
     a.commit(ResultDigest { flushed: true, ..ResultDigest::default() }, None, SECOND);
     a.tick_leaving(SECOND);
     assert!(!a.is_flushed());

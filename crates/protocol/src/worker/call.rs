@@ -23,6 +23,11 @@ use crate::skipping::Role;
 use crate::transfer;
 use crate::view::{Position, WriteOff};
 
+const STAYS: &str = "the others would be fewer than min_workers, so leave() stays, with no \
+    gradient, until another worker joins or half of its timeout has passed";
+const LEFT_TOO_FEW: &str = "it has left fewer than min_workers behind, so the job stands still \
+    until another worker joins; start one, or give the job a lower min_workers";
+
 /// A call that has seen this many attempts fail, and has waited long, is refused.
 const HOPELESS_ATTEMPTS: u32 = 8;
 /// A call waits for enough workers for two heartbeat timeouts, and at least this long.
@@ -57,7 +62,11 @@ pub enum Goal {
     Restore(Checkpoint),
     /// To take part with no gradient until a flush has delivered the residual. The caller's model
     /// never sees those rounds. Any error writes the residual off.
-    Leave { until: Duration },
+    Leave {
+        until: Duration,
+        /// Until then it asks for no flush while `min_workers` needs it.
+        stays_until: Duration,
+    },
 }
 
 #[expect(clippy::large_enum_variant, reason = "it is returned, and never stored")]
@@ -131,6 +140,8 @@ pub struct Call {
     has_loaded: bool,
     /// It takes over from an interrupted call, which had loaded that model.
     is_repeat: bool,
+    /// A leaver has said that `min_workers` needs it.
+    has_stayed: bool,
     limit: WaitLimit,
     effect: Effect,
 }
@@ -149,8 +160,8 @@ impl Call {
             Goal::Join { .. } | Goal::NextMissed | Goal::Restore(_) => {}
             Goal::Discard => worker.catch_up.want_snapshot(worker.delivery.seen.round),
             Goal::Finish => worker.hand_in(now),
-            Goal::Leave { .. } => {
-                worker.consensus.leave();
+            Goal::Leave { stays_until, .. } => {
+                worker.consensus.leave(stays_until);
                 relay(worker, now);
             }
         }
@@ -160,6 +171,7 @@ impl Call {
             round: untold.unwrap_or(worker.delivery.seen.round),
             has_loaded: untold.is_some(),
             is_repeat: untold.is_some(),
+            has_stayed: false,
             limit: WaitLimit::new(now),
             effect: Effect::Loads,
         }
@@ -245,6 +257,9 @@ impl Call {
             (Goal::Leave { .. }, Some(error)) if holds_residual => {
                 let why = format!("it left with no flush: {error}");
                 worker.write_off_own(worker.consensus.residual_norm(), &why);
+            }
+            (Goal::Leave { .. }, _) if worker.consensus.has_left_too_few() => {
+                worker.outbox.say(Level::Warning, LEFT_TOO_FEW);
             }
             _ => {}
         }
@@ -349,7 +364,10 @@ impl Call {
                     false => Some(restore(worker, checkpoint, now)),
                 }
             }
-            Goal::Leave { until } => {
+            Goal::Leave { until, .. } => {
+                if worker.consensus.is_needed() && !std::mem::replace(&mut self.has_stayed, true) {
+                    worker.outbox.say(Level::Warning, STAYS);
+                }
                 worker.catch_up.caller_is_here(now);
                 let abort = |why: &str| Some(Err(Error::StepAborted(why.to_owned())));
                 if worker.consensus.has_left() {

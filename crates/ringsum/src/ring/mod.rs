@@ -126,15 +126,20 @@ impl Ring {
     }
 
     /// Takes part with no gradient until a flush has delivered the residual, and then closes.
-    /// Returns false if it had to write the residual off. It closes after an interrupt too.
+    /// Returns false if it had to write the residual off, or has left too few members to step.
+    /// It closes after an interrupt too.
     pub fn leave(&self, timeout: Duration, caller: &mut dyn Caller) -> Result<bool, Error> {
-        let left =
-            self.call(Goal::Leave { until: self.node.now().saturating_add(timeout) }, caller);
-        let is_flushed = self.node.state.lock().worker.consensus().is_flushed();
+        let [stays_until, until] =
+            [timeout / 2, timeout].map(|it| self.node.now().saturating_add(it));
+        let left = self.call(Goal::Leave { until, stays_until }, caller);
+        let is_harmless = {
+            let state = self.node.state.lock();
+            state.worker.consensus().is_flushed() && !state.worker.consensus().has_left_too_few()
+        };
         self.close();
         match left {
             Err(interrupt @ Error::Caller(_)) => Err(interrupt),
-            _ => Ok(is_flushed),
+            _ => Ok(is_harmless),
         }
     }
 

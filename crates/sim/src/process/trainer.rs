@@ -26,6 +26,8 @@ use crate::toy::Toy;
 
 /// The smallest state that is sent in slices.
 const SLICED_BYTES: u64 = (1 << 20) + 1;
+/// For a leaver that `min_workers` needs, since no newcomer may come while it is there.
+const LONGEST_STAY: Duration = Duration::from_secs(2);
 /// How often it takes the rounds that it has missed, before it computes again.
 const CATCHES_UP_PERCENT: usize = 80;
 
@@ -357,7 +359,9 @@ impl Process {
             }
             Move::GoOn { .. } if trainer.wants_to_leave => {
                 trainer.flush_awaited_for.get_or_insert(0);
-                self.call(Goal::Leave { until: now + env.leavers_patience() }, Purpose::Leave, env);
+                let patience = env.leavers_patience();
+                let (until, stays_until) = (now + patience, now + LONGEST_STAY.min(patience / 2));
+                self.call(Goal::Leave { until, stays_until }, Purpose::Leave, env);
             }
             Move::GoOn { .. } if trainer.wants_another_copy => {
                 trainer.wants_another_copy = false;
@@ -497,8 +501,10 @@ impl Process {
     /// We took part in a sum. The one under way may miss a request, and the next must carry it.
     pub(super) fn check_flush_comes(&mut self, was_flush: bool, env: &mut Env) {
         env.stats.flushes += u64::from(was_flush);
+        let is_needed = self.consensus().is_needed();
         let awaited_for = &mut self.trainer.flush_awaited_for;
-        *awaited_for = awaited_for.filter(|_| !was_flush).map(|sums| sums + 1);
+        *awaited_for =
+            awaited_for.filter(|_| !was_flush).map(|sums| if is_needed { 0 } else { sums + 1 });
         promise!("flush", *awaited_for <= Some(2), "{:?} waits in vain", self.name);
     }
 

@@ -1,0 +1,44 @@
+//! A leaver stays for a while if the ring would have fewer than `min_workers` without it.
+//!
+//! It counts towards `min_workers` though it adds no gradient, so the others go on stepping. Votes
+//! count the leavers, so those that leave together stay together, and if all leave, none stays.
+
+use std::time::Duration;
+
+use super::Consensus;
+use crate::view::RingId;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Stay {
+    /// How long we will stay, until that time has come.
+    pub until: Option<Duration>,
+    /// The leavers that voted for this ring's last commit, and we if we have become one since.
+    pub leavers: Option<(RingId, usize)>,
+    /// The members that meant to go on when we asked to be let go.
+    pub left_behind: usize,
+}
+
+impl Consensus {
+    /// Whether we want to leave, but hold back our flush since the others could not step without us.
+    pub fn is_needed(&self) -> bool {
+        self.stay.until.is_some() && self.are_too_few(self.stayers())
+    }
+
+    /// Whether we have left behind members that want to go on, and cannot.
+    pub fn has_left_too_few(&self) -> bool {
+        let others = self.stay.left_behind;
+        self.are_too_few(others) || (others > 0 && self.view.is_short())
+    }
+
+    /// The members that go on once the leavers have gone. A ring that cannot step has none.
+    pub(super) fn stayers(&self) -> usize {
+        let counted = self.stay.leavers.filter(|&(ring, _)| ring == self.view.ring);
+        let leavers = counted.map_or(1, |(_, leavers)| leavers.max(1));
+        let can_step = self.rank().is_some() && !self.view.is_short() && self.blocked().is_none();
+        if can_step { self.view.members.len().saturating_sub(leavers) } else { 0 }
+    }
+
+    fn are_too_few(&self, stayers: usize) -> bool {
+        (1..self.view.quorum.min_workers).contains(&stayers)
+    }
+}

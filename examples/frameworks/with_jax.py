@@ -32,24 +32,21 @@ def main(steps: int = 300):
         for name, momentum in momenta.items():
             momentum[...] = 0.9 * momentum + step.sums[name] / len(step.members)
             weights[name] -= 0.5 * momentum
+        if (step.number + 1) % 50 == 0:
+            print(f"step {step.number + 1}: loss {step.sums['loss'] / len(step.members):.3f}")
 
     # ringsum copies these arrays in place, to the first workers and to any that comes later.
-    with ringsum.join(
-        SHAPES, state=[*weights.values(), *momenta.values()], same_start=True
-    ) as ring:
-        collectives = ringsum.Collectives(ring)
+    state = [*weights.values(), *momenta.values()]
+    with ringsum.join(SHAPES | {"loss": ()}, exact=["loss"], state=state, same_start=True) as ring:
         while ring.next_step < steps:
             if missed := next(ring.catch_up(), None):
                 apply(missed)
                 continue
             loss, gradients = loss_and_gradients(weights, rng.normal(size=(32, 64)))
             try:
-                apply(ring.allreduce({name: np.asarray(g) for name, g in gradients.items()}))
+                apply(ring.allreduce(jax.device_get(gradients | {"loss": loss})))
             except ringsum.StaleGradient:
                 continue
-            if ring.next_step % 50 == 0:
-                mean = collectives.sum(loss) / len(collectives.members)
-                print(f"step {ring.next_step}: loss {mean:.3f}")
     print(f"weights {zlib.crc32(b''.join(w.tobytes() for w in weights.values())):08x}")
 
 

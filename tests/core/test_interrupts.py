@@ -1,6 +1,5 @@
 """Whatever a signal handler raises, and wherever in a call, the call can be made again."""
 
-import concurrent.futures
 import gc
 import itertools
 import os
@@ -9,15 +8,13 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
 import ringsum
 import threaded_job
-from ringsum.core.keeping import keeper
-from ringsum.core.set_up import SetUp
+from ringsum.core import joining
 from ringsum.core.state import Access
 from support import Interrupt, Interruption, until
 from threaded_job import Job, Tensors, gradient, norm_of
@@ -154,7 +151,7 @@ def test_an_interrupted_join_that_is_freed_late_leaves_the_next_ones_residual(
     try:
         until(lambda: w0.next_step)
         with monkeypatch.context() as patch, pytest.raises(Interrupt) as first:
-            patch.setattr(keeper, "note_join", Interruption(0).strike)
+            patch.setattr(joining, "Ring", lambda *_: Interruption(0).strike())
             join("w1")
         second = join("w1")
         del first
@@ -167,17 +164,6 @@ def test_an_interrupted_join_that_is_freed_late_leaves_the_next_ones_residual(
     finally:
         is_done = True
     stepping.result()
-
-
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-def test_collectives_that_are_interrupted_as_they_start_raise_the_interrupt(job: Job) -> None:
-    place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir}
-    for point in itertools.count():
-        with (interruption := Interruption(point)):
-            SetUp(None, {"name": "w0", "workers": 1, "job": f"{point}", **place})
-        if not interruption.has_struck:
-            break
-    assert point > 20
 
 
 def test_leaving_can_be_tried_again_after_an_exception(job: Job) -> None:
@@ -196,23 +182,6 @@ def test_leaving_can_be_tried_again_after_an_exception(job: Job) -> None:
         if not interruption.has_struck:
             break
     assert point > 3 and stayer.write_offs == []
-
-
-@pytest.mark.parametrize("steps", [0, 1], ids=["setting up", "training"])
-def test_an_interrupted_collective_is_not_taken_for_the_next(job: Job, steps: int) -> None:
-    rings = job.found(2, SHAPES)
-    job.each(rings, lambda ring: [ring.allreduce(filled(0)) for _ in range(steps)])
-    ours, theirs = map(ringsum.Collectives, rings)
-    for point in itertools.count():
-        peers = job.start(theirs.sum, point)
-        with (interruption := Interruption(point)):
-            total = ours.sum(point)
-        if interruption.came_out:
-            total = job.start(ours.sum, point).result(timeout=30)
-        assert total == peers.result() == 2 * point
-        if not interruption.has_struck:
-            break
-    assert ours._set_up._log == theirs._set_up._log
 
 
 def test_a_signal_just_before_the_commit_loses_no_step(job: Job, alarm: list[bool]) -> None:
@@ -276,27 +245,6 @@ def test_a_call_that_is_made_again_goes_on_where_it_was_only_if_its_gradient_is_
     ours["a"][:] = value
     assert (ring.allreduce(ours).sums["a"] == 2 + value).all()
     assert steps[0].result().report.attempts == (1 if value == 1 else 2)
-
-
-def test_a_mean_waits_for_a_worker_whose_interrupted_gradient_counted(
-    job: Job, alarm: list[bool]
-) -> None:
-    rings = job.found(3, SHAPES, bits=32)
-    groups = {ring.name: ringsum.Collectives(ring) for ring in rings}
-
-    def step_and_average(ring: ringsum.Ring) -> float:
-        ring.allreduce(filled(1))
-        return groups[ring.name].mean(10.0 ** rings.index(ring)).item()
-
-    for ring in rings:
-        timer = threading.Timer(0.05, os.kill, (os.getpid(), signal.SIGUSR1))
-        with pytest.raises(Interrupt):
-            alarm.append(True)
-            timer.start()
-            ring.allreduce(filled(1))
-        others = [job.start(step_and_average, other) for other in rings if other is not ring]
-        assert not concurrent.futures.wait(others, timeout=1).done
-        assert [step_and_average(ring), *(other.result() for other in others)] == [37] * 3
 
 
 def test_a_checkpoint_is_refused_until_an_interrupted_calls_step_is_applied(job: Job) -> None:
@@ -367,7 +315,7 @@ def test_a_gradient_does_not_count_while_an_interrupted_call_has_left_a_copy_to_
     donor = job.start(donate)
     alarm.append(True)
     with pytest.raises(Interrupt):
-        spoilt._reload()
+        spoilt.take_copy()
     interrupted.set()
     donor.result()
 
@@ -379,7 +327,7 @@ def test_a_gradient_does_not_count_while_an_interrupted_call_has_left_a_copy_to_
 
 
 def test_a_checkpoint_is_refused_while_an_interrupted_call_has_left_half_a_copy(
-    job: Job, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    job: Job, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def write_once(access: Access, start: int, values: np.ndarray) -> None:
         monkeypatch.undo()
@@ -405,15 +353,12 @@ def test_a_checkpoint_is_refused_while_an_interrupted_call_has_left_half_a_copy(
     ring, donor = job.each(
         range(2), lambda i: job.join(f"w{i}", SHAPES, workers=2, state=[weights[i]])
     )
-    calls = job.each([ring, donor], ringsum.Collectives)
     job.each([ring, donor], lambda each: each.allreduce(filled(0)))
     weights[1] = 1
     monkeypatch.setattr(Access, "write", write_once)
     with donating(), pytest.raises(KeyboardInterrupt):
-        ring._reload()
+        ring.take_copy()
     assert 0 < weights[0].mean() < 1
-    job.each(range(2), lambda i: calls[i].save(weights[i].tofile, tmp_path / "saved"))
-    assert np.fromfile(tmp_path / "saved", np.float32).all()
     with pytest.raises(ringsum.Error, match="half overwritten"):
         ring.state_dict()
     with donating():

@@ -1,52 +1,15 @@
-"""No wait is without an end: for a collective, a donor, or members that disagree on a rollback."""
+"""No wait is without an end: for a step, a donor, or members that disagree on a rollback."""
 
 import socket
-import subprocess
-import sys
 import threading
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 
 import numpy as np
-import pytest
 import ringsum
 from support import until
 from threaded_job import SHAPES, crash, gradient
 
 PATIENCE = 60
-
-MISBEHAVES = """
-import os, resource, signal, sys, ringsum, numpy as np
-url, state_dir, workers, min_workers, how = sys.argv[1:]
-ring = ringsum.join({"w": (8,)}, name=f"w{int(workers) - 1}", coordinator=url, state_dir=state_dir,
-                    workers=int(workers), min_workers=int(min_workers))
-ring.allreduce({"w": np.ones(8, np.float32)})
-input()
-if how == "runs out of descriptors":
-    resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
-print(flush=True)
-if how == "freezes":
-    os.kill(os.getpid(), signal.SIGSTOP)
-ringsum.Collectives(ring).sum(1)
-"""
-
-
-@contextmanager
-def last_worker_that(how, job, workers, min_workers):
-    """Yields the others' rings, after a step of all."""
-    arguments = [job.coordinator.url, job.state_dir, workers, min_workers, how]
-    command = [sys.executable, "-c", MISBEHAVES, *map(str, arguments)]
-    settings = {"workers": workers, "min_workers": min_workers}
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
-        try:
-            names = [f"w{rank}" for rank in range(workers - 1)]
-            rings = job.each(names, lambda name: job.join(name, {"w": (8,)}, **settings))
-            job.each(rings, lambda ring: ring.allreduce({"w": np.ones(8, np.float32)}))
-            process.stdin.write(b"\n")
-            process.stdin.flush()
-            process.stdout.readline()
-            yield rings
-        finally:
-            process.kill()
 
 
 def at_once(job, rings, call):
@@ -54,10 +17,10 @@ def at_once(job, rings, call):
 
 
 def count(ring):
-    return ringsum.Collectives(ring).sum(1)
+    return len(ring.allreduce(gradient(SHAPES, 1)).members)
 
 
-def test_a_collective_goes_on_without_a_worker_that_closed_and_whose_machine_is_gone(job):
+def test_a_step_goes_on_without_a_worker_that_closed_and_whose_machine_is_gone(job):
     with socket.socket() as reserved:
         reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reserved.bind(("127.0.0.1", 0))
@@ -70,25 +33,6 @@ def test_a_collective_goes_on_without_a_worker_that_closed_and_whose_machine_is_
         with suppress(OSError):
             reserved.listen()
         assert at_once(job, rings[:2], count) == [2, 2]
-
-
-def test_a_ring_at_min_workers_gets_through_a_collective_without_a_silent_member(job):
-    with last_worker_that("freezes", job, workers=2, min_workers=2) as [ring]:
-        assert at_once(job, [ring], count) == [1]
-
-
-def test_a_collective_goes_on_without_a_member_that_can_open_no_connection(job):
-    with last_worker_that("runs out of descriptors", job, workers=3, min_workers=2) as rings:
-        assert at_once(job, rings, count) == [2, 2]
-
-
-def test_a_collective_whose_members_cannot_agree_raises_after_its_timeout(job):
-    rings = job.found(3)
-    job.step(rings)
-    job.coordinator.close()
-    crash(rings[2])
-    with pytest.raises(ringsum.StepAborted, match="no answer yet"):
-        at_once(job, rings[:1], lambda ring: ringsum.Collectives(ring, timeout=1).barrier())
 
 
 def test_a_member_that_misses_a_rollback_straight_after_a_spike_is_told_so(job):

@@ -80,13 +80,6 @@ def test_a_late_first_worker_does_not_replay_over_what_it_has_loaded_since(job, 
     assert train_until_counted(rings[1], weights[1], "w1", call) == training.result()
 
 
-def test_a_ring_refuses_a_second_collectives(job):
-    (ring,) = job.found(1)
-    assert ringsum.Collectives(ring).sum(60) == 60
-    with pytest.raises(ringsum.Error, match="has a Collectives already"):
-        ringsum.Collectives(ring)
-
-
 def start_donor(job, train=train_until_counted, **settings):
     """Returns a checkpoint of its ring, and the weights that it has once w1 has counted."""
     weights = np.full(4, 7.0)
@@ -109,6 +102,24 @@ def test_a_restart_that_resumes_after_catch_up_is_given_the_jobs_state(job, orde
     assert train_until_counted(ring, weights, "w1") == training.result()
 
 
+@pytest.mark.parametrize("form", ["arrays", "other bytes each time"])
+def test_a_restart_that_loads_its_weights_after_the_rings_state_is_given_the_jobs(job, form):
+    saved, training = start_donor(job, form=form)
+    ring = join(job, "w1", weights := np.zeros(4), form, workers=1)
+    ring.load_state_dict(saved)
+    weights[...] = -1
+    assert train_until_counted(ring, weights, "w1") == training.result()
+
+
+def test_a_restart_that_loads_weights_between_two_catch_ups_is_given_the_jobs(job):
+    _, training = start_donor(job)
+    ring = join(job, "w1", weights := np.zeros(4), workers=1)
+    for step in ring.catch_up():
+        weights += step.sums["w"]
+    weights[...] = -1
+    assert train_until_counted(ring, weights, "w1", "catch_up") == training.result()
+
+
 def train_with_a_decay(ring, weights, name, call="allreduce"):
     """As `train_until_counted`, with a change at the top of the loop."""
     while True:
@@ -127,18 +138,12 @@ def train_with_a_decay(ring, weights, name, call="allreduce"):
             return weights.tolist()
 
 
-@pytest.mark.parametrize("call", ["allreduce", "finish"])
-def test_a_restart_does_not_repeat_a_change_at_the_top_of_the_loop(job, call):
-    _, training = start_donor(job, train_with_a_decay)
-    ring = join(job, "w1", weights := np.zeros(4), workers=1)
-    assert train_with_a_decay(ring, weights, "w1", call) == training.result()
-
-
-def test_with_catch_up_such_a_restart_is_refused_before_it_counts(job):
+@pytest.mark.parametrize("call", ["allreduce", "finish", "catch_up"])
+def test_a_restart_whose_loop_changes_the_state_at_its_top_is_refused_before_it_counts(job, call):
     start_donor(job, train_with_a_decay)
     ring = join(job, "w1", weights := np.zeros(4), workers=1)
     with pytest.raises(ringsum.Error, match="Move that change"):
-        train_with_a_decay(ring, weights, "w1", "catch_up")
+        train_with_a_decay(ring, weights, "w1", call)
     assert ring.joined_late
 
 

@@ -297,7 +297,7 @@ def test_a_member_that_has_been_skipped_can_fetch_the_model_again(job: Job) -> N
     step_without(job, rings, late)
 
     def reload() -> None:
-        late._reload()
+        late.take_copy()
         list(late.catch_up())
 
     reloading = job.start(reload)

@@ -3,20 +3,6 @@
 import subprocess
 import sys
 
-import numpy as np
-import pytest
-import ringsum
-from threaded_job import Job
-
-
-@pytest.mark.parametrize("own", [True, np.uint8(200), np.int8(-100), np.float16(30000)])
-def test_flags_and_small_numbers_are_summed_without_wrapping(job: Job, own: object) -> None:
-    def reduce(ring: ringsum.Ring) -> tuple[float, float]:
-        collectives = ringsum.Collectives(ring)
-        return float(collectives.sum(own)), float(collectives.mean(own))
-
-    assert job.each(job.found(3), reduce) == [(3 * float(own), float(own))] * 3
-
 
 def run(program: str) -> None:
     start = "import signal, sys, ringsum; store = ringsum.Coordinator()\n"

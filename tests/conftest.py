@@ -22,4 +22,4 @@ def simulated_device(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyP
 @pytest.fixture(autouse=True)
 def no_half_copies() -> None:
     """A process remembers an interrupted `join` for good, and each test stands for a new one."""
-    joining._half_written.clear()
+    joining._overwritten.clear()

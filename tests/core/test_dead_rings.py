@@ -82,6 +82,8 @@ def test_a_join_never_founds_a_run_from_the_copy_of_one_that_has_since_died(
     crash(donor)
     with pytest.raises(ringsum.Error, match="a dead one's copy|every member that had step"):
         joining.result()
+    with pytest.raises(ringsum.JoinError, match="a dead run's copy"):
+        job.join("w1", SHAPES, workers=1, **model)
 
 
 def test_another_thread_cancels_a_call_and_its_gradient_then_counts_once(job):

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from ringsum import _core
 from ringsum.core import launchers
-from ringsum.core.errors import JoinError, SettingError
+from ringsum.core.errors import JoinError, RingDead, SettingError
 from ringsum.core.options import Options
 from ringsum.core.ring import Ring
 from ringsum.core.settings import Settings, resolve
@@ -25,8 +25,8 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger("ringsum")
 
-_half_written: set[int] = set()
-"""The digests of states in which a `join` that raised has left a part of a copy."""
+_overwritten: set[int] = set()
+"""The digests of states in which a `join` that raised has left a copy, or a part of one."""
 
 
 def join(
@@ -99,23 +99,26 @@ def join(
     _thread.start_new_thread(relay.start, ())
     # `ringsum.torch`, which gives the divisor, watches over its model by itself.
     watched = access if divisor is None else None
-    before = watched.digest() if watched and _half_written else None
+    before = watched.digest() if watched and _overwritten else None
     try:
         core = _core.Ring(config, access, cancel)
     except BaseException as error:
-        if watched and watched.is_half_written and (digest := watched.digest()) is not None:
-            _half_written.add(digest)
+        # A whole copy may then be only of the first worker's state, which a run may start from.
+        is_first = settings.same_start and not isinstance(error, JoinError | RingDead)
+        is_spoilt = watched and (watched.is_half_written or (watched.has_loaded and not is_first))
+        if watched and is_spoilt and (digest := watched.digest()) is not None:
+            _overwritten.add(digest)
         if type(error) is JoinError and "workers have arrived" in str(error):
             error.args = (f"{error}{launchers.origin_of(settings.job, settings.workers)}",)
         raise
     try:
-        if before in _half_written and core.has_copy():
-            _half_written.discard(before)
-        elif before in _half_written:
+        if before in _overwritten and core.has_copy():
+            _overwritten.discard(before)
+        elif before in _overwritten:
             raise JoinError(
-                f"{settings.name} would start a new run from a state that is half overwritten, "
-                "since an earlier join() was interrupted while it loaded the job's. Restart this "
-                "worker, or set the state anew before you call join() again"
+                f"{settings.name} would start a new run from a state that is half overwritten, or "
+                "is a dead run's copy, since an earlier join() raised after it had begun to load "
+                "the job's. Restart this worker, or set the state anew before the next join()"
             )
         return Ring(core, checked, settings, widths | dict.fromkeys(exact, 32), watched)
     except BaseException:

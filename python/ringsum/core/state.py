@@ -116,6 +116,7 @@ class Access:
         self._prepared: _Concatenation | None = None
         self.is_half_written = False
         """Part of another worker's state lies in the script's own buffers."""
+        self.has_loaded = False
 
     def digest(self) -> int | None:
         """Of the state as it is now. None if the script cannot give it yet."""
@@ -158,6 +159,7 @@ class Access:
 
     def finish(self) -> None:
         self._prepared = None
+        self.has_loaded = True
         self._state.loaded()
         self.is_half_written = False
 

@@ -325,7 +325,13 @@ impl Call {
                 let why = "no step of a job in lockstep goes on without one of its workers";
                 Some(Err(Error::StepAborted(why.to_owned())))
             }
-            Goal::Join { waited } => joined(worker, waited + (now - limit.began), now),
+            Goal::Join { waited } => {
+                joined(worker, waited + (now - limit.began), now).or_else(|| {
+                    // A member that still needs a copy would wait for `join_timeout` in vain.
+                    let is_dead = |error: &Error| matches!(error, Error::RingDead(_));
+                    limit.reached(worker, now).filter(is_dead).map(Err)
+                })
+            }
             Goal::Discard => {
                 let has_way = worker.consensus.make_way_for_snapshot(now);
                 if has_way {

@@ -78,6 +78,12 @@ impl Error {
         Self::Failed(why.to_owned())
     }
 
+    pub(crate) fn left_in_a_rollback() -> Self {
+        let why =
+            "this worker was leaving, and its state no longer fits the ring's, as after a rollback";
+        Self::Failed(why.to_owned())
+    }
+
     pub fn unclaimed_outcome() -> Self {
         let why = "a step has ended that this worker's model has not seen; apply the steps of \
                    catch_up() first, or make the interrupted call again";

@@ -310,6 +310,9 @@ impl<B: Backend> Worker<B> {
                     self.consensus.withdraw(false, now);
                     self.catch_up.missed_rollback(&self.consensus);
                 }
+                Asked::MissedCheckpoint if self.consensus.is_leaving() => {
+                    return Err(Error::left_in_a_rollback());
+                }
                 Asked::MissedCheckpoint => return Err(Error::missed_checkpoint()),
                 Asked::NoteLoss(loss) => self.outbox.push(Output::NoteLoss(loss)),
                 Asked::Lost(loss) => return Err(Error::Lost(loss)),
@@ -543,9 +546,7 @@ fn check_listing(me: &Peer, view: &View, was_listed: bool) -> Result<(), Error> 
     }
     let why = match view.absentee(&me.name).filter(|a| a.worker == *me).map(|a| a.reason) {
         // It is given no steps, and so cannot follow a `load_state_dict` of the others.
-        Some(Reason::MissedRollback) => {
-            "this worker was leaving, and its state no longer fits the ring's, as after a rollback"
-        }
+        Some(Reason::MissedRollback) => return Err(Error::left_in_a_rollback()),
         Some(Reason::Diverged) => {
             "this worker computed other bits than the rest of the ring; suspect its memory or \
              processor, or a load_state_dict that was not made alike on every member"

@@ -94,6 +94,7 @@ simulate: toolchain
 	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000) --first-seed 4294967296
 	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000) --first-seed 8589934592
 	cargo run --release -p ringsum-sim transfer $(or $(TRANSFERS),20000)
+	cargo run --release -p ringsum-sim transfer $(or $(TRANSFERS),20000) --flawed
 	cargo run --release -p ringsum-sim rendezvous $(or $(SCHEDULES),1000000)
 
 # Shows that the simulator can fail: it must catch each bug that is planted in the protocol.

@@ -121,6 +121,12 @@ def _naming_variables(workers: int | None) -> dict[str, str]:
     return {name: value for name in names if (value := _get(name))}
 
 
+def has_given_a_rank() -> bool:
+    """Such a process's second `join` is for its next job, and is no return to the first."""
+    named = rank_in(_get("RINGSUM_NAME") or "")
+    return bool(_launchers() or _get("RINGSUM_RANK")) or named is not None
+
+
 def is_restart() -> bool:
     """Whether a launcher says that it has started this worker before."""
     counts = ("RINGSUM_RESTART_COUNT", "TORCHELASTIC_RESTART_COUNT", "SLURM_RESTART_COUNT")

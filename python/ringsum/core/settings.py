@@ -27,6 +27,7 @@ class Settings:
     name: str
     rank: int | None
     """The script's, the launcher's, or that of a name like w3."""
+    has_launcher: bool
     workers: int
     rack: str
     bits: int
@@ -136,6 +137,7 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         job=setting("job", str, launchers.job_name(workers)),
         name=place.name or required("name", str),
         rank=place.rank,
+        has_launcher="rank" in said or launchers.has_given_a_rank(),
         workers=workers,
         rack=setting("rack", str, ""),
         bits=bits,

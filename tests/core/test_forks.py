@@ -67,7 +67,7 @@ def test_a_death_is_noticed_and_frees_the_residual_though_a_child_lives(
     assert files
     for path in files:
         with path.open() as file:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(file, fcntl.LOCK_EX)  # Linux may free it some milliseconds after the wait.
     job.step(forked.rings)
     assert forked.child.is_running()
 

@@ -175,13 +175,8 @@ def test_nobody_is_evicted_while_most_gradients_overflow(job: Job) -> None:
     job.step(rings)
 
 
-def test_a_misspelt_option_is_refused_and_a_former_name_still_works(
-    job: Job, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_a_misspelt_option_is_refused_and_a_former_name_gives_the_new_one(job: Job) -> None:
     with pytest.raises(TypeError, match="'min_worker'"):
         job.join("w0", workers=1, min_worker=1)
-    with pytest.raises(ringsum.JoinError, match="heartbeat_timeout is -1"):
-        job.join("w0", workers=1, patience=-1)
-    monkeypatch.setenv("RINGSUM_PATIENCE", "-2")
-    with pytest.raises(ringsum.JoinError, match="heartbeat_timeout is -2"):
-        job.join("w0", workers=1)
+    with pytest.raises(ringsum.JoinError, match="give that time as heartbeat_timeout"):
+        job.join("w0", workers=1, patience=5)

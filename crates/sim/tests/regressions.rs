@@ -58,7 +58,7 @@ fn a_joiner_waits_only_once_for_a_holder_that_hangs() {
     assert_eq!(sweep(0..2500, Some(&script("a_donor_that_hangs_is_given_up")), 4, 1).1, []);
 }
 
-/// About one seed in 200 has the joiner wait 30 s for a holder that hangs. No other may take long.
+/// A holder that hangs gives no digests, so the joiner turns to its spare and does not wait 30 s.
 #[test]
 fn a_joiner_seldom_waits_for_a_holder_that_hangs() {
     let text = include_str!("scripts/a_donor_that_hangs_is_given_up.txt");

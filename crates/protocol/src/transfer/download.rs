@@ -58,6 +58,8 @@ pub struct Download {
     /// There is none if the snapshot is one worker's alone.
     pub verdict: Option<Verdict>,
     pub doubts: Doubts,
+    /// The witnesses that have answered. Any other may hang, and so is asked for chunks last.
+    spoken: BTreeSet<Incarnation>,
 }
 
 enum Choice<'a> {
@@ -112,6 +114,7 @@ impl Download {
             is_stranded: false,
             witnesses,
             verdict: None,
+            spoken: BTreeSet::new(),
             doubts,
         }
     }
@@ -196,6 +199,7 @@ impl Download {
                     (
                         sources.is_silent(it),
                         sources.has_stalled(it),
+                        !self.spoken.contains(&it),
                         self.doubts.outvoted.contains(&it),
                     )
                 });
@@ -216,6 +220,7 @@ impl Download {
         let Some(witnesses) = &mut self.witnesses else { return };
         let Some(verdict) = witnesses.tick(context, outbox) else { return };
         self.doubts.is_disputed = witnesses.is_disputed;
+        self.spoken = witnesses.spoken();
         self.refused.extend(witnesses.wrong_chunks());
         let found = witnesses.outvoted().into_iter().filter(|&it| self.doubts.outvoted.insert(it));
         let ranks = found.filter_map(|member| context.view.rank_of(member));

@@ -211,6 +211,10 @@ impl Witnesses {
         (unheard == 0 || quiet >= wait).then_some(Verdict::Unproven)
     }
 
+    pub fn spoken(&self) -> BTreeSet<Incarnation> {
+        self.outlines.0.values().flatten().copied().collect()
+    }
+
     /// Each chunk, with each member that has other bytes for it.
     pub fn wrong_chunks(&self) -> impl Iterator<Item = (usize, Incarnation)> {
         let chunks = self.chunks.iter().enumerate();

@@ -130,8 +130,9 @@ class Ring:
         if self.members == (self.name,):
             raise Error(f"{self.name} cannot take a copy, since it is its ring's only member")
         with self._handle.call():
-            self._core.unclaimed = None  # The copy has that step.
-            self._core.reload()
+            core = self._core
+            core.unclaimed = None  # The copy has that step. No call may come before the reload.
+            core.reload()
         self._rounds.copies.look_away()
 
     def discard(self, step: Step | int, tensors: Iterable[str] | None = None) -> None:
@@ -300,10 +301,7 @@ class Ring:
         """
         timeout = float(timeout)  # A bad one must close nothing.
         with self._handle.call():
-            try:
-                return self._core.leave(timeout)
-            finally:
-                self._core.close(False)  # It has ended, so this only has the exit code watched.
+            return self._core.leave(timeout)
 
     def close(self) -> None:
         """Ends this worker, and frees its shared memory.

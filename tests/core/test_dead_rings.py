@@ -80,7 +80,7 @@ def test_a_join_never_founds_a_run_from_the_copy_of_one_that_has_since_died(
         job.start(train, donor)
         until(lambda: "cannot copy its state" in caplog.text)
     crash(donor)
-    with pytest.raises(ringsum.Error, match="a dead one's copy|every member that had step"):
+    with pytest.raises(ringsum.Error, match=r"a dead one's copy|every member that had step"):
         joining.result()
     with pytest.raises(ringsum.JoinError, match="a dead run's copy"):
         job.join("w1", SHAPES, workers=1, **model)

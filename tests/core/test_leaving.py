@@ -120,7 +120,8 @@ def test_a_leaver_that_stays_goes_when_the_job_ends(job: Job) -> None:
     for step in range(4):
         stayer.allreduce(gradient(SHAPES, step))
     stayer.close()
-    assert leaving.result() is False and [lost.worker for lost in leaver.write_offs].count("w1") == 1
+    assert leaving.result() is False
+    assert [lost.worker for lost in leaver.write_offs].count("w1") == 1
 
 
 def test_all_may_leave_at_once(job: Job, caplog: pytest.LogCaptureFixture) -> None:

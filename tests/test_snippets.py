@@ -61,9 +61,8 @@ STAND_INS = {
 
 
 @pytest.mark.parametrize("code", ["1", "70"])
-@pytest.mark.parametrize("document", ["docs/pytorch.md", "docs/replicas.md"])
-def test_a_slurm_script_restarts_a_worker_unless_its_result_is_missing(tmp_path, document, code):
-    blocks = (block[3] for block in BLOCK.finditer((ROOT / document).read_text()))
+def test_a_slurm_script_restarts_a_worker_unless_it_is_broken(tmp_path, code):
+    blocks = (block[3] for block in BLOCK.finditer((ROOT / "docs/running-a-fleet.md").read_text()))
     (script,) = (each for each in blocks if "#SBATCH" in each)
     for name, lines in STAND_INS.items():
         (tmp_path / name).write_text(f"#!/bin/bash\n{lines}\n")

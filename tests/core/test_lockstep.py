@@ -80,6 +80,14 @@ def test_a_script_that_another_library_ends_first_is_not_named(crew):
     assert codes(but(workers, 1)) == {LOST}
 
 
+def test_a_script_that_has_failed_by_itself_does_not_exit_as_a_bystander_of_its_other_ring(crew):
+    workers = crew.launch(3)
+    ask(workers, "globals().update(first=ring) or join(workers=3, job='second')")
+    workers[0].tell("first.__exit__(None, OSError(), None)")
+    assert codes(workers[1:]) == {LOST}
+    assert codes(workers[:1]) == {1}
+
+
 def test_a_worker_that_takes_the_coordinator_with_it_is_named(crew):
     workers = crew.launch(5, schedule="flat")
     tell(workers, FOR_EVER)

@@ -10,10 +10,26 @@ use std::{process, thread};
 
 /// `EX_TEMPFAIL`, on which a launcher starts the whole job again.
 const LOST: i32 = 75;
+/// As Python gives it after a traceback.
+const FAILED: i32 = 1;
 const GRACE: Duration = Duration::from_millis(1500);
 
 /// The process that is to exit. A forked child inherits this, and is not it.
 static DOOMED: AtomicU32 = AtomicU32::new(0);
+
+/// The process whose script has failed while its run was whole. Its other rings then lose the
+/// workers that follow it, but a launcher must still be able to tell which came first.
+static CULPRIT: AtomicU32 = AtomicU32::new(0);
+
+pub fn set_culprit(is_culprit: bool) {
+    // A script that fails of one ring's loss then ends its others.
+    let is_culprit = is_culprit && DOOMED.load(Relaxed) != process::id();
+    CULPRIT.store(if is_culprit { process::id() } else { 0 }, Relaxed);
+}
+
+fn exit_code() -> i32 {
+    if CULPRIT.load(Relaxed) == process::id() { FAILED } else { LOST }
+}
 
 pub fn exit_soon(why: String) {
     if DOOMED.swap(process::id(), Relaxed) == process::id() {
@@ -28,19 +44,19 @@ pub fn exit_soon(why: String) {
         exit_now();
     }
     // Apart from the timer, since a full pipe would block it.
-    let line = format!("ringsum: {why}. This process exits with code {LOST}.\n");
+    let line = format!("ringsum: {why}. This process exits with code {}.\n", exit_code());
     _ = thread::Builder::new().spawn(move || std::io::stderr().write_all(line.as_bytes()));
 }
 
 fn exit_now() -> ! {
     // SAFETY: it runs no handler, so it may be called from any thread at any time.
-    unsafe { libc::_exit(LOST) }
+    unsafe { libc::_exit(exit_code()) }
 }
 
 /// A script that ends within the grace would exit with 1 from a traceback, or even with 0.
 fn override_exit_code() {
     extern "C" fn at_exit() {
-        if DOOMED.load(Relaxed) == process::id() {
+        if DOOMED.load(Relaxed) == process::id() && exit_code() == LOST {
             // SAFETY: a null pointer asks for all of C's streams. Python has flushed its own.
             unsafe { libc::fflush(std::ptr::null_mut()) };
             exit_now();

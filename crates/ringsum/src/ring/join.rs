@@ -73,7 +73,10 @@ impl Ring {
                     ring.detach();
                     return Err(error);
                 }
-                Ok(_) => return Ok(ring),
+                Ok(_) => {
+                    crate::watchdog::set_culprit(false);
+                    return Ok(ring);
+                }
             }
         }
     }

@@ -7,8 +7,8 @@ use ringsum_protocol::Worker;
 use ringsum_protocol::gather::{Contribution, Share};
 
 use super::{Caller, Ring};
-use crate::Error;
 use crate::backend::Workspace;
+use crate::{Error, watchdog};
 
 /// A death is declared within this time, even by the last member of a large ring.
 const VERDICT_WITHIN: Duration = Duration::from_secs(4);
@@ -40,10 +40,14 @@ impl Ring {
     }
 
     /// A script may be ending because another library has told it of a death before we could.
-    pub(super) fn await_verdict(&self) {
+    pub(super) fn await_verdict(&self, has_failed: bool) {
         self.linger(VERDICT_WITHIN, |worker| {
             worker.failure().is_some() || !worker.consensus().awaits_verdict(self.node.now())
         });
+        let is_whole = self.node.state.lock().worker.failure().is_none();
+        if has_failed && is_whole && self.node.config.lockstep.is_some() {
+            watchdog::set_culprit(true);
+        }
     }
 
     /// A neighbour that is paused or cut off may still need our last commit or answer.

@@ -164,7 +164,7 @@ impl Ring {
 
     /// A script that closes on its way to a crash has not `finished`.
     pub fn close_as(&self, finished: bool) {
-        self.await_verdict();
+        self.await_verdict(!finished);
         self.node.note_closing(finished);
         let healthy = self.node.update(|state, now| {
             state.worker.close(now);
@@ -180,7 +180,7 @@ impl Ring {
 
     /// Ends this worker as a crash would: the residual waits for the next worker of this name.
     pub fn detach(&self) {
-        self.await_verdict();
+        self.await_verdict(true);
         self.end(|_| {});
     }
 

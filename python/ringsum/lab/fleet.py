@@ -26,6 +26,8 @@ from ringsum.lab.topology import Topology
 _LOOK_EVERY_SECONDS = 0.5
 _LAST_WORDS_SECONDS = 3.0
 """How long the rest of a lockstep job have to name a loss, before they are killed."""
+_WATCHDOG_SECONDS = 1.5
+"""One that outlives another's exit on a loss by so long is frozen or cut off."""
 
 
 class Fleet:
@@ -166,11 +168,13 @@ class Fleet:
 
     def _start_all_again(self, workers: Sequence[Process], restarts: int) -> int:
         """Ends this generation. Returns 0 if it has started another, and else the job's code."""
-        began = time.monotonic()
+        last_words = time.monotonic() + _LAST_WORDS_SECONDS
         order: list[Process] = []
         while True:
             order += [each for each in workers if each not in order and not each.running]
-            deadline = self._deadline or began + _LAST_WORDS_SECONDS
+            if any(each.returncode == LOST for each in order):
+                last_words = min(last_words, time.monotonic() + _WATCHDOG_SECONDS)
+            deadline = self._deadline or last_words
             if len(order) == len(workers) or time.monotonic() > deadline:
                 break
             with suppress(Empty):

@@ -62,8 +62,6 @@ class RecordedJob:
     heartbeat_timeout: float = 3.0
     step_timeout: float = 10.0
     straggler_wait: float | str = "auto"
-    has_rank_0: bool = False
-    """If not, ranks start at 1, so that w0 can be skipped and bypassed like any other."""
     outage: float = 5.0
     """Seconds for which a fault of the store lasts."""
 
@@ -117,8 +115,6 @@ class Scene:
                 output=self.hear,
             )
             self.fleet = stack.enter_context(fleet)
-            for rank, worker in enumerate(fleet.workers.values(), int(not job.has_rank_0)):
-                worker.env["RINGSUM_RANK"] = str(rank)
             self._cleanup = stack.pop_all()
 
     def __enter__(self) -> "Scene":

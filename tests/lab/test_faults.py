@@ -98,9 +98,9 @@ def test_a_frozen_worker_is_bypassed_within_the_bound(tmp_path: Path) -> None:
     assert bypass.removed == bypass.victims
 
 
-def test_a_job_whose_rank_0_is_never_skipped_keeps_every_promise(tmp_path: Path) -> None:
+def test_a_job_that_skips_keeps_every_promise_through_kills_of_many(tmp_path: Path) -> None:
     faults = ["kill-at-swapped", "kill-several", "pause", "kill-majority", "leave"]
-    verdict = survive(replace(SKIPPING, has_rank_0=True), faults, tmp_path)
+    verdict = survive(SKIPPING, faults, tmp_path)
     assert verdict.history.write_offs == {}
     assert verdict.ledger.balanced_steps == len(verdict.history.steps)
 

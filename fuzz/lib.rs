@@ -53,7 +53,7 @@ pub fn config(job: &str, state_dir: &Path) -> Config {
         secret: SECRET.clone(),
         quorum: Quorum { workers: 1, min_workers: 1 },
         name: "w".into(),
-        rank: None,
+        has_launcher: false,
         rack: String::new(),
         listen: None,
         advertise: None,

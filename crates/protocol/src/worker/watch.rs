@@ -15,6 +15,7 @@ const REMIND_EVERY: Duration = Duration::from_secs(10);
 const WARN_OF_LATENESS_EVERY: Duration = Duration::from_secs(60);
 const ADVERTISE_EVERY: Duration = Duration::from_secs(5);
 const WRITE_OFFS_KEPT: usize = 4096;
+const MOST_WRITE_OFFS_LOGGED: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Watch {
@@ -178,8 +179,19 @@ impl Watch {
         }
 
         let known_up_to = last.unwrap_or(0);
+        // A job that restarts whole would log as many lines on each worker as it has workers.
+        let is_summed_up = number == 1 && view.write_offs.len() > MOST_WRITE_OFFS_LOGGED;
+        if is_summed_up {
+            let names = some_of(&Vec::from_iter(view.write_offs.iter().map(|lost| &lost.worker)));
+            let norm = view.write_offs.iter().map(|lost| lost.norm).fold(f64::NAN, f64::max);
+            let line = format!(
+                "the residuals of {names}, of norms up to {norm:.3e}, are written off since an \
+                 earlier run left them, and this is a new one"
+            );
+            outbox.say(Level::Warning, line);
+        }
         for lost in view.write_offs.iter().filter(|lost| lost.ring > known_up_to) {
-            if last.is_some() || lost.ring == number {
+            if !is_summed_up && (last.is_some() || lost.ring == number) {
                 let (worker, norm, step) = (&lost.worker, lost.norm, lost.step);
                 let when = match lost.ring {
                     1 => "since an earlier run left it, and this is a new one".to_owned(),

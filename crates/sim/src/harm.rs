@@ -116,16 +116,18 @@ pub enum Ordeal {
     LongCut,
     /// Every chunk that one worker is sent breaks its link.
     BadCard,
+    /// One worker keeps its links, and can open no connection for a collective.
+    NoDials,
     Hang,
     EarlyClose,
 }
 
 impl Ordeal {
     #[rustfmt::skip]
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::ShortPause, Self::ShortCut, Self::Resets, Self::Busy, Self::End, Self::Death,
         Self::DeathWithStore, Self::Vanishing, Self::LongPause, Self::LongCut, Self::BadCard,
-        Self::Hang, Self::EarlyClose, Self::Relapse,
+        Self::Hang, Self::EarlyClose, Self::Relapse, Self::NoDials,
     ];
 
     pub(crate) fn is_a_cut(self) -> bool {
@@ -133,10 +135,10 @@ impl Ordeal {
     }
 
     pub(crate) fn strikes_one(self) -> bool {
-        matches!(self, Self::DeathWithStore | Self::BadCard | Self::EarlyClose)
+        matches!(self, Self::DeathWithStore | Self::BadCard | Self::NoDials | Self::EarlyClose)
     }
 
     pub(crate) fn outlasts_patience(self) -> bool {
-        self.is_a_cut() || matches!(self, Self::LongPause | Self::BadCard)
+        self.is_a_cut() || matches!(self, Self::LongPause | Self::BadCard | Self::NoDials)
     }
 }

@@ -182,8 +182,10 @@ impl World {
                 self.isolate(victims.clone(), now..now + FOREVER, false);
                 (Duration::ZERO, silence)
             }
-            Ordeal::BadCard => {
-                env.damaged.insert(first);
+            Ordeal::BadCard | Ordeal::NoDials => {
+                let struck =
+                    if ordeal == Ordeal::BadCard { &mut env.damaged } else { &mut env.cannot_dial };
+                struck.insert(first);
                 victims.extend(self.neighbours_of(first));
                 (patience, HEALING_BOUND)
             }
@@ -214,7 +216,7 @@ impl World {
         let causes: &[Cause] = match ordeal {
             Ordeal::Death | Ordeal::DeathWithStore => &[Cause::Died],
             Ordeal::Hang => &[Cause::Idle, Cause::Late],
-            Ordeal::BadCard => &[Cause::Partitioned],
+            Ordeal::BadCard | Ordeal::NoDials => &[Cause::Partitioned],
             Ordeal::EarlyClose => &[Cause::Closed],
             Ordeal::End => {
                 let have_closed = losses.closed.len() == self.env.scenario.quorum.workers;

@@ -27,8 +27,11 @@ impl Consensus {
     }
 
     /// Our caller waits in the collective of this index, or in none.
-    pub fn await_collective(&mut self, index: Option<u64>) {
-        self.lockstep.collective = index;
+    pub fn await_collective(&mut self, index: Option<u64>, now: Duration) {
+        // One whose answer is held up on the way is not idle, though the others have gone on.
+        if std::mem::replace(&mut self.lockstep.collective, index).is_some() {
+            self.note_loading(now);
+        }
     }
 
     /// The round whose outcome our caller needs.

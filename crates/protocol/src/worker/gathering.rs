@@ -68,7 +68,7 @@ impl<B: Backend> Worker<B> {
         // The ranks of a short view are not those of the run, which that view ends.
         let view = consensus.view().clone();
         let member = |rank: usize| view.members.get(rank).filter(|_| !view.is_short());
-        consensus.await_collective(gatherer.pending());
+        consensus.await_collective(gatherer.pending(), now);
         for (rank, id, message) in gatherer.poll(now) {
             if let Some(member) = member(rank) {
                 outbox.push(Output::Gather { to: member.worker.clone(), id, message });

@@ -141,9 +141,9 @@ BUGS = {
         SKIPPING,
     ),
     "an absent gradient drains its residual": Bug(
-        "codec/src/compressed.rs",
-        "(gradient.is_absent() || share == 0.0)",
-        "share == 0.0",
+        "codec/src/encode.rs",
+        "let is_absent = is_absent && ",
+        "let is_absent = false && is_absent && ",
         "absent gradients wait",
         "intruder intruder intruder",
         LOOPBACK,

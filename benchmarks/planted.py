@@ -86,7 +86,7 @@ BUGS = {
     ),
     "a worker that abstains is named a member": Bug(
         "protocol/src/worker/exchange.rs",
-        "round.skip(&roll.abstained());",
+        "round.skip(&abstained);",
         "",
         "nothing stale or refused counts",
         "intruder intruder intruder",

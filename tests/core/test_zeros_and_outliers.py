@@ -83,3 +83,13 @@ def test_a_table_with_few_rows_in_use_spends_its_saved_bytes_on_them(job):
 
     errors, sent = zip(*map(error_and_bytes, [0.01] * 12 + [1] * 4), strict=True)
     assert np.median(errors[4:12]) < min(errors[:4]) / 2 and max(sent[4:12]) < sent[-1] / 2
+
+
+def test_a_flipped_exponent_in_a_sparse_tables_first_step_leaves_no_error(job):
+    rings = job.found(3, {"table": (300, 40)})
+    table = gradient({"table": (300, 40)})["table"] * (np.arange(300) % 50 == 0)[:, None]
+    flipped = table.copy()
+    flipped[50, 7] *= 2.0**64
+    job.step(rings, [{"table": each} for each in (table, flipped, table)])
+    sums = job.step(rings, [{"table": table}] * 3)["table"]
+    assert np.linalg.norm(sums - 3 * table) < np.linalg.norm(3 * table)

@@ -155,8 +155,8 @@ impl<'a> Sieve<'a> {
             sizes[draw] = value[0][0].abs();
         }
         let size = *sizes.select_nth_unstable_by(MOST_SAMPLED_OUTLIERS, |a, b| b.total_cmp(a)).1;
-        // One block may well hold as much as all the others.
-        let energy = f64::from(size).powi(2) * count.max(BLOCK_LEN) as f64;
-        if energy > 0.0 { energy } else { f64::INFINITY }
+        // One block may well hold as much as all the others. If most values are zero, nothing tells
+        // which of the few others are usual, and this makes them all outliers.
+        f64::from(size).powi(2) * count.max(BLOCK_LEN) as f64
     }
 }

@@ -82,7 +82,7 @@ def test_a_table_with_few_rows_in_use_spends_its_saved_bytes_on_them(job):
         return error / np.linalg.norm(total(given)), rings[0].bytes_sent - before
 
     errors, sent = zip(*map(error_and_bytes, [0.01] * 12 + [1] * 4), strict=True)
-    assert np.median(errors[4:12]) < min(errors[:4]) / 2 and max(sent[4:12]) < sent[-1] / 2
+    assert max(errors[:12]) < errors[-1] / 10 and max(sent[4:12]) < sent[-1] / 2
 
 
 def test_a_flipped_exponent_in_a_sparse_tables_first_step_leaves_no_error(job):

@@ -101,7 +101,7 @@ def test_a_spike_is_soon_forgotten_and_neither_discarded_nor_hoarded(schedule):
 def test_embedding_rows_that_no_worker_touches_do_not_drift_under_adamw():
     rng = np.random.default_rng(0)
     workers, rows, width, rate = 32, 256, 64, 1e-3
-    # Four rows share a block, so the unused among the first 192 get their neighbours' noise.
+    # Four rows share a block, so the unused among the first 192 lie beside rows that are used.
     used, neighbours = np.split(rng.permutation(192), [128])
     zipf = 1 / np.arange(1, 129)
     signal = rng.normal(0, 0.1, (rows, width))
@@ -116,7 +116,6 @@ def test_embedding_rows_that_no_worker_touches_do_not_drift_under_adamw():
             gradients[np.arange(workers)[:, None], words] = rng.normal(signal[words])
             optimizer.step(members.sum() / workers, rate)
             moved.append(table[neighbours].std() / rate)
-    # A random walk would end 2.8 times as far out as it was after 100 steps.
-    assert moved[-1] < min(2, 1.25 * moved[99])
+    assert not any(moved)
     assert table[used].std() > 50 * rate
     assert not table[192:].any()

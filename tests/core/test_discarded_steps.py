@@ -126,3 +126,14 @@ def test_an_uncompressed_job_has_nothing_to_write_off(job):
     throw_first_step_away(job, rings)
     job.step(rings)
     assert not any(ring.write_offs for ring in rings)
+
+
+def test_a_large_spike_that_the_script_skips_in_silence_does_not_come_back(job):
+    def norms_of_sums(ring):
+        random = np.random.default_rng(int(ring.name[1:]))
+        values = (random.standard_normal(20_000, np.float32) for _ in range(22))
+        scaled = (each * (1e4 if step == 20 else 1) for step, each in enumerate(values))
+        return [np.linalg.norm(ring.allreduce({"w": each}).sums["w"]) for each in scaled]
+
+    norms = job.each(job.found(3, {"w": (20_000,)}), norms_of_sums)[0]
+    assert norms[21] < 3 * max(norms[:20])

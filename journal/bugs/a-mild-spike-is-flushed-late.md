@@ -1,16 +1,15 @@
 # A mild spike just before step 100 is flushed a step late
 
-**Open.** It costs accuracy in one step, and loses nothing.
+**Fixed.** It cost accuracy in one step, and lost nothing.
 
 **How it showed.** At 64 workers and 2 bits, a spike of 6 times in step 98, with a view change in one of the next two
 steps, has 25 to 30 times the usual error in the third step after it. Of 30 steps tried, with spikes of 5.5 to 6.5 times,
 it is the only one.
 
-**Cause.** A spike of 6 times is just under the limit for a flush. The flush comes all the same, but only once the feedback
-has doubled at step 100, and what it delivers counts as that step's error. This is the cliff that
-[after-a-spike.md](../after-a-spike.md) lists.
+**Cause.** A spike of 6 times is just under the limit for a flush. We first blamed the feedback, which doubles at step 100. The cause was
+the holdback, which begins there and leaves each sum 0.64 of its energy. The watch took that for a fall, which brought its older estimate of the residuals over the limit.
 
-**Left to try.** Raise the feedback over some tens of steps. That changes the codec's bits, and needs `make accuracy`.
+**Fix.** The watch's estimates are scaled by the same factor as the holdback begins. The bits of ordinary steps are unchanged.
 
 **Test.** `so_it_is_across_the_hundredth_step_with_a_view_change`.
 

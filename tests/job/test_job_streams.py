@@ -60,7 +60,7 @@ def test_webdataset_shards_count_once(launch, tmp_path):
 
     def read(path):
         samples = webdataset.WebDataset(path, shardshuffle=False, empty_check=False)
-        samples = samples.shuffle(20, rng=random.Random(random.random())).decode()
+        samples = samples.shuffle(20, seed=random.getrandbits(30)).decode()
         return (torch.tensor(items) for (items,) in samples.to_tuple("cls").batched(4))
 
     through_a_kill_and_a_resume(launch, lambda: Stream(paths, read, num_workers=1))

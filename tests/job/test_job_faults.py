@@ -15,6 +15,7 @@ from job_scripts import (
     history,
     variant,
 )
+from ringsum.torch import Batches
 from torch import nn
 from torch.nn.functional import cross_entropy, softplus
 
@@ -66,6 +67,25 @@ def test_float16_on_cuda_with_a_loss_scale_added_sums_and_scores_survives_a_kill
     check_against_plain_pytorch(crew, tolerance=5e-3)
     check_each_item_once(crew, epochs=3)
     assert {e["valid"]["n"] for e in crew.events("log") if "valid" in e} == {190}
+
+
+@NEEDS_CUDA
+def test_fused_adamw_bfloat16_and_loader_processes_on_cuda_stay_alike_at_two_bits(launch):
+    class Usual(Script):
+        device, options = "cuda", {"bits": 2}
+
+        def make_optimizer(self):
+            return torch.optim.AdamW(self.model.parameters(), 0.01, fused=True)
+
+        def data(self):
+            return Batches(range(190), 4, num_workers=2)
+
+        def loss(self, items):
+            with torch.autocast(self.device, torch.bfloat16):
+                return super().loss(items)
+
+    check_each_item_once(crew := through_a_restart(launch, Usual))
+    torch.testing.assert_close(crew.result("w0"), crew.result("w1"), rtol=0, atol=0)
 
 
 def plain_sgd(script):

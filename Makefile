@@ -14,7 +14,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload differential oldest-frameworks
-.PHONY: recipe recipe-gate bench-checkpoints checkpoint-faults
+.PHONY: recipe recipe-gate bench-job bench-checkpoints checkpoint-faults
 
 # A release build, in .venv.
 build: toolchain
@@ -46,6 +46,10 @@ bench: everything $(if $(ROWS),,bench-codec)
 bench-codec: toolchain
 	cargo run --release -p ringsum-codec --example speed -- threads=1
 	cargo run --release -p ringsum-codec --example speed -- threads=4
+
+# A step of Job against one of DataParallel.
+bench-job: everything
+	$(PYTHON) -m benchmarks.job
 
 # PyTorch on shaped links: ringsum against Gloo, its float16 hook and PowerSGD. Needs root.
 bench-pytorch: everything

@@ -1,0 +1,41 @@
+# What a round of `Job` costs
+
+The prototype sent each worker's batches in its note, as JSON. That took 30 ms a round at 256 workers, and over a second at 4,096. The aim was 32 bytes, and 5 ms at 1,000.
+All figures here are from four cores of a machine whose load was between 25 and 500, so only the large differences mean anything.
+
+## The ledger
+
+Who holds which batch is derived from the committed rounds. All hands are one NumPy array, and a note says only whether its worker played, and which draws ended a shard.
+
+| data | note | applying 1,000 notes, in CPU time: median, worst |
+|---|--:|--:|
+| `Batches` of 30e6 items | 13 bytes | 2.2 ms, 2.7 ms |
+| `Stream` of 30,000 shards | 14 | 2.0, 2.3 |
+| a mix of two streams | 14 | 2.0, 2.4 |
+
+An earlier run, with buffers handled one by one and more tests on the same cores, gave about 4.5 to 5.6 ms, and one round of 14 ms. The notes are copies of one real worker's,
+so the ring's cost of carrying them is not in these figures. A round that loses workers takes about 0.4 ms more for each, under the profiler.
+A stream's note grows by a byte for every eight micro-batches, so with more than eight it passes 32 bytes during a save.
+
+Deriving has one trap, which a random test of the ledger found. A mix picks each draw's source from the seat and the number of seats. The first version reseated the workers and
+then counted the round, so after a death it counted other batches than those that had been computed. A round is now counted with the seats that its workers saw.
+
+A shuffle of more than 65,536 items is a Feistel network, and is never listed. Duration buckets are sorted once, in 1.45 s for 30e6, and an epoch then starts in 6 ms.
+
+## Against `DataParallel`
+
+`make bench-job`, in ms a step, as the median and the range of three runs:
+
+| model | `DataParallel` | `Job` |
+|---|--:|--:|
+| small, first run | 3.9 (3.5 to 6.0) | 9.4 (7.8 to 13.8) |
+| small, once absent tensors' zeros were no longer cleared | 2.6 (2.5 to 2.8) | 6.1 (5.9 to 6.3) |
+| deep | 132 (86 to 132) | 128 (89 to 169) |
+| large | 264 (253 to 299) | 292 (255 to 319) |
+
+In CPU time the large model takes 374 and 381 ms.
+
+- Buffers were the worst gap. With 600 of them handled one by one, they took 133 ms of a profiled step of 346 ms, and on a GPU each would have been a wait for the device.
+  Small ones are now joined by type, and only large ones travel alone.
+- The unused room for `job.add` cost 0.8 ms a round under the profiler, because `np.zeros` cleared 4 MB of used memory.
+- About 3.5 ms a step remain. The largest part is the two checks, which hash a window of each object before and after the work. That is 0.2% of the reference job's step, so it stays.

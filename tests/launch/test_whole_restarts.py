@@ -39,3 +39,18 @@ def test_a_lockstep_job_that_may_not_restart_ends_with_its_culprits_code(
     done = run(tmp_path, f"report_lockstep(); sys.exit({code})", restarts=1)
     assert (done.returncode, len(done.stdout.splitlines())) == (code, 3 * generations)
     assert f"w1 exited with code {code}; the job is over" in done.stderr
+
+
+def test_a_job_that_has_paused_itself_is_not_restarted(tmp_path):
+    script = f"""
+import torch
+from ringsum.torch import Batches, Job
+model = torch.nn.Linear(2, 1)
+job = Job(model, torch.optim.SGD(model.parameters(), 0.01), checkpoints={str(tmp_path)!r})
+job.every(lambda: job.request("pause"), steps=3)
+job.run(lambda x: model(x).square().mean(), Batches(torch.ones(64, 2), 2), steps=500)
+"""
+    with Fleet([sys.executable, "-c", script], 2) as fleet:
+        fleet.start()
+        assert fleet.wait(restarts=2) == 75
+        assert [worker.starts for worker in fleet.workers.values()] == [1, 1]

@@ -13,7 +13,7 @@ from ringsum.core.errors import SettingError
 
 REPORTS = "_RINGSUM_REPORTS"
 """Names the folder in which `ringsum run` looks for the files below."""
-LOCKSTEP, FINISHED, JOINED = "lockstep", "finished-", "joined-"
+LOCKSTEP, PAUSED, FINISHED, JOINED = "lockstep", "paused", "finished-", "joined-"
 DRILL, DRILL_AWAITS_A_JOB = "_RINGSUM_DRILL", "_RINGSUM_DRILL_AWAITS_A_JOB"
 """`ringsum drill` sets both. A `Job` reads its orders in the first, and removes the second."""
 GENERATIONS = 10**12
@@ -150,6 +150,11 @@ def report_joining() -> None:
 def report_lockstep() -> None:
     """Tells `ringsum run` that no worker of this job can be restarted alone."""
     _report(LOCKSTEP)
+
+
+def report_paused() -> None:
+    """Tells `ringsum run` that the job has stopped on purpose, and is not to be restarted."""
+    _report(PAUSED)
 
 
 def report_finished() -> None:

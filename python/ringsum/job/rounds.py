@@ -10,7 +10,7 @@ from typing import Any
 
 from ringsum.checkpoints import Checkpoints, News
 from ringsum.core.errors import LOST, Cancelled, Error
-from ringsum.core.launchers import report_finished
+from ringsum.core.launchers import report_finished, report_paused
 from ringsum.core.state import Buffer
 from ringsum.core.step import Step
 from ringsum.job.errors import JobError, Paused
@@ -64,6 +64,7 @@ class Rounds:
                         raise _paused("its ring does not answer, so it goes", _SIGNALLED) from None
                     raise
         if self._ending == PAUSED:
+            report_paused()
             raise _paused(f"the job has saved step {self._course.step}, and paused", LOST)
         if final:
             folder = self._checkpoints.folder

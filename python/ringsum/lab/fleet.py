@@ -14,7 +14,7 @@ from typing import Any
 
 from ringsum import _core
 from ringsum.core.errors import BROKEN, LOST
-from ringsum.core.launchers import FINISHED, LOCKSTEP, REPORTS
+from ringsum.core.launchers import FINISHED, LOCKSTEP, PAUSED, REPORTS
 from ringsum.lab import replica
 from ringsum.lab.errors import LabError
 from ringsum.lab.network import Network
@@ -128,7 +128,8 @@ class Fleet:
             ended = [worker for worker in waiting if not worker.running]
             codes = {worker.returncode for worker in ended} - {0}
             is_loss = LOST in codes or (codes and (self.directory / LOCKSTEP).exists())
-            if is_loss and self._deadline is None and not self._finishers():
+            is_stopping = self._deadline is not None or (self.directory / PAUSED).exists()
+            if is_loss and not is_stopping and not self._finishers():
                 if code := self._start_all_again(started, restarts):
                     return code
                 waiting, first_failure = started.copy(), 0
@@ -137,7 +138,7 @@ class Fleet:
                 code = failures.get(worker, LOST) if is_stranded else worker.returncode or 0
                 failures[worker] = code
                 may_restart = code not in (0, BROKEN) and worker.starts <= restarts
-                may_restart &= self._deadline is None
+                may_restart &= not is_stopping
                 if may_restart and not is_stranded and not self._is_over():
                     self._announce(worker, code, f"restart {worker.starts} of {restarts}")
                     self._start_again(worker)

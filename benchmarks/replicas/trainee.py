@@ -85,7 +85,9 @@ class Trainee:
             total = self.model.collectives.sum(loss.item()).item()
             own = [x.to_local() if isinstance(x, DTensor) else x for x in self.module.parameters()]
             digest = zlib.crc32(torch.cat([x.detach().flatten() for x in own]).numpy())
-            self.say("stepped", self.step, digest, total, len(self.model.ring.write_offs))
+            # A run begins by writing off what the last one's undone steps have left.
+            write_offs = sum(each.step > 0 for each in self.model.ring.write_offs)
+            self.say("stepped", self.step, digest, total, write_offs)
 
     def parts(self) -> dict:
         weights, moments = self.module, self.optimizer

@@ -15,7 +15,7 @@ from ringsum.core.ring import Ring
 
 Op = Literal["sum", "product", "min", "max", "and", "or", "xor"]
 
-PIECE_BYTES = 1 << 23
+PIECE_BYTES = 1 << 21
 """The most that one message carries, of all workers together."""
 
 is_saving = ContextVar("is_saving", default=False)

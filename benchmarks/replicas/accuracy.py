@@ -12,7 +12,7 @@ import torch
 import torch.distributed as dist
 import typer
 from ringsum.lab import Fleet
-from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.fsdp import fully_shard
 from torch.nn.functional import cross_entropy
 
@@ -22,17 +22,18 @@ from examples.speech.recordings import FEATURES, UNITS, Recordings
 CLIPS, FIRST_SEED = 8, 101
 
 
-def train(layout: str, steps: int, seed: int) -> None:
+def train(layout: str, processes: int, steps: int, seed: int) -> None:
     dist.init_process_group("gloo")
+    replica, _ = dist.new_subgroups(processes)
     torch.manual_seed(seed)
     module, recordings = Conformer(FEATURES, UNITS), Recordings()
     if layout == "sharded":
-        fully_shard(module, mesh=init_device_mesh("cpu", (dist.get_world_size(),)))
+        fully_shard(module, mesh=DeviceMesh.from_group(replica, "cpu"))
     optimizer = torch.optim.AdamW(module.parameters(), betas=(0.9, 0.98), fused=True)
     scheduler = torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.006, steps, cycle_momentum=False)
-    model = ringsum.replicas.DataParallel(module, optimizer)
+    model = ringsum.replicas.DataParallel(module, optimizer, replica=replica)
     for step in model.steps(steps):
-        speech, hidden, units = recordings.batch(CLIPS, seed, ringsum.replicas.rank(), step)
+        speech, hidden, units = recordings.batch(CLIPS, seed, dist.get_rank(), step)
         cross_entropy(model(speech, hidden), units).backward()
         torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)
         optimizer.step()
@@ -52,9 +53,9 @@ def main(replicas: int = 4, processes: int = 2, steps: int = 300, seeds: int = 4
             print(line, file=sys.stderr) if is_error else losses.append(line)
 
         losses: list[str] = []
-        command = [sys.executable, "-m", __spec__.name, layout, str(steps), str(seed)]
+        command = [sys.executable, "-m", __spec__.name, layout, *map(str, (processes, steps, seed))]
         env |= {"OMP_NUM_THREADS": "1", "TORCH_CPP_LOG_LEVEL": "ERROR", "PYTHONUNBUFFERED": ""}
-        with Fleet(command, replicas, processes=processes, env=env, output=hear) as fleet:
+        with Fleet(command, replicas * processes, env=env, output=hear) as fleet:
             fleet.start()
             assert fleet.wait() == 0
         return float(losses[0])
@@ -71,7 +72,7 @@ def main(replicas: int = 4, processes: int = 2, steps: int = 300, seeds: int = 4
 
 
 if __name__ == "__main__":
-    if "RINGSUM_REPLICA" in os.environ:
+    if "RINGSUM_NAME" in os.environ:
         train(sys.argv[1], *map(int, sys.argv[2:]))
     else:
         typer.run(main)

@@ -17,12 +17,14 @@ from ringsum.lab import Fleet
 LAYERS, WIDTH, WARM_UP, REPLICAS = 32, 1024, 3, 2
 
 
-def measure(layout: str, is_ours: bool, values: float, backward: float, steps: int) -> None:
+def measure(
+    layout: str, processes: int, is_ours: bool, values: float, backward: float, steps: int
+) -> None:
     import ringsum.replicas
     import torch
     import torch.distributed as dist
     from torch import nn
-    from torch.distributed.device_mesh import init_device_mesh
+    from torch.distributed.device_mesh import DeviceMesh
     from torch.distributed.fsdp import fully_shard
 
     class Compute(torch.autograd.Function):
@@ -45,18 +47,19 @@ def measure(layout: str, is_ours: bool, values: float, backward: float, steps: i
 
     noise = torch.randn(int(values) // LAYERS // WIDTH, WIDTH)
     dist.init_process_group("gloo")
+    replica, _ = dist.new_subgroups(processes)
     model = module = nn.Sequential(*(Layer() for _ in range(LAYERS)))
     if layout == "sharded":
-        mesh = init_device_mesh("cpu", (dist.get_world_size(),))
+        mesh = DeviceMesh.from_group(replica, "cpu")
         for part in [*module, module]:
             fully_shard(part, mesh=mesh)
     optimizer = torch.optim.SGD(module.parameters())
     if is_ours and layout == "single":
-        model = ringsum.torch.DataParallel(module, optimizer, name=os.environ["RINGSUM_NAME"])
+        model = ringsum.torch.DataParallel(module, optimizer)
     elif is_ours:
-        model = ringsum.replicas.DataParallel(module, optimizer, own_ranks=True)
+        model = ringsum.replicas.DataParallel(module, optimizer, replica=replica)
     elif layout == "whole":
-        model = nn.parallel.DistributedDataParallel(module)
+        model = nn.parallel.DistributedDataParallel(module, process_group=replica)
 
     marks = []
     for _ in range(WARM_UP + steps):
@@ -67,8 +70,8 @@ def measure(layout: str, is_ours: bool, values: float, backward: float, steps: i
     memory = psutil.Process().memory_full_info().pss
     periods = [b[0] - a[0] for a, b in zip(marks[WARM_UP - 1 :], marks[WARM_UP:], strict=False)]
     _, cpu, sent = ((b - a) / steps for a, b in zip(marks[WARM_UP - 1], marks[-1], strict=True))
-    sent *= dist.get_rank(dist.group.WORLD) == 0
-    print(json.dumps([statistics.median(periods) / dist.get_world_size(), cpu, memory, sent]))
+    sent *= dist.get_rank(replica) == 0
+    print(json.dumps([statistics.median(periods) / processes, cpu, memory, sent]))
     dist.barrier()
     if is_ours:
         model.close()
@@ -82,11 +85,16 @@ def run(layout: str, processes: int, is_ours: bool, *sizes: float) -> list[float
     def hear(name: str, line: str, is_error: bool) -> None:
         print(name, line, file=sys.stderr) if is_error else found.append(json.loads(line))
 
-    command = [sys.executable, "-m", __spec__.name, json.dumps([layout, is_ours, *sizes])]
+    command = [
+        sys.executable,
+        "-m",
+        __spec__.name,
+        json.dumps([layout, processes, is_ours, *sizes]),
+    ]
     # Otherwise the allocator's luck with freed gradients outweighs what is measured.
     env = {"OMP_NUM_THREADS": "1", "TORCH_CPP_LOG_LEVEL": "ERROR", "PYTHONUNBUFFERED": ""}
     env |= {"MALLOC_MMAP_THRESHOLD_": str(1 << 25), "MALLOC_TRIM_THRESHOLD_": str(1 << 40)}
-    with Fleet(command, REPLICAS, processes=processes, env=env, output=hear) as fleet:
+    with Fleet(command, REPLICAS * processes, env=env, output=hear) as fleet:
         fleet.start()
         assert fleet.wait() == 0
     return [sum(column) / REPLICAS for column in zip(*found, strict=True)]
@@ -108,4 +116,4 @@ def main(
 
 
 if __name__ == "__main__":
-    measure(*json.loads(sys.argv[1])) if "RINGSUM_REPLICA" in os.environ else typer.run(main)
+    measure(*json.loads(sys.argv[1])) if "RINGSUM_NAME" in os.environ else typer.run(main)

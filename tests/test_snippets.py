@@ -20,6 +20,7 @@ DOCUMENTS = [
     "docs/collectives.md",
     "docs/interface.md",
     "docs/pytorch.md",
+    "docs/replicas.md",
 ]
 BLOCK = re.compile(r"^(<!-- not run: .+? -->\n+)?```(\w*)\n((?s:.*?))^```$", re.MULTILINE)
 NOT_CODE = {"text", "mermaid", "diff"}

@@ -2,6 +2,7 @@
 
 import multiprocessing
 import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.pool import ThreadPool
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 import ringsum
 import torch
+from ringsum.lab import Fleet
 from torch.distributed.checkpoint import state_dict_saver
 
 
@@ -92,3 +94,22 @@ def test_what_is_no_future_is_refused(job, tmp_path, kind):
     if kind == "program":
         handle.wait()
     assert (tmp_path / "model").read_text() == "last"
+
+
+NEVER_WRITTEN = """
+import sys, time, ringsum
+from multiprocessing.pool import ThreadPool
+
+with ThreadPool(1) as pool:
+    result = pool.map_async(time.sleep, [600])
+group = ringsum.Collectives(ringsum.join({"w": (8,)}, lockstep=True), timeout=1)
+group.save(lambda _: result, sys.argv[1])
+"""
+
+
+def test_a_writer_that_waits_for_a_terminated_pool_is_ended_with_its_job(tmp_path):
+    (path := tmp_path / "model").write_text("last")
+    with Fleet([sys.executable, "-c", NEVER_WRITTEN, str(path)], 2) as fleet:
+        fleet.start()
+        assert [worker.wait() for worker in fleet.workers.values()] == [75, 75]
+    assert path.read_text() == "last"

@@ -80,7 +80,7 @@ class TooFarBehind(Error):
 
 
 class CallMismatch(Error):
-    """This worker made another collective than most others. Its next call takes that place."""
+    """The workers made different collectives. Every caller raises it, and the run is over."""
 
 
 class _NamesWorkers(Error):
@@ -90,7 +90,7 @@ class _NamesWorkers(Error):
 
 
 class WorkerMissing(_NamesWorkers):
-    """A collective needs the values of `workers`, which are gone. Every caller raises it."""
+    """Never raised: a collective that lacks a worker raises `WorkerLost`."""
 
 
 class WorkerLost(Error):

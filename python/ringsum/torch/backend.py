@@ -8,6 +8,8 @@ from typing import Any, NoReturn
 from urllib.parse import parse_qsl, urlparse
 
 import torch.distributed as dist
+from torch._C._distributed_c10d import Store
+from torch.distributed.rendezvous import register_rendezvous_handler
 
 from ringsum.core import launchers
 from ringsum.core.errors import SettingError
@@ -91,7 +93,7 @@ def later_port(address: str | None, count: int) -> str | None:
 _NO_STORE = "no store"
 
 
-class _NoStore(dist.Store):
+class _NoStore(Store):
     """Stands in for the store on rank 0. It is enough for a Gloo group of all ranks, as Lightning
     makes for `prepare_data`: each rank sets its address, and then gets the others'."""
 
@@ -125,7 +127,7 @@ _no_store = _NoStore()
 """PyTorch holds only the native half of a store, so the Python half is kept alive here."""
 
 
-def _rendezvous(url: str, **_: object) -> Iterator[tuple[dist.Store, int, int]]:
+def _rendezvous(url: str, **_: object) -> Iterator[tuple[Store, int, int]]:
     """For `init_method="ringsum://"`. The ranks meet at the job's coordinator alone."""
     said = {key: int(value) for key, value in parse_qsl(urlparse(url).query)}
     _name, rank, size = launchers.place(rank=said.get("rank"), workers=said.get("world_size"))
@@ -135,4 +137,4 @@ def _rendezvous(url: str, **_: object) -> Iterator[tuple[dist.Store, int, int]]:
 
 
 dist.Backend.register_backend(NAME, _create, extended_api=True, devices=["cpu", "cuda"])
-dist.register_rendezvous_handler(NAME, _rendezvous)
+register_rendezvous_handler(NAME, _rendezvous)

@@ -246,7 +246,8 @@ class Exchange:
 
         try:
             self._send_bucket()
-            for parameter, name, _ in self._lacking.values():
+            # In a round with no gradient, room for the averages would only be filled with zeros.
+            for parameter, name, _ in self._lacking.values() if self._weight else ():
                 if parameter.requires_grad:
                     self._expect(parameter, name)
                 else:

@@ -16,7 +16,7 @@ from job_scripts import (
     history,
     variant,
 )
-from ringsum.checkpoints import Folder, lease, storage
+from ringsum.checkpoints import Folder, lease, saving, storage
 from ringsum.checkpoints.resuming import Loading
 from ringsum.checkpoints.snapshot import Snapshot
 from ringsum.checkpoints.stage import Note
@@ -153,7 +153,7 @@ def test_weights_that_work_swaps_out_and_back_are_saved_as_they_were(launch, pla
                 self.read.set()
                 return digest
 
-            Snapshot._take = take_late
+            Snapshot._take, saving._SMALL_BYTES = take_late, 0
             super().main()
 
         def swap(self, where, value):

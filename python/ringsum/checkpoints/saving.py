@@ -4,7 +4,7 @@ import logging
 import time
 from collections import Counter
 from collections.abc import Mapping, Set
-from concurrent import futures
+from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -32,7 +32,8 @@ logger = logging.getLogger("ringsum")
 
 _DIGEST_BYTES = 8
 _LOOKERS = 32
-_SECONDS_FOR_A_SMALL_STATE = 0.03
+_SMALL_BYTES = 64 << 20
+"""So small a state is hashed sooner than overlapping that with work is worth."""
 
 
 @dataclass
@@ -55,12 +56,13 @@ class Writing(Stage):
 
     def __post_init__(self) -> None:
         super().__post_init__()
-        self._own: futures.Future[float] | None = None
-        self._spare: futures.Future[float] | None = None
+        self._own: Future[float] | None = None
+        self._spare: Future[float] | None = None
 
     def take_snapshot(self, *, wait: bool) -> None:
         self.member.snapshot = Snapshot(self.member.state, len(self.writers), set(self._shares()))
-        futures.wait([self.member.snapshot.digest], None if wait else _SECONDS_FOR_A_SMALL_STATE)
+        if wait or self.member.snapshot.nbytes < _SMALL_BYTES:
+            self.member.snapshot.digest.result()
 
     def advance(self) -> None:
         if not (snapshot := self.member.snapshot) or not (shares := self._shares()):

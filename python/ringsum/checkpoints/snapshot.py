@@ -22,6 +22,7 @@ class Snapshot:
             raise Refused(f"{odd.name} is {odd.dtype}, which safetensors cannot hold")
         specs = [Spec(t.name, t.dtype, t.shape, t.is_weight, t.aliases) for t in tensors]
         buffers = [each.buffer if each.is_weight else _copy(each.buffer) for each in tensors]
+        self.nbytes = sum(buffer.nbytes for buffer in buffers)
         self.files: list[File] = []
         self._writers, self._shares = writers, shares
         self._held: dict[int, Bytes] = {}

@@ -19,6 +19,7 @@ Where these are the only evidence, the issue's cause is gone, and its own script
 | F21, F24 | saves through a launch's own link, or another run's | 1 | the same, and `test_a_save_inside_a_linked_folder_keeps_what_another_run_wrote_there` |
 | F22 | a torn file is confirmed if the function drops the error of its close, and the disk has room again before it returns | 3 | `test_a_full_disk_fails_a_save_whose_function_drops_the_error_of_its_close[freed]` is still expected to fail. The function is given a path, so ringsum cannot see that close. |
 | R1 | a replaced run with no store removes what the next has resumed from | 1 | `test_with_no_store_nothing_is_removed_until_it_answers`. It can still add names, and put a later save of its own over one of its own. |
+| R2 | a forked child's save raises after its parent has failed | 3 | A save through a ring now raises in any forked child, before it changes a file. That was run once, and has no test. The frameworks' saves from a child were not tried here. |
 | W1, W12, W13, L1, L12, L13, L14, L22, L30 | calls are mixed or refused after a missed, aborted or interrupted step | 1 | refused, and `test_a_call_that_the_others_do_not_make_ends_the_run` |
 | W2, L5 | a lone restart enters the script's next job, or is kept from it | 1 | faults |
 | W16, W17, W18, W20 | a lone restart is given another call's answer | 1 | faults |

@@ -14,6 +14,11 @@ static ARMED: LazyLock<Option<(String, u64)>> = LazyLock::new(|| {
     Some((stage.to_owned(), step.parse().ok()?))
 });
 
+/// Reads the variable on the script's thread, since no other may while the script sets one.
+pub fn arm() {
+    LazyLock::force(&ARMED);
+}
+
 /// Whether the process is to die at this stage, at this step or the first after it to get there.
 pub fn is_armed(stage: &str, step: u64) -> bool {
     ARMED.as_ref().is_some_and(|(armed, from)| armed == stage && step >= *from)

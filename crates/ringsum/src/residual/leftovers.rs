@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 use futures_util::stream::{self, StreamExt};
 use ringsum_protocol::{Incarnation, Peer};
 use ringsum_secure::{ConnectError, connect};
+use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
 use super::file::Backing;
@@ -37,15 +38,28 @@ enum Sign {
 
 /// Before this worker's own files are made, since it may need the room.
 pub fn remove_those_of_other_jobs(config: &Config) {
-    sweep(config, |job, _| job != config.job);
+    sweep(new_runtime(), config, |job, _| job != config.job);
 }
 
 /// After joining, so that the job's workers on this machine have first announced their own losses.
 pub fn remove_those_of_earlier_runs(config: &Config) {
-    sweep(config, |job, age| job == config.job && age > config.write_off_after);
+    // Making a runtime reads the environment. On another thread, that would crash if the script set
+    // a variable just then.
+    let (runtime, config) = (new_runtime(), config.clone());
+    _ = std::thread::Builder::new().spawn(move || {
+        sweep(runtime, &config, |job, age| job == config.job && age > config.write_off_after)
+    });
 }
 
-fn sweep(config: &Config, may_go: impl Fn(&str, Duration) -> bool) {
+fn new_runtime() -> std::io::Result<Runtime> {
+    Builder::new_current_thread().enable_all().build()
+}
+
+fn sweep(
+    runtime: std::io::Result<Runtime>,
+    config: &Config,
+    may_go: impl Fn(&str, Duration) -> bool,
+) {
     let folder = config.state_dir.clone().map_or_else(shared_memory, Ok);
     let entries = folder.and_then(fs::read_dir).into_iter().flatten().flatten();
     let files = entries.filter(|entry| entry.file_name().to_string_lossy().contains(".residual."));
@@ -53,7 +67,7 @@ fn sweep(config: &Config, may_go: impl Fn(&str, Duration) -> bool) {
         let removing = remove_if_ended(config, file.path(), &may_go);
         async { _ = removing.await }
     });
-    if let Ok(runtime) = tokio::runtime::Builder::new_current_thread().enable_all().build() {
+    if let Ok(runtime) = runtime {
         _ = runtime.block_on(async { timeout(LONGEST_SWEEP, sweeping).await });
     }
 }

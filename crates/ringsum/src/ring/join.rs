@@ -15,6 +15,7 @@ use crate::Level;
 use crate::backend::Workspace;
 use crate::config::Config;
 use crate::descriptors;
+use crate::failpoint;
 use crate::net::{Acceptor, Identity, Patience};
 use crate::node::{Node, Parts};
 use crate::registry::Registry;
@@ -33,15 +34,14 @@ impl Ring {
     /// Returns once the job's first ring has formed. If the job is already running, returns once
     /// this worker has its state, and it may then be behind.
     pub fn join(config: &Config, caller: &mut dyn Caller) -> Result<Self, Error> {
+        failpoint::arm();
         descriptors::raise_limit();
         leftovers::remove_those_of_other_jobs(config);
         let ring = Self::keep_joining(config, caller).map_err(|error| match error {
             Error::Join(why) => Error::Join(descriptors::note_shortage(why)),
             other => other,
         })?;
-        let config = config.clone();
-        _ = std::thread::Builder::new()
-            .spawn(move || leftovers::remove_those_of_earlier_runs(&config));
+        leftovers::remove_those_of_earlier_runs(config);
         Ok(ring)
     }
 

@@ -1,6 +1,5 @@
 """Gives Accelerate's loaders `epochs(n)`, since Accelerate keeps no place in the data."""
 
-import logging
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import asdict, dataclass, replace
@@ -13,8 +12,6 @@ from torch.utils.data import RandomSampler
 
 from ringsum.integrations.batches import old_place
 from ringsum.torch.support import Unsupported
-
-logger = logging.getLogger("ringsum")
 
 
 @dataclass
@@ -43,12 +40,7 @@ class Epochs:
 
     def epochs(self, total: int) -> Iterator[int]:
         """`range(total)`, except that it goes on from a state that was loaded before it."""
-        self._start, self._loaded, self.is_in_epochs = self._loaded or Place(), None, True
-        if self._start is _UNKNOWN:
-            logger.warning(
-                "the checkpoint does not say where in the data it was saved, so the loader starts "
-                "at epoch 0. To go on from a later step, call its resume_at(steps)"
-            )
+        self._start, self._loaded, self.is_in_epochs = self._known() or Place(), None, True
         try:
             while (epoch := self._start.epoch) < total:
                 self._now = self._start
@@ -59,9 +51,7 @@ class Epochs:
 
     @property
     def epoch(self) -> int:
-        if self._loaded is _UNKNOWN:
-            raise Unsupported("only a loop over loader.epochs(n) saves its epoch, so write that")
-        return (self._loaded or self._start or Place()).epoch
+        return (self._known() or self._start or Place()).epoch
 
     @property
     def steps_per_epoch(self: Any) -> int:
@@ -120,6 +110,15 @@ class Epochs:
             yield batch
         self._now = Place(start.epoch + 1, 0, self._order())
         self._start = replace(self._now, epoch=start.epoch)
+
+    def _known(self) -> Place | None:
+        if self._loaded is _UNKNOWN:
+            raise Unsupported(
+                "the checkpoint does not say where in the data it is, since it was not saved in a "
+                "loop over loader.epochs(n). Write that loop, and for this checkpoint call "
+                "loader.resume_at(steps) first, or resume_at(0) to begin the data afresh"
+            )
+        return self._loaded
 
     def _generator(self: Any) -> torch.Generator | None:
         if getattr(self, "synchronized_generator", None) is not None:

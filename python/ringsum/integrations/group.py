@@ -8,6 +8,7 @@ import torch
 import torch.distributed as dist
 
 from ringsum.core import launchers
+from ringsum.core.errors import SettingError
 from ringsum.torch import backend
 from ringsum.torch.support import Unsupported
 
@@ -23,7 +24,7 @@ def export_place() -> None:
     if dist.is_initialized():
         rank, workers = dist.get_rank(), dist.get_world_size()
     if rank is None or workers is None:
-        raise launchers.SettingError(
+        raise SettingError(
             "this worker does not know its place in the job. Start it with `ringsum run` or "
             "torchrun, or set RINGSUM_RANK and RINGSUM_WORKERS"
         )
@@ -48,6 +49,8 @@ def start_for_accelerate() -> None:
     os.environ.setdefault("MASTER_ADDR", _NO_ADDRESS)
     if not torch.cuda.is_available():
         os.environ.setdefault("ACCELERATE_USE_CPU", "true")
+        # Older releases would say "cpu:0", to which Trainer cannot load a checkpoint.
+        os.environ.setdefault("ACCELERATE_TORCH_DEVICE", "cpu")
 
 
 def is_due_at_import() -> bool:

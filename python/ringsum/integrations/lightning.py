@@ -79,15 +79,14 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
 
     def load_model_state_dict(self, checkpoint: Mapping[str, Any], strict: bool = True) -> None:
         super().load_model_state_dict(checkpoint, strict)
-        if self.lightning_module.trainer.state.fn != "fit" or "loops" not in checkpoint:
+        trainer = self.lightning_module.trainer
+        if trainer.state.fn != "fit" or "loops" not in checkpoint:
             return
         loop = checkpoint["loops"]["fit_loop"]
         if is_old := old_place(checkpoint.get(KEY, {})):
             loop["state_dict"].pop("combined_loader", None)  # That loader was ringsum's.
         if (is_old or self._resumes_in_epoch) and "combined_loader" not in loop["state_dict"]:
-            epochs, batches = loop["epoch_progress"]["current"], loop["epoch_loop.batch_progress"]
-            if epochs["started"] > epochs["processed"] and not batches["is_last_batch"]:
-                self._place = epochs["processed"], batches["current"]["processed"]
+            self._place = _rewind_to_a_step(loop, trainer.accumulate_grad_batches)
 
     def load_optimizer_state_dict(self, checkpoint: Mapping[str, Any]) -> None:
         super().load_optimizer_state_dict(checkpoint)
@@ -115,6 +114,20 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
             for each in trainer.checkpoint_callbacks
             if isinstance(each, pl.callbacks.ModelCheckpoint) and not each.save_weights_only
         )
+
+
+def _rewind_to_a_step(loop: Mapping[str, Any], accumulation: int) -> tuple[int, int] | None:
+    """A checkpoint lacks the gradients of a step that is under way, so that begins again."""
+    epochs, batches = loop["epoch_progress"]["current"], loop["epoch_loop.batch_progress"]
+    if epochs["started"] == epochs["processed"]:
+        return None
+    unapplied = 0 if batches["is_last_batch"] else batches["current"]["processed"] % accumulation
+    if unapplied or pl.__version__.startswith("2.4."):  # That would repeat the batch that saved.
+        for counts in batches["current"], batches["total"]:
+            counts.update(dict.fromkeys(counts, counts["processed"] - unapplied))
+    if batches["is_last_batch"]:
+        return None
+    return epochs["processed"], batches["current"]["processed"]
 
 
 class _Resumed:

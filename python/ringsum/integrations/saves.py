@@ -7,7 +7,7 @@ from functools import cache
 
 import torch.distributed as dist
 
-from ringsum.core.errors import SaveFailed
+from ringsum.core.errors import Error, SaveFailed, WorkerLost
 from ringsum.core.saving import PathLike, Writer
 from ringsum.integrations.hooks import Hooks
 
@@ -38,6 +38,8 @@ def failing_together() -> Iterator[None]:
     """Waits for all workers at its end. If the block raised on any, all raise `SaveFailed`."""
     try:
         yield
+    except WorkerLost:
+        raise
     except Exception as error:
         _agree(error)
     else:
@@ -49,7 +51,11 @@ def _agree(error: Exception | None) -> None:
     if error is not None and own is None:
         own = f"a save failed on {name}: {type(error).__name__}: {error}", (name,), None
     outcomes = [own] * dist.get_world_size()
-    dist.all_gather_object(outcomes, own)
+    try:
+        dist.all_gather_object(outcomes, own)
+    except Error as mismatch:  # The others had gone on to one of the framework's own collectives.
+        if own is None or isinstance(mismatch, WorkerLost):
+            raise
     if failure := next(filter(None, outcomes), None):
         raise SaveFailed(*failure) from error
 

@@ -2,7 +2,7 @@
 
 import shutil
 import tarfile
-from itertools import dropwhile
+from itertools import dropwhile, pairwise
 
 import pytest
 import torch
@@ -84,10 +84,9 @@ def test_a_full_disk_fails_the_save_on_all_and_spares_the_last_checkpoint(framew
 
 
 def torn(job):
-    """The checkpoints that had other files at one moment than at another."""
-    moments, whole = job.succeeded().recorded("checkpoints")[0], {}
-    versions = (each for moment in moments for each in moment.items())
-    return {name for name, files in versions if whole.setdefault(name, files) != files}
+    """The checkpoints whose files changed while they were there. A name may be used again."""
+    pairs = pairwise(job.succeeded().recorded("checkpoints")[0])
+    return {name for old, new in pairs for name in old.keys() & new if old[name] != new[name]}
 
 
 @pytest.mark.parametrize(
@@ -108,3 +107,18 @@ def test_every_moment_of_a_save_and_a_rotation_has_only_whole_checkpoints(
 @pytest.mark.parametrize("framework", ["transformers", "speechbrain"])
 def test_stock_ddp_has_moments_with_a_torn_checkpoint(framework, tmp_path):
     assert torn(run(framework, tmp_path, watch=True, keep=1, stock=True))
+
+
+@pytest.mark.parametrize("batch", [6, 11], ids=["inside a step", "at the epoch's last batch"])
+def test_lightning_resumes_in_an_epoch_with_the_weights_of_an_unbroken_run(batch, tmp_path):
+    more = KEEPING_PLACE["lightning"] | {"saves at": [1, batch]}
+    unbroken = run("lightning", tmp_path / "unbroken").succeeded()
+    resumed = run("lightning", tmp_path / "resumed", more=more, fault=[1, "pass", 27], restarts=1)
+    assert len(resumed.succeeded().codes) == 2
+    torch.testing.assert_close(resumed.weights, unbroken.weights, rtol=0, atol=1e-6)
+
+
+def test_accelerates_epochs_refuse_a_checkpoint_that_has_no_place_in_the_data(tmp_path):
+    run("accelerate", tmp_path, stock=True, fault=KILL["fault"])
+    job = run("accelerate", tmp_path, more=KEEPING_PLACE["accelerate"])
+    assert all(job.codes[0]) and "resume_at(steps)" in job.log and not job.recorded("samples")

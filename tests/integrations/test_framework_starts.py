@@ -73,7 +73,7 @@ def test_importing_an_integration_patches_nothing(framework, tmp_path):
     ("framework", "options", "advice"),
     [
         ("transformers", {"more": {"save_on_each_node": True}}, "one shared folder"),
-        ("transformers", {"ringsum": {"scheduler": []}}, "leave out scheduler="),
+        ("transformers", {"more": {"fsdp": "full_shard"}}, "whole model"),
         ("accelerate", {"ringsum": {"job": "speech"}}, "as RINGSUM_JOB"),
         ("accelerate", {"lengths": True, "data": "lazy"}, "Leave one of the two out"),
         ("lightning", {"ringsum": {"also": []}}, "leave out also="),

@@ -96,3 +96,31 @@ def test_with_no_fault_the_weights_steps_and_logs_are_those_of_its_own_ddp(frame
             tmp_path,
         ]
         subprocess.run(command, env=os.environ | COMMON | {"RINGSUM_SECRET": SECRET}, check=True)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "accelerate_splits_batches_and_sums_each",
+        "accelerate_trains_twice_on_the_scripts_gloo_group",
+        "accelerate_trains_a_gan",
+        "lightning_fits_tests_and_fits_again",
+        "lightning_averages_weights",
+        "lightning_prunes_and_accumulates_later",
+        "trainer_loads_its_best_and_trains_again",
+    ],
+)
+def test_a_script_that_was_refused_before_lockstep_ends_as_under_ddp(case, tmp_path):
+    command = [str(HERE / "scripts/once_refused.py"), case]
+    stock = run(None, tmp_path / "stock", command=command, stock=True).succeeded()
+    ours = run(None, tmp_path / "ours", command=command).succeeded()
+    assert ours.recorded("samples") == stock.recorded("samples") and ours.files == stock.files
+    torch.testing.assert_close(ours.recorded("score"), stock.recorded("score"), rtol=1e-4, atol=0)
+    torch.testing.assert_close(ours.weights, stock.weights, rtol=0, atol=1e-6)
+
+
+def test_a_pause_of_the_writer_is_waited_out_and_changes_nothing(tmp_path):
+    ours = run("transformers", tmp_path / "ours", fault=[0, "save", 2], pause=True).succeeded()
+    stock = run("transformers", tmp_path / "stock", stock=True).succeeded()
+    assert ours.recorded("samples") == stock.recorded("samples") and ours.files == stock.files
+    torch.testing.assert_close(ours.weights, stock.weights, rtol=0, atol=1e-6)

@@ -14,6 +14,7 @@ from trial import options
 more = dict(options.more)
 strategy, signalled = more.pop("strategy", {}), more.pop("signal", None)
 is_manual, thaws = more.pop("manual", False), more.pop("thaws", False)
+saves_at = more.pop("saves at", None)
 
 
 class Module(lightning.LightningModule):
@@ -38,6 +39,8 @@ class Module(lightning.LightningModule):
         return loss
 
     def on_train_batch_end(self, outputs, batch, index):
+        if saves_at == [self.current_epoch, index] and not trial.generation():
+            self.trainer.save_checkpoint("out/step-99.ckpt")
         if index % 2:
             trial.record("step", self.global_step)
             trial.note_step(self.trainer.strategy)

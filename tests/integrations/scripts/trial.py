@@ -8,6 +8,7 @@ import json
 import os
 import random
 import signal
+import subprocess
 import sys
 from collections import Counter, OrderedDict
 from pathlib import Path
@@ -24,6 +25,7 @@ DEFAULTS = {
     "ringsum": {"bits": 32},
     "fault": None,  # A rank, a place, and at which of its visits to that place it is killed.
     "full_disk": False,  # The fault is an OSError instead.
+    "pause": False,  # Or a pause.
     "width": 72,
     "rate": 0.05,
     "data": "plain",
@@ -57,6 +59,9 @@ def record(kind, value):
 def visit(place):
     _visits[place] += 1
     if generation() == 0 and options.fault == [rank(), place, _visits[place]]:
+        if options.pause:
+            with subprocess.Popen(["sh", "-c", "kill -STOP $PPID; sleep 4; kill -CONT $PPID"]):
+                return
         if options.full_disk:
             raise OSError(28, "No space left on device")
         os.kill(os.getpid(), signal.SIGKILL)

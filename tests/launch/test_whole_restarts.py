@@ -4,6 +4,7 @@ import subprocess
 import sys
 
 import pytest
+from ringsum.lab import Fleet
 
 SCRIPT = """
 import os, pathlib, sys, time

@@ -61,3 +61,11 @@ The scripts that only those files ran went with them.
 | | a validation that loses a worker, and one whose sampler ignores its rank | `EvalLoader` reads no other worker's share now. |
 | `test_speech_example.py` | learns through a restart | It has no lone restart, and also runs the released script. |
 | `parity_cases.py` | all | They name their scaler. |
+
+## New tests that were corrected after they had failed
+
+| test | what was wrong |
+|---|---|
+| `test_drawn_scripts.py` | Seed 2 drew a `Loader` that accumulates without `no_sync()`, which ace43432 refuses too. That is no longer drawn. |
+| | Seed 2 kills rank 1 just before a save. The DDP script's rank 0 saved without it, where `model.save` waits for all. The DDP script now has a barrier there. |
+| `test_careless_scripts.py` | It bounded the samples that are read, which repeats can exceed. It now asserts that some repeat and some are missed. |

@@ -185,6 +185,7 @@ class Script:
         if self.worker:
             self.worker.save(write, path)
             return
+        dist.barrier()  # As ringsum's save, it begins only once all have come to it.
         if self.rank == 0:
             write(draft := self.folder / "draft")
             draft.replace(path)

@@ -68,4 +68,5 @@ The scripts that only those files ran went with them.
 |---|---|
 | `test_drawn_scripts.py` | Seed 2 drew a `Loader` that accumulates without `no_sync()`, which ace43432 refuses too. That is no longer drawn. |
 | | Seed 2 kills rank 1 just before a save. The DDP script's rank 0 saved without it, where `model.save` waits for all. The DDP script now has a barrier there. |
+| | In seed 8, the plain DDP run ended with "terminate called without an active exception", which we take for Gloo's threads at shutdown. Scripts on Gloo now exit without that shutdown. |
 | `test_careless_scripts.py` | It bounded the samples that are read, which repeats can exceed. It now asserts that some repeat and some are missed. |

@@ -208,7 +208,10 @@ class Script:
 
 if __name__ == "__main__":
     drawn = draw(int(sys.argv[2]))
-    Script(Path(sys.argv[1]), drawn, "ddp" if sys.argv[3] == "ddp" else drawn.way).train()
+    script = Script(Path(sys.argv[1]), drawn, "ddp" if sys.argv[3] == "ddp" else drawn.way)
+    script.train()
     if dist.is_initialized():
+        if script.worker:
+            script.worker.close()
         dist.barrier()
-        dist.destroy_process_group()
+        os._exit(0)  # Plain DDP on Gloo sometimes aborts while Python shuts down.

@@ -33,7 +33,7 @@ It checked that `loader.lost` counted the batches that a fault had lost. `Job` l
 | `a_worker_that_is_gone_may_have_had_the_odd_sample`, `the_rest_of_a_longer_lane_is_lost_with_its_worker`, `lost_has_the_rest_of_a_much_longer_lane_...` (expected to fail), `the_rest_of_a_restarted_stream_...` | `the_rest_of_a_much_longer_shard_is_not_lost_with_its_worker` |
 | `lost_does_not_fall_when_an_epoch_is_cut_short`, `the_rest_of_an_epoch_that_resumes_with_other_batches_is_counted` | `uneven_shards_count_once_through_a_kill_and_a_resume_at_another_size`, `each_batch_counts_once_in_each_turn_whoever_is_late_leaves_or_resumes` |
 | `a_sampler_that_is_never_the_same_may_repeat_after_a_restart` | `an_order_that_depends_on_the_worker_is_blamed_on_the_data` |
-| `a_stream_that_resumes_in_another_order_at_its_last_batch_has_lost_that` | None. `Job` cannot tell another order from other augmentation. Its guide lists that as a limit. |
+| `a_stream_that_resumes_in_another_order_at_its_last_batch_has_lost_that` | `a_resume_in_another_order_is_refused_until_its_shards_may_start_again` |
 
 ## `test_lone_restarts.py`
 

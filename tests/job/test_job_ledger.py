@@ -49,8 +49,10 @@ class Table:
 def data_of(kind, lanes=0):
     if kind == "batches":
         return Batches(range(len(LENGTHS) * 7), 2)
-    stream = Stream(LENGTHS, range, num_workers=lanes)
-    return stream if kind == "stream" else Stream.mix({stream: 3, Stream([4, 2], range): 1})
+    stream = Stream(LENGTHS, range, key=int, num_workers=lanes)
+    return (
+        stream if kind == "stream" else Stream.mix({stream: 3, Stream([4, 2], range, key=int): 1})
+    )
 
 
 @pytest.mark.parametrize("turns", [1, 2, 3])
@@ -101,7 +103,9 @@ def test_a_healthy_step_has_the_next_batches_of_its_epoch_at_any_size(workers, d
 
 @pytest.mark.parametrize("workers", [1, 5, 64])
 def test_sources_mixed_80_to_20_give_that_whatever_their_shards_lengths(workers):
-    mixed = Stream.mix({Stream([1, 2, 3], range): 80, Stream([500] * 40, range): 20})
+    mixed = Stream.mix(
+        {Stream([1, 2, 3], range, key=int): 80, Stream([500] * 40, range, key=int): 20}
+    )
     table, crew = Table(mixed, epochs=None), [f"w{rank}" for rank in range(workers)]
     batches = [batch for _ in range(2 + 500 // workers) for batch in table.play(crew, crew)]
     assert np.mean([batch.unit % 2 == 0 for batch in batches]) == pytest.approx(0.8, abs=0.01)
@@ -157,8 +161,9 @@ def test_an_epoch_of_thirty_million_utterances_starts_within_a_second():
         (lambda: Batches([1], 0), "at least 1"),
         (lambda: Batches.by_duration([1, 2], [3.0, 50.0], 40), "max_duration"),
         (lambda: Stream("shards-{0..9}.tar", iter), "a list of shards"),
-        (lambda: Stream.mix({Stream([1], range): 0}), "above 0"),
-        (lambda: Table(Stream([], range)).catalogue.fingerprint(), "is empty"),
+        (lambda: Stream.mix({Stream([1], range, key=int): 0}), "above 0"),
+        (lambda: Stream([1], range), "key=lambda"),
+        (lambda: Table(Stream([], range, key=int)).catalogue.fingerprint(), "is empty"),
         (lambda: Table([1, 2]), "Give Batches"),
     ],
 )

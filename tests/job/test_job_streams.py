@@ -39,14 +39,16 @@ def through_a_kill_and_a_resume(launch, data):
 
 @pytest.mark.parametrize("processes", [0, 2])
 def test_uneven_shards_count_once_through_a_kill_and_a_resume_at_another_size(launch, processes):
-    through_a_kill_and_a_resume(launch, lambda: Stream(SHARDS, shuffled, num_workers=processes))
+    through_a_kill_and_a_resume(
+        launch, lambda: Stream(SHARDS, shuffled, key=list, num_workers=processes)
+    )
 
 
 def test_a_shard_may_be_read_by_a_data_loader_with_processes_of_its_own(launch):
     def read(shard):
         return DataLoader(range(*shard), 4, num_workers=1)
 
-    through_a_kill_and_a_resume(launch, lambda: Stream(SHARDS, read, num_workers=1))
+    through_a_kill_and_a_resume(launch, lambda: Stream(SHARDS, read, key=list, num_workers=1))
 
 
 def test_webdataset_shards_count_once(launch, tmp_path):
@@ -63,7 +65,7 @@ def test_webdataset_shards_count_once(launch, tmp_path):
         samples = samples.shuffle(20, seed=random.getrandbits(30)).decode()
         return (torch.tensor(items) for (items,) in samples.to_tuple("cls").batched(4))
 
-    through_a_kill_and_a_resume(launch, lambda: Stream(paths, read, num_workers=1))
+    through_a_kill_and_a_resume(launch, lambda: Stream(paths, read, key=list, num_workers=1))
 
 
 def test_lhotse_shards_count_once_though_its_sampler_looks_for_a_rank(launch, tmp_path):
@@ -79,7 +81,7 @@ def test_lhotse_shards_count_once_though_its_sampler_looks_for_a_rank(launch, tm
         sampler = DynamicCutSampler(CutSet.from_file(path), max_cuts=4, shuffle=True, seed=1)
         return (torch.tensor([int(cut.id.split("-")[-1]) for cut in cuts]) for cuts in sampler)
 
-    through_a_kill_and_a_resume(launch, lambda: Stream(list(shards), read, num_workers=1))
+    through_a_kill_and_a_resume(launch, lambda: Stream(list(shards), read, key=list, num_workers=1))
 
 
 def test_an_order_that_would_split_itself_by_rank_is_listed_whole(launch):
@@ -98,7 +100,9 @@ def test_a_mix_with_an_endless_source_keeps_its_shares_and_repeats_no_batch(laun
             yield torch.randint(200, 1000, (4,), generator=generator)
 
     def data(_):
-        return Stream.mix({Stream.endless(noise, batches=7): 0.8, Stream(SHARDS, shuffled): 0.2})
+        return Stream.mix(
+            {Stream.endless(noise, batches=7): 0.8, Stream(SHARDS, shuffled, key=list): 0.2}
+        )
 
     crew = launch(variant(Script, data=data, faults=KILL, epochs=1)).ends(0, -SIGKILL, 0)
     batches = [tuple(items) for event in history(crew) for _, items in event["batches"]]
@@ -117,7 +121,7 @@ def test_a_truncated_shard_is_named_and_only_its_rest_is_dropped(launch):
                 raise EOFError("unexpected end of data")
             yield items
 
-    crew = launch(variant(Script, data=lambda _: Stream(SHARDS, read), epochs=2)).ends()
+    crew = launch(variant(Script, data=lambda _: Stream(SHARDS, read, key=list), epochs=2)).ends()
     assert "dropped batch 5 of the shard (0, 50) of train, with the rest" in crew.output()
     check_each_item_once(crew, epochs=2, items=[*range(20), *range(50, ITEMS)])
 
@@ -125,7 +129,7 @@ def test_a_truncated_shard_is_named_and_only_its_rest_is_dropped(launch):
 def test_a_batch_that_work_changes_in_place_is_whole_when_the_work_is_repeated(launch):
     class Careless(Script):
         def data(self):
-            return Stream(SHARDS, shuffled)
+            return Stream(SHARDS, shuffled, key=list)
 
         def loss(self, items):
             self.job.add(**{f"new at {self.job.step % 3}": 1})  # A new name repeats the work.

@@ -147,6 +147,7 @@ class Claiming(Poll):
                 "files": saved.files,
                 "changed": accepted_changes(saved.identity, member.identity, member.accept, where),
                 "skip_batches": last.skip_batches,
+                "accepted": list(member.accept),
             }
         lease.renew(folder.storage, member.run)
         folder.take(last.child("claim", member.run))

@@ -26,6 +26,7 @@ class Loading(Stage):
     files: list[list[Any]]
     changed: list[str]
     skip_batches: int
+    accepted: list[str]
     done: list[int]
     """How many bytes of each file have been passed round."""
     crew: list[str]
@@ -93,7 +94,9 @@ class Loading(Stage):
         if not self._owed():
             self._finish()
             checkpoint = Checkpoint(**self.checkpoint)
-            news.started = Start(checkpoint, tuple(self.changed), self.skip_batches)
+            news.started = Start(
+                checkpoint, tuple(self.changed), self.skip_batches, tuple(self.accepted)
+            )
             return None
         if crew <= self.failed.keys():
             raise Unavailable(f"no worker can read the checkpoint: {self.member.ledger.trouble}")

@@ -42,6 +42,8 @@ class Start:
     """The settings that differ from the checkpoint's, and were accepted."""
     skip_batches: int = 0
     """How many batches a rollback has asked to pass over."""
+    accepted: tuple[str, ...] = ()
+    """All the names that the launch accepts."""
 
 
 @dataclass

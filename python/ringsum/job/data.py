@@ -45,6 +45,8 @@ class Source:
     """For the data's fingerprint."""
     weight: float = 1.0
     is_endless: bool = False
+    key: Callable[[Any], Any] | None = None
+    """Names a batch's items, if the order in which they come is to be checked."""
 
 
 class Data:

@@ -83,7 +83,7 @@ class Failures:
                 failed.batch, failed.is_blameless = batch, True
                 raise
         read = loaders.get(batch)
-        return Read(None, read.is_last) if key in self._dropped else read
+        return read._replace(pickled=None) if key in self._dropped else read
 
     def suspects(self, data: str) -> dict[int, str]:
         """The units that await a second opinion, and the worker that gave the first."""

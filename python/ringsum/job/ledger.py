@@ -1,9 +1,10 @@
 """Who holds which batch. Every worker derives that from the committed rounds, so it is never sent.
 
-A *card* is a unit that has yet to count in full: its epoch, its number, and for each optimizer's
-turn the position of its next batch. A card is in one worker's *hand*, in the *pool* of those that
-came back, or beyond its source's *cursor*. It leaves only when its last batch has counted, which is
-why each batch counts once. All hands are one array, so that a round takes no loop over workers.
+A *card* is a unit that has yet to count in full: its epoch, its number, a checksum of what has
+counted, and for each optimizer's turn the position of its next batch. A card is in one worker's
+*hand*, in the *pool* of those that came back, or beyond its source's *cursor*. It leaves only when
+its last batch has counted, which is why each batch counts once. All hands are one array, so that a
+round takes no loop over workers.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -14,13 +15,14 @@ from numpy.typing import NDArray
 
 from ringsum.job.data import BatchId, Catalogue
 from ringsum.job.errors import JobError
+from ringsum.job.order import Checksums
 from ringsum.job.seeds import Integers, Permutation, number_of
 
 Flags = NDArray[np.bool_]
 _Ends = Callable[[int, Integers, Integers], Flags]
 """From a draw's number, rows of hands, and their batches: which of those end their shards."""
 
-_EPOCH, _UNIT, _POSITIONS = 0, 1, 2
+_EPOCH, _UNIT, _CHECKSUM, _POSITIONS = 0, 1, 2, 3
 _NONE = 1 << 62
 """The epoch of an empty slot, which therefore sorts last."""
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)
@@ -84,6 +86,15 @@ class Ledger:
         self._give_back(self.hands[beyond])
         self.hands[beyond] = _NONE
 
+    def rewind_shards(self) -> int:
+        """Has the half-read shards start again. Returns how many batches will so count twice."""
+        repeated = 0
+        for cards in self.hands, self.pool:
+            is_card = cards[..., _EPOCH] != _NONE
+            repeated += int(cards[is_card, _POSITIONS].sum())
+            cards[is_card, _CHECKSUM:] = 0
+        return repeated
+
     def seats_of(self, names: Iterable[str]) -> Integers:
         return np.fromiter(map(self._seat_of.__getitem__, names), np.int64)
 
@@ -94,6 +105,16 @@ class Ledger:
         if name not in self._seat_of:
             return []
         return self._next_batches(self.hands[self._seat_of[name]])
+
+    def checksums(self, name: str) -> Checksums:
+        """Of the batches that have counted, in each shard of a worker's hand."""
+        if self._is_indexed or name not in self._seat_of:
+            return {}
+        hand = self.hands[self._seat_of[name]]
+        return {
+            BatchId(card[_EPOCH], card[_UNIT], card[_POSITIONS]): card[_CHECKSUM]
+            for card in hand[hand[..., _EPOCH] != _NONE].tolist()
+        }
 
     def coming(self, name: str) -> list[BatchId]:
         """The batches that a worker should have read by the next step but one, soonest first."""
@@ -124,10 +145,17 @@ class Ledger:
 
     # ---- Apply: the same on every worker
 
-    def count(self, seats: Integers, ended: Flags, step: int, turn: int) -> Integers:
-        """These seats' draws have counted. Returns each batch's seat, epoch, unit and position."""
+    def count(
+        self, seats: Integers, ended: Flags, step: int, turn: int, checksums: Integers | None = None
+    ) -> Integers:
+        """These seats' draws have counted. Returns each batch's seat, epoch, unit and position.
+
+        A seat's `checksums` are in the order of the batches that `draw` gave it.
+        """
         hands = self.hands[seats]
-        drawn = self._play(hands, seats, step, turn, lambda draw, rows, _: ended[rows, draw])
+        drawn = self._play(
+            hands, seats, step, turn, lambda draw, rows, _: ended[rows, draw], checksums
+        )
         self.hands[seats] = hands
         self.to_skip = max(0, self.to_skip - len(drawn))
         self.epoch = min(map(self._oldest_epoch, self._finite), default=0)
@@ -172,7 +200,13 @@ class Ledger:
             self._share_the_last(self.hands[:, 0])
 
     def _play(
-        self, hands: Integers, seats: Integers, step: int, turn: int, ends: _Ends
+        self,
+        hands: Integers,
+        seats: Integers,
+        step: int,
+        turn: int,
+        ends: _Ends,
+        checksums: Integers | None = None,
     ) -> Integers:
         """Moves `hands` on by one turn of a step. Every turn of a step draws the same batches.
 
@@ -183,6 +217,7 @@ class Ledger:
         is_held = hands[..., _EPOCH] <= self._playable_epoch
         positions, left = hands[..., -1].copy(), self.to_skip or _NONE
         drawn, everyone = [np.zeros((0, 4), np.int64)], np.arange(len(seats))
+        due_so_far = np.zeros(len(seats), np.int64)
         for draw in range(self._draws):
             sources = self._sources(seats, tick := step * self._draws + draw)
             slots = np.full(len(seats), draw)
@@ -205,6 +240,9 @@ class Ledger:
             is_due = cards[:, _POSITIONS + last] == at
             if first:
                 is_due &= cards[:, _POSITIONS + first - 1] > at
+            if checksums is not None and checksums.size and not first:
+                flat[places[is_due], _CHECKSUM] = checksums[rows, due_so_far[rows]][is_due]
+                due_so_far[rows] += is_due
             for column in range(_POSITIONS + first, _POSITIONS + last + 1):
                 flat[places, column] = np.maximum(cards[:, column], (at + 1) * is_due)
             if last == self._turns - 1:

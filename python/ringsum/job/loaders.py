@@ -20,6 +20,7 @@ from typing import Any, NamedTuple
 import torch
 
 from ringsum.job.data import BatchFailed, BatchId, Catalogue, alone
+from ringsum.job.order import extended
 from ringsum.job.seeds import seed_everything
 from ringsum.torch.packing import bytes_of
 
@@ -33,6 +34,8 @@ class Read(NamedTuple):
     """None if the shard has no such batch."""
     is_last: bool = True
     error: str | None = None
+    checksums: tuple[int, int] | None = None
+    """Of its shard's keys, without this batch's and with them."""
 
     def batch(self) -> Any:
         assert self.pickled is not None
@@ -113,22 +116,26 @@ class _Reader:
 
     def _reads_from(self, first: BatchId, unit: Any) -> Iterator[Read]:
         """Stays one batch ahead, to know the last. It then repeats how the unit ended."""
-        pickled, error = None, None
+        source = self._sources[first.unit % len(self._sources)]
+        ahead, error, checksum = None, None, 0
         try:
             for position in count():
                 seed_everything(*self._key, first.epoch, first.unit, position, "read")
                 if not position:
-                    batches = iter(self._sources[first.unit % len(self._sources)].read(unit))
+                    batches = iter(source.read(unit))
                 if (batch := next(batches, _END)) is _END:
                     break
+                checksums = None
+                if source.key:
+                    checksums = checksum, (checksum := extended(checksum, source.key(batch)))
                 if position >= first.position:
-                    before, pickled = pickled, _pickled(batch)
+                    before, ahead = ahead, Read(_pickled(batch), False, None, checksums)
                     if before is not None:
-                        yield Read(before, is_last=False)
+                        yield before
         except Exception:
             error = traceback.format_exc()
-        if pickled is not None:
-            yield Read(pickled, is_last=error is None)
+        if ahead is not None:
+            yield ahead._replace(is_last=error is None)
         yield from repeat(Read(None, error=error))
 
 
@@ -163,8 +170,8 @@ class _Process:
     def _exchange(pipe: Connection, request: object) -> Read:
         try:
             pipe.send_bytes(_pickled(request))
-            is_last, error = pipe.recv()
-            return Read(pipe.recv_bytes() or None, is_last, error)
+            is_last, error, checksums = pipe.recv()
+            return Read(pipe.recv_bytes() or None, is_last, error, checksums)
         except (EOFError, OSError):
             pipe.close()
             return Read(None, error="the loader process died, as by a crash or for lack of memory")

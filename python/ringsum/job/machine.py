@@ -17,6 +17,7 @@ from ringsum.job.loaders import Loaders
 from ringsum.job.log import Log
 from ringsum.job.modes import Modes
 from ringsum.job.notes import Flag, Note, Notes
+from ringsum.job.order import SHARD_ORDER, Reordered
 from ringsum.job.recipe import Course, Recipe
 from ringsum.job.sinks import ProgressBar, Sink
 from ringsum.job.state import State
@@ -92,11 +93,15 @@ class Machine:
         if is_held:
             exchange.begin(None)
             return {}
-        if course.agenda:
-            self.tasks.work(exchange.ring.name, self.ledger, loaders, note)
+        try:
+            if course.agenda:
+                self.tasks.work(exchange.ring.name, self.ledger, loaders, note)
+                exchange.begin(None)
+            else:
+                exact = self.training.work(exchange, loaders[self.recipe.catalogue.name], note)
+        except Reordered as error:
+            note.details["reordered"] = str(error)
             exchange.begin(None)
-        else:
-            exact = self.training.work(exchange, loaders[self.recipe.catalogue.name], note)
         if changed := self.checks.changed_by_work():
             note.details["changed"] = changed
         elif note.flags & Flag.PLAYED or "scores" in note.details:
@@ -122,6 +127,8 @@ class Machine:
 
     def _count(self, exchange: Exchange, outcome: Outcome, notes: Notes) -> None:
         course, ledger = self.course, self.ledger
+        if reordered := notes.details("reordered"):
+            raise JobError("on {}, {}".format(*min(reordered.items())))
         if course.agenda:
             self.tasks.collect(notes)
         else:
@@ -149,6 +156,11 @@ class Machine:
         if has_new_data := bool(changed & {"data", "seed"}):
             self._failures.forget(self.recipe.catalogue.name, 1 << 62)
         self.ledger.resume(has_new_data=has_new_data)
+        if SHARD_ORDER in start.accepted and (repeated := self.ledger.rewind_shards()):
+            why = (
+                f"{SHARD_ORDER} is accepted, so {repeated} batches of half-read shards count again"
+            )
+            self.log.add(repeated=repeated, warning=why)
         self.ledger.to_skip += start.skip_batches
         self.tasks.resume()
         course.pause_at = None

@@ -4,6 +4,7 @@
 8         four digests of its state
 4         the round up to which it has written the log
 0 or more for a stream, a bit for each micro-batch: it was the last of its shard
+0 or more for a stream, 4 bytes for each micro-batch: its shard's checksum so far
 rarely    4 bytes of length, and JSON: a failure, or scores
 the rest  the checkpoints' own note
 """
@@ -18,6 +19,7 @@ from typing import Any
 import numpy as np
 
 from ringsum.job.ledger import Flags
+from ringsum.job.seeds import Integers
 
 
 class Flag(enum.IntFlag):
@@ -39,6 +41,7 @@ class Note:
     digests: tuple[int, ...] = (0, 0, 0, 0)
     logged: int = 0
     ended: Flags | None = None
+    checksums: Integers | None = None
     details: dict[str, Any] = field(default_factory=dict)
 
 
@@ -46,7 +49,8 @@ class Format:
     def __init__(self, bits: int) -> None:
         self._bits = bits
         fields = [("flags", "u1"), ("digests", "<u2", (4,)), ("logged", "<u4")]
-        self.head = np.dtype([*fields, ("ended", "u1", (-(-bits // 8),))])
+        fields += [("ended", "u1", (-(-bits // 8),)), ("checksums", "<u4", (bits,))]
+        self.head = np.dtype(fields)
 
     def write(self, note: Note, of_checkpoints: bytes) -> bytes:
         head, details = np.zeros((), self.head), b""
@@ -54,6 +58,8 @@ class Format:
         head["digests"], head["logged"] = note.digests, note.logged
         if note.ended is not None:
             head["ended"] = np.packbits(note.ended[: self._bits])
+        if note.checksums is not None:
+            head["checksums"] = note.checksums[: self._bits]
         if note.details:
             text = json.dumps(note.details, separators=(",", ":")).encode()
             details = len(text).to_bytes(4, "little") + text
@@ -89,6 +95,10 @@ class Notes:
     def ended(self) -> Flags:
         """A row for each worker that has played."""
         return np.unpackbits(self._heads["ended"][self._has(Flag.PLAYED)], axis=1).view(bool)
+
+    def checksums(self) -> Integers:
+        """A row for each worker that has played."""
+        return self._heads["checksums"][self._has(Flag.PLAYED)].astype(np.int64)
 
     def details(self, key: str) -> dict[str, Any]:
         return {name: each[key] for name, each in self._details.items() if key in each}

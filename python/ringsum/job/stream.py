@@ -23,6 +23,8 @@ class Stream(Data):
         read: Yields a shard's batches. Whoever takes over half a shard reads past the first half,
             so it must yield the same items in the same order each time. It may use the global
             generators, which are seeded for it.
+        key: Gives the names of a batch's items, such as its utterances' ids. By these the job
+            checks that order, and raises `JobError` before any item counts twice.
         shuffle: With a list. By default training shuffles the shards, and evaluation does not.
         num_workers: How many loader processes read ahead, each in a shard of its own.
     """
@@ -35,6 +37,7 @@ class Stream(Data):
         shards: Iterable[Any] | Callable[[int, int], Iterable[Any]],
         read: Callable[[Any], Iterable[Any]],
         *,
+        key: Callable[[Any], Any] | None = None,
         shuffle: bool | None = None,
         num_workers: int = 0,
     ) -> None:
@@ -42,6 +45,11 @@ class Stream(Data):
             raise JobError(
                 "Stream takes a list of shards, such as sorted(glob(pattern)), and a function "
                 "that yields one shard's batches. For several sources, see Stream.mix"
+            )
+        if not callable(key):
+            raise JobError(
+                "give Stream a function that names a batch's items, such as key=lambda batch: "
+                'batch["ids"]. By it the job checks that a shard has the same order on every worker'
             )
         if callable(shards) and shuffle is not None:
             raise JobError("a function that lists the shards also orders them; drop shuffle=")
@@ -56,7 +64,7 @@ class Stream(Data):
             return Computed(len(listed), lambda place: listed[order.at(place)])
 
         self.num_workers = whole("num_workers", num_workers, 0)
-        self.sources = [Source(units, read, {"shards": digest_of(listed)})]
+        self.sources = [Source(units, read, {"shards": digest_of(listed)}, key=key)]
 
     @classmethod
     @exiting_if_broken()
@@ -66,16 +74,17 @@ class Stream(Data):
         """A source with no end and no epochs: `read(seed)` yields batches for as long as asked.
 
         It is called with a new seed after that many `batches`, which bounds what is read again
-        after a fault. No seed is given twice.
+        after a fault. No seed is given twice. With no epoch to keep whole, no order is checked.
         """
         most = whole("batches", batches)
 
-        def seeds(seed: int, _epoch: int) -> range:
+        def seeds(seed: int, _epoch: int, _is_training: bool) -> range:
             return range(first := number_of(seed, "endless") % _SEEDS, first + _SEEDS)
 
-        stream = cls(seeds, lambda seed: islice(read(seed), most), num_workers=num_workers)
-        stream.sources = [replace(stream.sources[0], facts={"batches": most}, is_endless=True)]
-        return stream
+        def read_some(seed: int) -> Iterable[Any]:
+            return islice(read(seed), most)
+
+        return cls._of([Source(seeds, read_some, {"batches": most}, is_endless=True)], num_workers)
 
     @classmethod
     @exiting_if_broken()
@@ -91,10 +100,16 @@ class Stream(Data):
                 raise JobError("Stream.mix takes a Stream for each key, and a weight above 0")
         if num_workers is None:
             num_workers = max(stream.num_workers for stream in weights)
-        mixed, total = cls([], iter, num_workers=num_workers), sum(weights.values())
-        mixed.sources = [
+        total = sum(weights.values())
+        sources = [
             replace(source, weight=float(source.weight * weight / total))
             for stream, weight in weights.items()
             for source in stream.sources
         ]
-        return mixed
+        return cls._of(sources, num_workers)
+
+    @classmethod
+    def _of(cls, sources: list[Source], num_workers: int) -> "Stream":
+        stream = cls([], iter, key=str, num_workers=num_workers)
+        stream.sources = sources
+        return stream

@@ -20,6 +20,7 @@ from ringsum.job.loaders import Loaders
 from ringsum.job.log import Log
 from ringsum.job.modes import Modes
 from ringsum.job.notes import Note, Notes
+from ringsum.job.order import Checksums, check_order
 from ringsum.job.recipe import Course, Recipe
 from ringsum.job.seeds import seed_everything
 
@@ -117,13 +118,14 @@ class Tasks:
         self, catalogue: Catalogue, loaders: Loaders, unit: int, after: list[int]
     ) -> Iterator[None]:
         """Scores one unit, and yields between its batches."""
-        totals = _Totals()
+        totals, known = _Totals(), Checksums()
         later = [BatchId(0, each, 0) for each in after]
         for position in count():
             batch = BatchId(0, unit, position)
             following = [] if catalogue.data.is_indexed else [BatchId(0, unit, position + 1)]
             loaders.hold([batch, *later], [batch, *following, *later])
             read = self._failures.read(catalogue.name, loaders, batch)
+            check_order(catalogue, known, batch, read.checksums)
             if read.pickled is not None:
                 _add(totals, self._score_one(catalogue.name, loaders, batch))
             if read.is_last:

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor
 
@@ -21,6 +22,7 @@ from ringsum.job.loaders import Loaders, Read
 from ringsum.job.log import Log
 from ringsum.job.modes import frozen
 from ringsum.job.notes import Flag, Note, Notes
+from ringsum.job.order import check_order
 from ringsum.job.recipe import Course, Recipe
 from ringsum.job.seeds import Integers, seed_everything
 from ringsum.job.sums import Sums
@@ -96,13 +98,21 @@ class Training:
 
     def _draw(self, name: str, loaders: Loaders, note: Note) -> dict[BatchId, Read] | None:
         def read(batch: BatchId) -> Read:
-            return self._failures.read(self._catalogue.name, loaders, batch)
+            if batch not in seen:
+                seen[batch] = self._failures.read(self._catalogue.name, loaders, batch)
+            return seen[batch]
 
+        seen: dict[BatchId, Read] = {}
         ledger, course = self.ledger, self._course
         loaders.hold(ledger.held(name), ledger.coming(name))
         due, note.ended = ledger.draw(name, course.step, course.turn, lambda b: read(b).is_last)
         if not due:
             return None
+        known, note.checksums = ledger.checksums(name), np.zeros(len(note.ended), np.int64)
+        for at, batch in enumerate(due):
+            if batch in seen and (checksums := seen[batch].checksums):
+                check_order(self._catalogue, known, batch, checksums)
+                note.checksums[at] = checksums[1]
         reads = {} if ledger.to_skip else {batch: read(batch) for batch in due}
         if missing := [batch for batch, each in reads.items() if each.pickled is None]:
             note.details["missing"] = missing
@@ -206,7 +216,8 @@ class Training:
         played = notes.having(Flag.PLAYED)
         assert set(played) == set(step.members), "a note and a gradient count together"
         seats = ledger.seats_of(played)
-        counted = ledger.count(seats, notes.ended(), self._course.step, self._course.turn)
+        when = self._course.step, self._course.turn
+        counted = ledger.count(seats, notes.ended(), *when, notes.checksums())
         for batches in notes.details("missing").values():
             for batch in batches:
                 counted = counted[(counted[:, 1:] != batch).any(axis=1)]

@@ -15,6 +15,7 @@ Two other designs were not built. Fetching every slice twice doubles the transfe
 | One member alone had heard of the last commit, and the ring needed the joiner. No second witness could ever come. | schedule 2460 | A blocked member that is behind says that it has nothing to compare. A sponsor whose snapshot stays unproven is asked last. |
 | The ring blocked just after members had copied their slices. They spoke only for those, and no census could be voted on. | 5 of 4,000 wide schedules, and transfer 267 | A stuck member hashes its state in place. |
 | The joiner waited 30 s for a holder that hung, though its spare had answered. | 108 of 3,000 seeds of one script | Holders that gave digests are asked first: 0 of 3,000. |
+| A joiner kept starting over from a spoilt sponsor, whose chunk failed the agreed digest each time. | flawed transfer 5162 | Any snapshot that fails counts against its sponsor. |
 
 **What it costs.** Four members in threads step every 50 ms, on four cores of a busy machine. Each figure is the time of `join`, over six joins.
 

@@ -21,6 +21,11 @@ fn a_minority_with_other_models_neither_poisons_nor_blocks_a_joiner() {
 }
 
 #[test]
+fn a_joiner_turns_from_a_flawed_sponsor_that_was_too_slow_to_be_outvoted() {
+    simulate_flawed(5162, Trace::Off);
+}
+
+#[test]
 fn the_reference_job_starts_in_about_one_copy_time_and_sends_nothing_if_all_agree() {
     let scenario = Scenario { seeds: 1000, ..Scenario::reference(256) };
     let different = run(scenario.clone(), 0, Trace::Off);

@@ -154,8 +154,9 @@ impl Joiner {
         let Some(download) = self.download.take() else { return };
         download.release(outbox);
         self.doubts = download.doubts.clone();
-        if let (Some(Verdict::Unproven), Some(sponsor)) = (&download.verdict, download.sponsor()) {
-            *self.doubts.unproven.entry(sponsor.incarnation).or_default() += 1;
+        let has_failed = download.is_stranded && download.verdict.is_some();
+        if let Some(sponsor) = download.sponsor().filter(|_| has_failed) {
+            *self.doubts.failures.entry(sponsor.incarnation).or_default() += 1;
         }
         if !download.is_stranded {
             return;

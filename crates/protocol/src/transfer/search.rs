@@ -44,7 +44,7 @@ pub struct Search {
 
 impl Search {
     pub fn new(founders: Option<Arc<View>>, doubts: Doubts, context: &Context) -> Self {
-        let retries = doubts.unproven.values().sum::<u32>().saturating_sub(1);
+        let retries = doubts.failures.values().sum::<u32>().saturating_sub(1);
         let mut search = Self {
             founders,
             doubts,

@@ -38,14 +38,14 @@ pub enum Verdict {
 pub struct Doubts {
     pub is_disputed: bool,
     pub outvoted: BTreeSet<Incarnation>,
-    /// How many of each sponsor's snapshots too few members have spoken for.
-    pub unproven: BTreeMap<Incarnation, u32>,
+    /// How many of each sponsor's snapshots lacked witnesses, or a holder of the right bytes.
+    pub failures: BTreeMap<Incarnation, u32>,
 }
 
 impl Doubts {
     /// The least doubted member is asked first. None is ruled out, since it may alone be up to date.
     pub fn about(&self, member: Incarnation) -> u32 {
-        self.unproven.get(&member).unwrap_or(&0) + 2 * u32::from(self.outvoted.contains(&member))
+        self.failures.get(&member).unwrap_or(&0) + 2 * u32::from(self.outvoted.contains(&member))
     }
 }
 

@@ -106,7 +106,7 @@ pub enum Ordeal {
     /// Two spells of those, with steps between them for longer than the patience.
     Relapse,
     Busy,
-    /// All close after one step. One goes on for long before it does, and another pauses.
+    /// All close after one step. One goes on for long before it does, and another is away a while.
     End,
     Death,
     /// The worker that dies takes the store with it.

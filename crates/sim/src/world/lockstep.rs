@@ -198,7 +198,10 @@ impl World {
                 let pause = now + env.rng.up_to(step);
                 let saves_for = env.rng.up_to(3 * timing.step_timeout);
                 env.ending = rounds.max().map(|latest| (latest + 2, first, saves_for));
-                env.hosts[other].paused = pause..pause + short / 2;
+                match env.rng.percent(50) {
+                    true => env.hosts[other].paused = pause..pause + short / 2,
+                    false => self.isolate([other].into(), pause..pause + short / 2, one_way),
+                }
                 (saves_for + short, HEALING_BOUND)
             }
         };

@@ -28,7 +28,7 @@ test: everything
 	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES) bubblewrap chromium etcd-client openssl
 	cargo test --workspace
 	$(PYTHON) -m compileall -q python
-	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -ra
+	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -ra -m "not campaign"
 
 lint: everything
 	cargo fmt --all --check
@@ -115,8 +115,9 @@ differential: everything
 	DIFFERENTIAL_SCRIPTS=$(or $(SCRIPTS),200) $(PYTHON) -m pytest -n $(TEST_JOBS) tests/differential
 
 # Needs root, and about 10 minutes on 16 cores. On fewer: `make faults FAULTS="--labs 4"`.
-faults: build
+faults: everything
 	scripts/install-debian $(LAB_PACKAGES)
+	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -m campaign tests/lab
 	$(PYTHON) -m benchmarks.planted
 	$(PYTHON) -m benchmarks.faults $(FAULTS)
 

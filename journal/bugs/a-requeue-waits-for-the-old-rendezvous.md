@@ -1,6 +1,6 @@
 # A requeue waits 15 s for a silent host of the last rendezvous
 
-**Fixed**, but **open** if that host had since restarted. Nothing is lost.
+**Fixed.** It stayed open for a host that had since restarted, until [lockstep](../lockstep.md) stored each host's generation. Nothing was lost.
 
 ## How it showed
 

@@ -59,7 +59,11 @@ pub fn config(job: &str, state_dir: &Path) -> Config {
         advertise: None,
         lockstep: None,
         launch: Default::default(),
-        timing: Timing { heartbeat_timeout: Duration::from_secs(3), step_timeout: forever, straggler_wait: ringsum_protocol::StragglerWait::Auto },
+        timing: Timing {
+            heartbeat_timeout: Duration::from_secs(3),
+            step_timeout: forever,
+            straggler_wait: ringsum_protocol::StragglerWait::Auto,
+        },
         join_timeout: forever,
         write_off_after: forever,
         shares_model: false,

@@ -88,7 +88,8 @@ impl Job<'_> {
     fn visit(mut self: &Self, config: &Config, proxy: &Proxy) {
         if let Ok(ring) = Ring::join(config, &mut self) {
             thread::sleep(Duration::from_millis(40));
-            let counted = |step: Step| step.members.contains(&config.name);
+            let counted =
+                |step: Step| step.report.is_some() && step.round.members.contains(&config.name);
             while !self.is_over() && !self.step(&ring).is_ok_and(counted) {}
             self.observe();
             _ = ring.leave(Duration::from_secs(1), &mut self);
@@ -105,7 +106,7 @@ impl Job<'_> {
         }
         let gradient: Gradient = Arc::new(vec![1.0; ring.layout().tensor_values(0).len()]);
         ring.add(0, gradient);
-        ring.finish(&mut self)
+        ring.finish(Some(b"a note"), &mut self)
     }
 
     fn observe(&self) {

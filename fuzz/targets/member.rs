@@ -56,11 +56,16 @@ fuzz_target!(|bytes: &[u8]| {
                 member.propose(Proposal::Admit { candidate, ring: ours.ring });
             }
             Event::StoreHoldsOurs { may_be_rolled_back } => {
-                member
-                    .store_read(Ok(Stored { version, view: Some(ours), may_be_rolled_back, empty_for: None }), now);
+                member.store_read(
+                    Ok(Stored { version, view: Some(ours), may_be_rolled_back, empty_for: None }),
+                    now,
+                );
             }
             Event::StoreHolds { view, may_be_rolled_back } => {
-                member.store_read(Ok(Stored { version, view, may_be_rolled_back, empty_for: None }), now);
+                member.store_read(
+                    Ok(Stored { version, view, may_be_rolled_back, empty_for: None }),
+                    now,
+                );
             }
             Event::Swapped => member.store_swapped(Ok(()), now),
             Event::Ready(vote) if held.is_none() && member.attempt().is_some() => {

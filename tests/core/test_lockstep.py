@@ -305,3 +305,10 @@ def test_a_scripts_second_job_waits_for_a_worker_that_is_still_in_its_first(crew
     [second] = set(answers(workers))
     assert second != first and ask(workers, "barrier()") == [3] * 3
     assert end(workers) == {0}
+
+
+@pytest.mark.parametrize(("variables", "given"), [({"RINGSUM_PATIENCE": 9}, None), ({}, 9)])
+def test_a_patience_outside_lockstep_is_refused_with_the_setting_to_use(crew, variables, given):
+    workers = crew.start([0], **variables)
+    [refusal] = ask(workers, f"join(workers=1, lockstep=False, patience={given})")
+    assert refusal["error"] == "SettingError" and "heartbeat_timeout" in refusal["message"]

@@ -124,10 +124,10 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
     patience = setting("patience", float, 60.0)
     if lockstep:
         min_workers, straggler_wait, heartbeat = workers, math.inf, min(3.0, patience / 2)
-    elif given.get("patience") is not None:
+    elif setting("patience", float) is not None:
         raise SettingError(
-            "patience is for a job in lockstep. This one evicts a silent worker instead: give "
-            "that time as heartbeat_timeout"
+            "patience and RINGSUM_PATIENCE are for a job in lockstep. This one evicts a silent "
+            "worker instead: give that time as heartbeat_timeout or RINGSUM_HEARTBEAT_TIMEOUT"
         )
     else:
         min_workers = setting("min_workers", _whole, workers // 2 + 1)

@@ -17,3 +17,4 @@
 | `test_a_join_that_times_out_on_a_full_etcd_says_so` | No longer expected to fail. |
 | `one_side_of_a_cut_that_refuses_goes_on_though_the_store_forgets` | No longer expected to fail. Its small side has a spare in place of a collective, and each worker a machine. |
 | The simulator's wide schedules | Stricter: refusals and a forgetful store are now drawn together. |
+| The simulator's check of recovery | **Laxer, with the promise:** it excuses a ring that blocks aloud when most members are gone for good, and no worker has their names or machines. One of 46,000 schedules, seed 8590040237, is such. See [two rings](../two-rings.md). |

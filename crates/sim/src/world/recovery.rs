@@ -121,7 +121,7 @@ impl World {
         } else if self.is_dead_end(self.env.checker.newest_view()) || self.awaits_dead_end() {
             self.env.stats.dead_ends += 1;
             self.restart_job();
-        } else if waited > HEALING_BOUND / 4 && self.cannot_restore() {
+        } else if waited > HEALING_BOUND / 4 && (self.cannot_restore() || self.lacks_a_majority()) {
             self.env.stats.refused_restorations += 1;
             self.restart_job();
         } else {
@@ -219,6 +219,21 @@ impl World {
         let is_hopeless =
             (is_lost && some_died && outnumbered) || (is_split && (some_died || lost_twice));
         is_hopeless && living.iter().all(|member| member.blocked().is_some())
+    }
+
+    /// Nor if most members are gone for good, and no worker has their names or machines: a firewall
+    /// would look the same. The rest must say that they refuse.
+    fn lacks_a_majority(&self) -> bool {
+        let view = self.known_view();
+        let has_no_heir = |gone: &&Member| {
+            self.processes.values().map(|process| process.consensus().me()).all(|it| {
+                it.name != gone.worker.name && it.address.ip() != gone.worker.address.ip()
+            })
+        };
+        let (members, lost) = (view.members.len(), view.members.iter().filter(has_no_heir).count());
+        2 * lost > members
+            && members - lost < view.quorum.min_workers
+            && self.living(view).all(|member| member.blocked().is_some())
     }
 
     fn living<'a>(&'a self, view: &'a View) -> impl Iterator<Item = &'a Consensus> {

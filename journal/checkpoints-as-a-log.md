@@ -23,10 +23,22 @@ while it holds the GIL, so we write the header ourselves, and a test reads every
 ## The stall
 
 Weights do not change between an update and the next commit. So a worker hashes them in place during the next round's work, and copies only its own share and the one whose spare it is.
-Nothing was built that copies the whole state first. [The guide](../docs/checkpoints.md#cost) has the figures.
+Nothing was built that copies the whole state first. The aim is 0.2 s. These are all the runs of `benchmarks/checkpoints.py`, in their order, with two workers
+on four cores of a machine that other tests were using. With two, each worker copies the whole state. There was no memory for 2.4 GB that is all trained, and no GPU.
+
+| state | a step's work | load average | each save's stall, s | join and resume, s | changed since the row above |
+|---|--:|--:|---|--:|---|
+| 2.4 GB, 95% frozen | 1.5 s | 30 | -0.01, -0.06, 0.07 | 29.5 | |
+| the same | 1.5 | 240 | 0.09, **0.28**, **0.24**, 0.17, 0.08 | 14.8 | the exact tensor; each save waits 30 ms for its hash |
+| 1.2 GB, all trained | 1.5 | 45 to 220 | **0.24**, 0.10, 0.03 | 53.7 | |
+| 2.4 GB, 95% frozen | 0.2 | 45 | **0.34**, **0.31** | 12.4 | |
+| 1.2 GB, all trained | 1.5 | 30 | 0.10, 0.03, **0.33** | 9.5 | no zeros for averages; no wait of 30 ms |
+| 2.4 GB, 95% frozen | 1.5 | 35 | 0.05, 0.05, 0.05, 0.05, **0.38** | 12.7 | |
+
+We suspect the other tests of the single long stalls, and have not shown it. With steps of 0.2 s the miss is real, since the hashing outlasts the step.
 
 That premise has a hole, which we found by reading: work may swap weights out and back, as a score does with an average. All workers do that alike, so their hashes could agree on the wrong weights.
-A save therefore finishes hashing first if an evaluation comes next, if there is one worker, or once any hashes have differed. It always waits 30 ms, which covers a small state.
+A save therefore finishes hashing first if an evaluation comes next, if there is one worker, or once any hashes have differed. So it does for a state under 64 MiB.
 **Left open:** a *loss* that swaps the same values in on most workers, for just the same part of a large state's hashing. The guide forbids that. To close it, every save would have to hash the weights before any work.
 
 ## Passing a checkpoint round
@@ -41,6 +53,8 @@ A resume reads each file once. At first the bytes then went round in notes, whic
 
 An allreduce uses every link, at 2 × 4/3 times the bytes, which is 5.0 s here and does not grow with the ring. On loopback it loses, since there the processor is the limit, and the profile is flat.
 We chose it for the reference job, which has 256 workers. The version with notes is in the history, under "Add checkpoints that members save and resume in rounds".
+
+A resume then has up to 1,500 rounds, and under PyTorch each wrote a model's worth of zeros as the averages. A worker with no gradient now makes no room for those, which is the 53.7 s and 9.5 s above.
 
 The tensor is small because a step is cut into chunks by all its tensors, absent ones too. A launch also copies one worker's first weights to all before it resumes, which is wasted, and has not been removed.
 

@@ -7,7 +7,7 @@ not declared. That is the option which the first drill, below, had to reject.
 |---|---|
 | scan the heap for what changes | The prototype of `Job` did. It refused tqdm, `weight_norm`, rotary caches, torchmetrics and `torch.compile`, and missed `itertools.count`. |
 | two runs from the start, one of them broken | Not built. The script would have to seed its first weights. |
-| **one unbroken run that saves half way, a rollback, and a resume** | Two launches, and a third only after a difference. About 260 lines, where the first drill had 1,650. |
+| **one unbroken run that saves half way, a rollback, and a resume** | Two launches, and a third only after a difference. About 250 lines, where the first drill had 1,650. |
 
 - **The log is compared too.** An undeclared average changes no declared state, and shows only in a score.
 - **There is no tolerance.** A third run says whether two resumes agree. If they do not, the drill says so and fails, where a threshold would have to guess.

@@ -8,7 +8,7 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
-from ringsum.checkpoints import Changed, Damaged, Folder, Refused, carrier, layout
+from ringsum.checkpoints import Changed, Damaged, Folder, Refused, layout, resuming
 from simulated_run import assert_at, assert_readable
 
 both_kinds = pytest.mark.parametrize("location", ["disk", "s3"], indirect=True)
@@ -17,7 +17,7 @@ both_kinds = pytest.mark.parametrize("location", ["disk", "s3"], indirect=True)
 @pytest.fixture
 def small_parts(monkeypatch):
     monkeypatch.setattr(layout, "SLICE_BYTES", 20_000)
-    monkeypatch.setattr(carrier, "_FEWEST_VALUES", 3_000)
+    monkeypatch.setattr(resuming, "_FEWEST_VALUES", 3_000)
 
 
 @both_kinds

@@ -11,20 +11,20 @@ from copy import deepcopy
 from dataclasses import asdict, fields
 from typing import Any
 
-from ringsum.checkpoints import carrier, chores, lease, opening
+from ringsum.checkpoints import chores, lease, opening
 from ringsum.checkpoints.errors import Refused, Unavailable
 from ringsum.checkpoints.folder import Folder, name_of
 from ringsum.checkpoints.identity import flatten
 from ringsum.checkpoints.layout import digest_of
 from ringsum.checkpoints.log import Checkpoint
 from ringsum.checkpoints.opening import Claiming, Comparing, Gathering, Probing
-from ringsum.checkpoints.resuming import Loading
+from ringsum.checkpoints.resuming import CARRIER, Loading, carrier_size
 from ringsum.checkpoints.saving import Confirming, Resting, Writing
 from ringsum.checkpoints.stage import OVERDUE, WELL, Ledger, Member, News, Note, Stage, half_say
 from ringsum.checkpoints.state import State
+from ringsum.core.buffers import Buffer
 from ringsum.core.launchers import is_restart
 from ringsum.core.ring import Ring
-from ringsum.core.state import Buffer
 from ringsum.core.step import Array
 
 logger = logging.getLogger("ringsum")
@@ -83,10 +83,10 @@ class Checkpoints:
             keep=keep,
             keep_older=keep_older,
             deadline=_seconds(deadline, "RINGSUM_SAVE_DEADLINE", 10.0),
-            carrier_size=carrier.size_for(sum(each.buffer.nbytes for each in state.tensors()[1])),
+            carrier_size=carrier_size(sum(each.buffer.nbytes for each in state.tensors()[1])),
             ledger=Ledger(digest_of([json.dumps(leaves).encode()])),
         )
-        self.shapes = {carrier.NAME: (self._member.carrier_size,)}
+        self.shapes = {CARRIER: (self._member.carrier_size,)}
         """Add these to the ring's shapes, and name them in its `exact`."""
         self._overdue = _seconds(overdue, "RINGSUM_SAVE_OVERDUE", 900.0)
         self._stage: Stage | None = Gathering(self._member)
@@ -101,7 +101,7 @@ class Checkpoints:
 
     def open(self, ring: Ring) -> None:
         """Call it once, after `join`."""
-        if ring.tensor_bits.get(carrier.NAME) != 32:
+        if ring.tensor_bits.get(CARRIER) != 32:
             raise ValueError("give join() checkpoints.shapes among its shapes, and in exact=")
         self._ring, self._applied_at = ring, time.monotonic()
         self._member.name, self._member.run = ring.name, f"{ring.run_id:016x}"
@@ -208,7 +208,7 @@ class Checkpoints:
         if stage := self._stage:
             stage.rounds += 1
             if isinstance(stage, Loading):
-                stage.carried = sums.get(carrier.NAME)
+                stage.carried = sums.get(CARRIER)
             try:
                 if half_say(OVERDUE, heard, len(heard) + 1):
                     raise Unavailable(

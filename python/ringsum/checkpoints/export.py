@@ -2,11 +2,11 @@
 
 from pathlib import Path
 
-from ringsum.checkpoints import state
 from ringsum.checkpoints.errors import Refused
 from ringsum.checkpoints.folder import Folder
 from ringsum.checkpoints.layout import DTYPES, Spec, safetensors_head
 from ringsum.checkpoints.log import Checkpoint
+from ringsum.core.buffers import read
 
 
 def write_safetensors(folder: Folder, checkpoint: Checkpoint, part: str, path: Path) -> int:
@@ -28,7 +28,5 @@ def write_safetensors(folder: Folder, checkpoint: Checkpoint, part: str, path: P
     with path.open("wb") as file:
         file.write(safetensors_head(specs, {"format": "pt", "step": str(checkpoint.step)}))
         for spec in specs:
-            file.writelines(
-                each.data for each in state.read(named[spec.name].buffer, 0, spec.nbytes)
-            )
+            file.writelines(each.data for each in read(named[spec.name].buffer, 0, spec.nbytes))
     return len(named)

@@ -13,7 +13,7 @@ from ringsum.checkpoints.layout import File, Layout, digest_of
 from ringsum.checkpoints.log import LOG, Checkpoint, Entry, Log
 from ringsum.checkpoints.state import State, Tensor
 from ringsum.checkpoints.storage import Storage, storage_at
-from ringsum.core.state import Buffer
+from ringsum.core.buffers import Buffer
 
 _NAME = re.compile(r"step-\d{8,}-run-(\d+)-save-(\d+)")
 _READERS = 4

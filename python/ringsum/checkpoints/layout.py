@@ -10,7 +10,7 @@ import xxhash
 
 from ringsum.checkpoints import state
 from ringsum.checkpoints.errors import Changed, NotFinite
-from ringsum.core.state import Buffer, Bytes
+from ringsum.core.buffers import Buffer, Bytes, write
 
 FORMAT = 1
 SLICE_BYTES = 64 << 20
@@ -151,7 +151,7 @@ class Layout:
         for tensor, start, stop in self.pieces[file.number]:
             first, last = max(at, 0), min(at + stop - start, len(values))
             if first < last:
-                state.write(into[tensor], start + first - at, values[first:last])
+                write(into[tensor], start + first - at, values[first:last])
             at += stop - start
 
     def check_finite(self, number: int, data: Bytes) -> None:

@@ -8,16 +8,26 @@ from typing import Any
 
 import numpy as np
 
-from ringsum.checkpoints import carrier, chores
+from ringsum.checkpoints import chores
 from ringsum.checkpoints.errors import Damaged, Unavailable
 from ringsum.checkpoints.layout import File, Layout, digest_of
 from ringsum.checkpoints.log import Checkpoint
 from ringsum.checkpoints.stage import LATE, News, Note, Stage, Start, half_say
-from ringsum.core.state import Buffer
+from ringsum.core import exact_bytes
+from ringsum.core.buffers import Buffer
 from ringsum.core.step import Array
 
+CARRIER = "(checkpoint)"
+"""The exact tensor in which the files travel."""
+
+_FEWEST_VALUES = 1 << 17
 _READ_AHEAD = 4
 _WITNESSES = 3
+
+
+def carrier_size(nbytes: int) -> int:
+    """Under 1% of the state, since even an absent tensor adds empty chunks to every step."""
+    return max(_FEWEST_VALUES, 1 << (nbytes >> 11).bit_length())
 
 
 @dataclass
@@ -67,8 +77,8 @@ class Loading(Stage):
             return {}
         values = np.zeros(self.member.carrier_size, np.float32)
         for _, place, data in ours:
-            values[place] = carrier.pack(data)
-        return {carrier.NAME: values}
+            values[place] = exact_bytes.pack(data)
+        return {CARRIER: values}
 
     def note(self) -> Note:
         """The files that this member has read, a hash of each part that it sends, and a failure."""
@@ -84,7 +94,7 @@ class Loading(Stage):
         said = {name: json.loads(bytes(body)) for name, (_, body) in sorted(notes.items()) if body}
         for name, number, length, place in self._planned():
             if self.carried is not None and name in said and (not number or self._is_whole(0)):
-                data = carrier.unpack(self.carried[place], length)
+                data = exact_bytes.unpack(self.carried[place], length)
                 if [number, digest_of([data])] in said[name][1]:
                     self._take(self._files[number], data)
         for name, (_, _, failed) in said.items():
@@ -109,15 +119,15 @@ class Loading(Stage):
         self.plan, room = [], self.member.carrier_size
         for file in self._owed() if self._is_whole(0) or 0 in holders else ():
             if room and file.number in holders:
-                length = min(file.size - self.done[file.number], room * carrier.WIDTH)
+                length = min(file.size - self.done[file.number], room * exact_bytes.WIDTH)
                 self.plan.append((holders[file.number], file.number, length))
-                room -= carrier.values_for(length)
+                room -= exact_bytes.values_for(length)
 
     def _planned(self) -> Iterator[tuple[str, int, int, slice]]:
         """Each part of the plan, with its place in the carrier."""
         at = 0
         for name, number, length in self.plan:
-            yield name, number, length, slice(at, at := at + carrier.values_for(length))
+            yield name, number, length, slice(at, at := at + exact_bytes.values_for(length))
 
     def _ours(self) -> Iterator[tuple[int, slice, memoryview]]:
         for name, number, length, place in self._planned():

@@ -8,7 +8,7 @@ from ringsum.checkpoints import chores, state
 from ringsum.checkpoints.errors import Refused
 from ringsum.checkpoints.layout import DTYPES, File, Layout, Spec, digest_of
 from ringsum.checkpoints.storage import Storage
-from ringsum.core.state import Buffer, Bytes
+from ringsum.core.buffers import Buffer, Bytes, read
 
 _THREADS = 4
 
@@ -49,7 +49,7 @@ class Snapshot:
         def parts(number: int, head: bytes) -> Iterator[Bytes]:
             yield np.frombuffer(head, np.uint8)
             for tensor, start, stop in layout.pieces[number]:
-                yield from state.read(buffers[tensor], start, stop)
+                yield from read(buffers[tensor], start, stop)
 
         def take(number: int) -> None:
             head = layout.head(number)
@@ -66,7 +66,7 @@ class Snapshot:
 
 
 def _copy(buffer: Buffer) -> Bytes:
-    return _joined(state.read(buffer, 0, buffer.nbytes), buffer.nbytes)
+    return _joined(read(buffer, 0, buffer.nbytes), buffer.nbytes)
 
 
 def _joined(parts: Iterable[Bytes], size: int) -> Bytes:

@@ -1,17 +1,14 @@
 """How a state is shown to a checkpoint: a header, and named buffers that are used in place."""
 
 import json
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
 
-import numpy as np
 from numpy.typing import NDArray
 
 from ringsum.checkpoints.errors import Changed
-from ringsum.core.state import Buffer, Bytes
-
-_DEVICE_BYTES = 2 << 20
+from ringsum.core.buffers import Buffer, flat
 
 
 @dataclass(frozen=True)
@@ -69,29 +66,3 @@ class NamedArrays:
 
     def loaded(self) -> None:
         pass
-
-
-def flat(buffer: Buffer) -> Buffer:
-    """The same memory, as bytes."""
-    if not isinstance(buffer, np.ndarray):
-        return buffer
-    if not buffer.flags.c_contiguous:
-        raise ValueError("the arrays of a state must be C-contiguous")
-    return buffer.reshape(-1).view(np.uint8)
-
-
-def read(buffer: Buffer, start: int, stop: int) -> Iterator[Bytes]:
-    """That range of bytes, in parts that are each valid until the next is taken."""
-    if isinstance(buffer := flat(buffer), np.ndarray):
-        yield buffer[start:stop]
-        return
-    for at in range(start, stop, _DEVICE_BYTES):
-        yield buffer.read(at, min(at + _DEVICE_BYTES, stop))
-
-
-def write(buffer: Buffer, start: int, values: Bytes) -> None:
-    if isinstance(buffer := flat(buffer), np.ndarray):
-        buffer[start : start + len(values)] = values
-        return
-    for at in range(0, len(values), _DEVICE_BYTES):
-        buffer.write(start + at, values[at : at + _DEVICE_BYTES].copy())

@@ -13,6 +13,7 @@ from obstore.exceptions import AlreadyExistsError, BaseError
 from obstore.store import from_url
 
 from ringsum.checkpoints.errors import Refused
+from ringsum.core.files import sync
 
 _ATTEMPTS = 6
 
@@ -101,14 +102,6 @@ class Disk:
             yield draft
         finally:
             draft.unlink(missing_ok=True)
-
-
-def sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 class Bucket:

@@ -2,7 +2,7 @@
 
 import json
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any, Literal
@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ringsum.core.errors import CallMismatch, Error
+from ringsum.core.names import by_number, some_of
 from ringsum.core.ring import Ring
 
 Op = Literal["sum", "product", "min", "max", "and", "or", "xor"]
@@ -96,23 +97,13 @@ class Calls:
             their_kind, their_length = json.loads(header)
             callers[their_kind] += names
             starts.update(dict.fromkeys(names, (their_length, theirs)))
-        check_alike(self.name, callers)
+        _check_alike(self.name, callers)
         return starts, folded
 
 
-def check_alike(name: str, callers: dict[str, list[str]]) -> None:
+def _check_alike(name: str, callers: dict[str, list[str]]) -> None:
     """`callers` lists who made each kind of call."""
     if len(callers) > 1:
         kinds = sorted(callers, key=lambda kind: (len(callers[kind]), kind))[:4]
         said = ", and ".join(f"{some_of(callers[kind])} called a {kind}" for kind in kinds)
         raise CallMismatch(f"{name}: {said}. Every worker must make the same calls, in one order")
-
-
-def by_number(name: str) -> tuple[int, str]:
-    """Sorts w2 before w10."""
-    return len(name), name
-
-
-def some_of(names: Iterable[str]) -> str:
-    names = sorted(names, key=by_number)
-    return ", ".join(names[:8]) + (f" and {len(names) - 8} more" if len(names) > 8 else "")

@@ -84,6 +84,13 @@ def sync(path: Path) -> None:
         os.close(descriptor)
 
 
+def put_in_place(draft: Path, path: Path) -> None:
+    """Renames a file, so that a loss of power leaves `path` as it was, or whole."""
+    sync(draft)
+    rename(draft, path)
+    sync(path.parent)
+
+
 def sync_tree(path: Path) -> None:
     for each in walk(path):
         if not each.is_symlink():

@@ -60,7 +60,6 @@ class Ring:
         self._schedule = settings.schedule
         self._handle = Handle(core, self.name)
         self._tensors = Tensors(self._handle, shapes)
-        self._index = self._tensors.index
         self._rounds = Rounds(self._handle, self._tensors, state)
 
     def allreduce(self, gradients: Mapping[str, Array], *, note: bytes | None = None) -> Step:
@@ -143,7 +142,7 @@ class Ring:
         """
         number = step.number if isinstance(step, Step) else step
         names = self._tensors.names if tensors is None else list(tensors)
-        if unknown := [name for name in names if name not in self._index]:
+        if unknown := [name for name in names if name not in self._tensors.index]:
             raise ValueError(f"cannot discard {unknown[0]!r}: join() was given no such tensor")
         if number + 1 != self.next_step or self._tensors.sums.is_awaited:
             raise Error(
@@ -151,7 +150,7 @@ class Ring:
                 f"{self.next_step}. Discard a step straight after it, before the next one begins"
             )
         with self._handle.call():
-            self._core.discard(number, [self._index[name] for name in names])
+            self._core.discard(number, [self._tensors.index[name] for name in names])
 
     def divert(self, names: Set[str]) -> Outputs:
         """For `ringsum.torch`: takes these tensors out of `step.sums` for good."""

@@ -3,9 +3,7 @@
 import json
 import signal
 import zlib
-from bisect import bisect_right
-from collections.abc import Callable, Iterator, Sequence
-from itertools import accumulate
+from collections.abc import Callable, Sequence
 from traceback import walk_tb
 from types import TracebackType
 from typing import Any, Protocol
@@ -13,22 +11,8 @@ from typing import Any, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from ringsum.core.buffers import Buffer, Bytes, Concatenation, read
 from ringsum.core.errors import Error
-
-Bytes = NDArray[np.uint8]
-_READ_BYTES = 2 << 20
-
-
-class DeviceBuffer(Protocol):
-    """Memory that NumPy cannot reach. It is read and written at most 2 MiB at a time."""
-
-    @property
-    def nbytes(self) -> int: ...
-    def read(self, start: int, stop: int, /) -> Bytes: ...
-    def write(self, start: int, values: Bytes, /) -> None: ...
-
-
-Buffer = NDArray[Any] | DeviceBuffer
 
 
 class SharedState(Protocol):
@@ -52,7 +36,7 @@ class Arrays:
 
     def __init__(self, arrays: Sequence[NDArray[Any]]) -> None:
         self._arrays = arrays
-        _Concatenation(arrays)  # Fail now, and not when a worker joins.
+        Concatenation(arrays)  # Fail now, and not when a worker joins.
 
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
         kinds = [(array.dtype.str, array.shape) for array in self._arrays]
@@ -67,53 +51,15 @@ class Arrays:
         pass
 
 
-class _Concatenation:
-    """Buffers, addressed as one run of bytes."""
-
-    def __init__(self, buffers: Sequence[Buffer]) -> None:
-        self.buffers = [_flat(buffer) for buffer in buffers if buffer.nbytes]
-        self._starts = [0, *accumulate(buffer.nbytes for buffer in self.buffers)]
-        self.nbytes = self._starts[-1]
-
-    def _parts(self, start: int, stop: int) -> Iterator[tuple[Buffer, int, int]]:
-        index = bisect_right(self._starts, start) - 1
-        while index < len(self.buffers) and (base := self._starts[index]) < stop:
-            buffer = self.buffers[index]
-            yield buffer, max(start - base, 0), min(stop - base, buffer.nbytes)
-            index += 1
-
-    def read(self, start: int, stop: int) -> list[Bytes]:
-        return [
-            buffer[first:last] if isinstance(buffer, np.ndarray) else buffer.read(first, last)
-            for buffer, first, last in self._parts(start, stop)
-        ]
-
-    def write(self, start: int, values: Bytes) -> None:
-        for buffer, first, last in self._parts(start, start + len(values)):
-            part, values = values[: last - first], values[last - first :]
-            if isinstance(buffer, np.ndarray):
-                buffer[first:last] = part
-            else:
-                buffer.write(first, part)
-
-
-def _flat(buffer: Buffer) -> Buffer:
-    if not isinstance(buffer, np.ndarray):
-        return buffer
-    if not buffer.flags.c_contiguous or buffer.dtype.hasobject:
-        raise Error("the arrays of a state must be C-contiguous, and hold numbers")
-    return buffer.reshape(-1).view(np.uint8)
-
-
 class Access:
     """What the native side calls, to read one worker's state and to write another's into it."""
 
     def __init__(self, state: SharedState, *, is_in_place: bool) -> None:
         self._state = state
         self._is_in_place = is_in_place
-        self.described: _Concatenation | None = None
+        self.described: Concatenation | None = None
         """The native side drops this when the call ends."""
-        self._prepared: _Concatenation | None = None
+        self._prepared: Concatenation | None = None
         self.is_half_written = False
         """Part of another worker's state lies in the script's own buffers."""
         self.has_loaded = False
@@ -129,15 +75,15 @@ class Access:
 
     def _checksum(self) -> int:
         header, buffers = self._state.describe()
-        whole, checksum = _Concatenation(buffers), zlib.crc32(header)
-        for start in range(0, whole.nbytes, _READ_BYTES):
-            for part in whole.read(start, start + _READ_BYTES):
+        checksum = zlib.crc32(header)
+        for buffer in Concatenation(buffers).buffers:
+            for part in read(buffer, 0, buffer.nbytes):
                 checksum = zlib.crc32(part.data, checksum)
         return checksum
 
     def describe(self) -> tuple[bytes, int, bool]:
         header, buffers = self._state.describe()
-        self.described = _Concatenation(buffers)
+        self.described = Concatenation(buffers)
         return header, self.described.nbytes, self._is_in_place
 
     def read(self, start: int, stop: int) -> list[Bytes]:
@@ -147,7 +93,7 @@ class Access:
 
     def prepare(self, header: bytes, total_bytes: int) -> None:
         self.described = self._prepared = None
-        self._prepared = _Concatenation(self._state.prepare(header))
+        self._prepared = Concatenation(self._state.prepare(header))
         if self._prepared.nbytes != total_bytes:
             ours = self._prepared.nbytes
             raise Error(f"the job's state has {total_bytes} bytes, and this worker's has {ours}")

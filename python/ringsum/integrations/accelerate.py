@@ -18,6 +18,7 @@ from ringsum.integrations import epochs, group, saves
 from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatched
 from ringsum.integrations.hooks import FILE, Hooks
 from ringsum.torch.flushes import Flushes
+from ringsum.torch.optimizers import parameters_of
 from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
@@ -69,7 +70,7 @@ class Accelerator(accelerate.Accelerator):
             return False
 
         def is_its(optimizer: Optimizer) -> bool:
-            return any(not own.isdisjoint(each["params"]) for each in optimizer.param_groups)
+            return not own.isdisjoint(parameters_of(optimizer))
 
         # With no scaler of Accelerate's the hook is not told, and so refuses one of the script's.
         found = {} if self.scaler is None else {"scaler": self.scaler}

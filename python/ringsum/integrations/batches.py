@@ -10,14 +10,10 @@ import torch.distributed as dist
 from torch.utils.data import DataLoader, IterableDataset
 
 from ringsum.torch import cutting
+from ringsum.torch.prefetch import loading_settings
 from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
-
-_LOADING = (
-    *("num_workers", "collate_fn", "pin_memory", "timeout", "worker_init_fn", "generator"),
-    *("multiprocessing_context", "prefetch_factor", "persistent_workers"),
-)
 
 
 class BalancedBatches:
@@ -66,8 +62,7 @@ def rebatched(
     loader: Any, batches: Any, kind: type[DataLoader[Any]] = DataLoader
 ) -> DataLoader[Any]:
     """A loader of that `kind` that loads as `loader` does, with another batch sampler."""
-    loading = {name: getattr(loader, name) for name in _LOADING}
-    return kind(loader.dataset, batch_sampler=batches, **loading)
+    return kind(loader.dataset, batch_sampler=batches, **loading_settings(loader))
 
 
 def check_is_plain(sampler: Any, *kinds: type) -> None:

@@ -24,7 +24,7 @@ from ringsum.job.sinks import Destination, sinks_for
 from ringsum.job.state import check_declared
 from ringsum.job.training import Update
 from ringsum.torch import widths
-from ringsum.torch.optimizers import parameters_of
+from ringsum.torch.optimizers import is_zero_redundancy, parameters_of
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.support import check_parameters
 
@@ -365,7 +365,7 @@ def _check_stand_alone(model: nn.Module, optimizers: list[Optimizer]) -> None:
         if isinstance(layer, nn.SyncBatchNorm):
             raise JobError("SyncBatchNorm needs every worker; use BatchNorm, which Job averages")
     for each in optimizers:
-        if isinstance(each, LBFGS) or hasattr(each, "consolidate_state_dict"):
+        if isinstance(each, LBFGS) or is_zero_redundancy(each):
             raise JobError(
                 f"{type(each).__name__} needs more than a gradient; use a plain optimizer"
             )

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ringsum.core.names import by_number
 from ringsum.job.data import BatchId, Catalogue
 from ringsum.job.errors import JobError
 from ringsum.job.order import Checksums
@@ -165,7 +166,7 @@ class Ledger:
         """Takes back the cards of those who have left the ring, and seats those who have come."""
         if (names := set(crew)) != self._seat_of.keys():
             stays = np.array([name in names for name in self.seats], bool)
-            come = sorted(names - self._seat_of.keys(), key=lambda name: (len(name), name))
+            come = sorted(names - self._seat_of.keys(), key=by_number)
             self._give_back(self.hands[~stays])
             empty = np.full((len(come), *self._shape), _NONE)
             self.hands = np.concatenate([self.hands[stays], empty])

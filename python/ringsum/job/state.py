@@ -10,7 +10,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from ringsum import checkpoints
-from ringsum.core.state import Buffer
+from ringsum.core.buffers import Buffer
 from ringsum.job.errors import JobError, blaming
 from ringsum.torch.packing import Packer, Unpacking, buffer_of, dtype_name
 from ringsum.torch.states import load_into, state_of

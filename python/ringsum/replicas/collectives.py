@@ -6,8 +6,9 @@ from typing import Any, cast
 
 import numpy as np
 
-from ringsum.core.calls import Calls, by_number
+from ringsum.core.calls import Calls
 from ringsum.core.collectives import TIMEOUT, Collectives
+from ringsum.core.names import by_number
 from ringsum.core.ring import Ring
 from ringsum.replicas.ring import SharedRing
 from ringsum.replicas.writing import ReplicaWriter

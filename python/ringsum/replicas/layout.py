@@ -8,6 +8,7 @@ from torch import nn
 
 from ringsum.replicas import fsdp
 from ringsum.torch import private
+from ringsum.torch.optimizers import is_zero_redundancy
 from ringsum.torch.packing import pack
 from ringsum.torch.support import Unsupported, check_parameters
 
@@ -16,7 +17,7 @@ class Layout:
     def __init__(self, module: nn.Module, optimizers: Sequence[Any], group: Any) -> None:
         ranks = dist.get_process_group_ranks(group)
         self.sharded = fsdp.sharded_modules(module)
-        self.zero = [each for each in optimizers if hasattr(each, "consolidate_state_dict")]
+        self.zero = [each for each in optimizers if is_zero_redundancy(each)]
         self.marks: list[str] = []
         """Tensors to add to the job's, whose names tell `join` how the state is split."""
         self.common_bytes: int | None = None

@@ -11,7 +11,8 @@ import numpy as np
 import torch
 import torch.distributed as dist
 
-from ringsum.core.state import Access, Buffer, Bytes, SharedState
+from ringsum.core.buffers import Buffer, Bytes
+from ringsum.core.state import Access, SharedState
 from ringsum.replicas.processes import Processes
 
 _PIECE_BYTES = 16 << 20

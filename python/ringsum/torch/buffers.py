@@ -16,8 +16,9 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
+from ringsum.core import exact_bytes
+from ringsum.core.buffers import Bytes
 from ringsum.core.collectives import Collectives
-from ringsum.core.state import Bytes
 from ringsum.core.step import Array, Step
 from ringsum.torch import fingerprint, private
 from ringsum.torch.packing import bytes_of, checksum
@@ -52,7 +53,7 @@ class Buffers:
         """Those on which a gradient may depend."""
         self._at_forward: list[Tensor] | None = None
         self.sizes = {
-            _RIDING: 1 + (len(self._sizes) + sum(self._sizes.values())) // 3,
+            _RIDING: 1 + (len(self._sizes) + sum(self._sizes.values())) // exact_bytes.WIDTH,
             _COMPARED: (len(self._large) + 1) * fingerprint.BITS,
         }
 
@@ -115,13 +116,14 @@ class Buffers:
     def _encode(self) -> Array:
         """A byte for each buffer, which says whether it is there, and then their values."""
         tensors = self._as_wrapped(self._sizes)
-        raw, joined = np.zeros(3 * self.sizes[_RIDING], np.uint8), _join([*tensors.values()])
+        raw = np.zeros(exact_bytes.WIDTH * self.sizes[_RIDING], np.uint8)
+        joined = _join([*tensors.values()])
         raw[: len(self._sizes)] = [name in tensors for name in self._sizes]
         raw[len(self._sizes) :][: len(joined)] = joined
-        return np.pad(raw.reshape(-1, 3), ((0, 0), (0, 1))).view("<u4").ravel().astype(np.float32)
+        return exact_bytes.pack(raw.data)
 
     def _decode(self, sums: Array) -> None:
-        raw = sums.astype("<u4").view(np.uint8).reshape(-1, 4)[:, :3].ravel()
+        raw = np.asarray(exact_bytes.unpack(sums, exact_bytes.WIDTH * len(sums)))
         sizes = dict(compress(self._sizes.items(), raw))
         _write(self._as_wrapped(sizes), sizes, raw[len(self._sizes) :][: sum(sizes.values())])
 

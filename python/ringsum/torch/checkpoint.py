@@ -13,6 +13,7 @@ import torch
 from torch import nn
 
 from ringsum.core.errors import Error
+from ringsum.core.files import put_in_place
 from ringsum.core.ring import Ring
 from ringsum.torch import private
 from ringsum.torch.progress import Progress
@@ -90,14 +91,7 @@ class RingsumState:
         state, draft = self.state_dict(), path.with_suffix(".draft")
         with draft.open("wb") as file:
             torch.save(state, file)
-            file.flush()
-            os.fsync(file.fileno())
-        draft.replace(path)
-        descriptor = os.open(path.parent, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        put_in_place(draft, path)
 
     def load(self, folder: str | os.PathLike[str]) -> None:
         """Reads what `save` wrote. Load the weights and the optimizer first.

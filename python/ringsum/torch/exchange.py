@@ -339,7 +339,7 @@ class Exchange:
 
     def _write_off(self, step: Step, unused: list[str]) -> None:
         """A flush delivers every residual, but an unused parameter has no `.grad` to take it."""
-        norm = step.report._norm_of_sums([self.ring._index[name] for name in unused])
+        norm = step.report._norm_of_sums([self.ring._tensors.index[name] for name in unused])
         if norm and step.number != self._written_off:
             self._written_off = step.number
             why = f"step {step.number} flushed it for parameters that nobody used in that step"

@@ -22,6 +22,11 @@ def parameters_of(*optimizers: Optimizer) -> Iterator[Tensor]:
     return (p for each in optimizers for group in each.param_groups for p in group["params"])
 
 
+def is_zero_redundancy(optimizer: Optimizer) -> bool:
+    """Such an optimizer has another part of its state in each process."""
+    return hasattr(optimizer, "consolidate_state_dict")
+
+
 def has_gradient(parameters: Iterable[Tensor]) -> bool:
     return holds_any(p.grad for p in parameters if p.grad is not None)
 

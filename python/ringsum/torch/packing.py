@@ -16,7 +16,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from ringsum.core.state import Buffer, Bytes
+from ringsum.core.buffers import Buffer, Bytes
 from ringsum.torch import private
 from ringsum.torch.memory import as_resizable_array
 from ringsum.torch.support import Unsupported

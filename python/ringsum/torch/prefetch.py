@@ -22,7 +22,11 @@ _SETTINGS = (
     "prefetch_factor",
     "persistent_workers",
 )
-"""Those that say how batches are loaded, and not which."""
+
+
+def loading_settings(loader: Any) -> dict[str, Any]:
+    """A DataLoader's arguments that say how batches are loaded, and not which."""
+    return {key: getattr(loader, key) for key in _SETTINGS}
 
 
 class Prefetcher:
@@ -41,8 +45,7 @@ class Prefetcher:
             feed: dict[str, Any] = {"batch_sampler": self._feed}
             if loader.batch_sampler is None:
                 feed = {"sampler": self._feed, "batch_size": None}
-            settings = {key: getattr(loader, key) for key in _SETTINGS}
-            self._loader = data.DataLoader(loader.dataset, **feed, **settings)
+            self._loader = data.DataLoader(loader.dataset, **feed, **loading_settings(loader))
         self.close()
 
     @property
@@ -90,8 +93,8 @@ class Prefetcher:
         assert self._turns is not None
         if self._loader is None:
             return
-        for key in _SETTINGS:
-            if (now := getattr(self._source, key)) is not getattr(self._loader, key):
+        for key, now in loading_settings(self._source).items():
+            if now is not getattr(self._loader, key):
                 setattr(self._loader, key, now)
         self._turns, ahead = tee(self._turns)
         turns = chain([self._turn] if self._turn else [], ahead)

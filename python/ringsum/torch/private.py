@@ -5,8 +5,7 @@ First comes what it needs of autograd, then of tensors and modules, then of DDP.
 
 import weakref
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Any, TypeGuard, cast
 
@@ -14,7 +13,7 @@ import torch
 from torch import Tensor
 from torch._C._distributed_c10d import GradBucket as GradBucket
 from torch.nn.parallel import DistributedDataParallel
-from torch.utils._pytree import keystr, tree_flatten_with_path, tree_leaves, tree_map
+from torch.utils._pytree import keystr, tree_flatten_with_path, tree_leaves
 
 from ringsum.torch.support import Unsupported
 
@@ -53,15 +52,6 @@ def call_at_end(callback: Callable[[], None]) -> None:
             outer.register_hook(lambda *_: call_at_end(callback))
 
     torch.autograd.Variable._execution_engine.queue_callback(at_end)
-
-
-@contextmanager
-def unnoticed(tensors: Iterable[torch.Tensor]) -> Iterator[None]:
-    """Graphs that have saved these tensors still run, although the block changes them in place."""
-    with ExitStack() as stack:
-        for tensor in tensors:
-            stack.enter_context(torch.autograd.grad_mode._unsafe_preserve_version_counter(tensor))
-        yield
 
 
 def set_gradients(
@@ -214,11 +204,6 @@ def version(tensor: Tensor) -> int:
 def rows_of(sparse: Tensor) -> Tensor:
     """Without coalescing it, so some may repeat."""
     return sparse._indices()[0]
-
-
-def in_new_containers(state: Any) -> Any:
-    """The same values, for a `load_state_dict` that takes some out of what it is given."""
-    return tree_map(lambda value: value, state)
 
 
 def leaves(state: Any) -> list[Any]:

@@ -7,9 +7,10 @@ import torch
 from torch import nn
 from torch.optim import Optimizer
 
-from ringsum.core.state import Buffer
+from ringsum.core.buffers import Buffer
 from ringsum.core.step import Array, Step
 from ringsum.torch import fingerprint, private
+from ringsum.torch.optimizers import is_zero_redundancy
 from ringsum.torch.packing import Unpacking, pack
 from ringsum.torch.progress import forget_step
 from ringsum.torch.states import load_into, state_of
@@ -48,8 +49,7 @@ class Replica:
     ) -> None:
         self.is_checked = is_checked
         self._module, self._optimizers, self._schedulers = module, optimizers, schedulers
-        self._whole = [each for each in optimizers if not hasattr(each, "consolidate_state_dict")]
-        """A ZeroRedundancyOptimizer has another part of its state on each worker."""
+        self._whole = [each for each in optimizers if not is_zero_redundancy(each)]
         self._tracked: list[Any] = []
         self._parameters = [*module.parameters()]
         self._weights = [p for p in self._parameters if p.requires_grad]

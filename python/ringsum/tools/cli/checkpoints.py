@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from ringsum.core.errors import Error
+from ringsum.core.files import put_in_place
 
 if TYPE_CHECKING:
     from ringsum.checkpoints import Folder
@@ -57,7 +58,6 @@ def export(
 ) -> None:
     """Write a checkpoint's model as a plain state_dict: ringsum export exp model.safetensors"""
     from ringsum.checkpoints.export import write_safetensors
-    from ringsum.checkpoints.storage import sync
 
     if output.exists():
         raise Error(f"{output} exists. Remove it, or give another name")
@@ -72,8 +72,7 @@ def export(
                 from safetensors.torch import load_file
 
                 torch.save(load_file(draft), draft := draft.with_suffix(".pt"))
-            sync(draft)
-            draft.replace(output)
+            put_in_place(draft, output)
     typer.echo(f"{output} has {count} tensors of step {checkpoint.step}.")
 
 

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import takewhile
 
+from ringsum.core.names import by_number, some_of
 from ringsum.tools.watch.status import (
     Absentee,
     Cause,
@@ -16,10 +17,8 @@ from ringsum.tools.watch.status import (
     Rendezvous,
     Ring,
     State,
-    by_number,
 )
 
-_NAMES_SHOWN = 8
 # Someone is always last. It is late only if it costs this much of a step, in most recent steps.
 _LATE_SHARE = 0.2
 _LEAST_LATE_SECONDS = 0.05
@@ -228,11 +227,6 @@ def _of_write_offs(ring: Ring) -> Iterator[Finding]:
         text = f"the residual of {last.worker} (norm {norm}) was written off at step {last.step}"
         text += f", and {others} more before it" if others else ""
         yield Finding(Cause.WRITE_OFF, text, "A state_dir that outlives the worker prevents this.")
-
-
-def some_of(names: Sequence[str]) -> str:
-    shown = ", ".join(sorted(names, key=by_number)[:_NAMES_SHOWN])
-    return shown if len(names) <= _NAMES_SHOWN else f"{shown} and {len(names) - _NAMES_SHOWN} more"
 
 
 def _sentence(clause: str) -> str:

@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from enum import Enum
 
+from ringsum.core.names import by_number
+
 
 class State(str, Enum):
     STEPPING = "stepping"
@@ -173,8 +175,3 @@ class Status:
         for worker in sorted(workers, key=lambda w: (by_number(w.rack), by_number(w.name))):
             racks.setdefault(worker.rack, {})[worker.name] = blamed.get(worker.name)
         return racks
-
-
-def by_number(name: str) -> tuple[int, str]:
-    """A key that puts w2 before w10."""
-    return len(name), name

@@ -7,8 +7,8 @@ from rich.console import Group, RenderableType
 from rich.table import Table
 from rich.text import Text
 
+from ringsum.core.names import some_of
 from ringsum.tools.watch.figures import FIGURES
-from ringsum.tools.watch.findings import some_of
 from ringsum.tools.watch.status import Cause, State, Status
 
 # Beyond this many racks, those where all is well are only counted.

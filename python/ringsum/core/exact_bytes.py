@@ -7,15 +7,8 @@ import numpy as np
 
 from ringsum.core.step import Array
 
-NAME = "(checkpoint)"
 WIDTH = 3
 """Bytes in a value."""
-_FEWEST_VALUES = 1 << 17
-
-
-def size_for(nbytes: int) -> int:
-    """Under 1% of the state, since even an absent tensor adds empty chunks to every step."""
-    return max(_FEWEST_VALUES, 1 << (nbytes >> 11).bit_length())
 
 
 def values_for(nbytes: int) -> int:

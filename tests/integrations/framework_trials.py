@@ -74,11 +74,16 @@ def run(framework, folder, *, workers=3, restarts=0, command=None, env=None, pod
     for record in folder.glob("record-*"):
         record.unlink()
     outcome = Outcome(folder, [])
-    with ringsum.Coordinator("127.0.0.1:0", secret=SECRET) as store:
+    with ringsum.Coordinator("127.0.0.1:0", secret=SECRET) as store, socket.socket() as reserved:
+        # While it is bound and does not listen, only PyTorch's store will take its port.
+        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reserved.bind(("", 0))
         shared = {"RINGSUM_COORDINATOR": store.url, "RINGSUM_SECRET": SECRET, **(env or {})}
+        if options.get("stock"):  # Or Trainer 4.57 could not resume on CPUs.
+            shared["ACCELERATE_TORCH_DEVICE"] = "cpu"
         for start in range(restarts + 1):
             shared |= {"TRIAL": json.dumps(options), "RINGSUM_GENERATION": str(start)}
-            places = _as_pods(workers) if pods else _as_torchrun(workers)
+            places = _as_pods(workers) if pods else _as_torchrun(workers, reserved.getsockname()[1])
             job = {"command": command or [script(framework)], "folder": str(folder)}
             job["workers"] = [shared | place for place in places]
             # Stock workers may hang once one has died. Ours must exit by themselves.
@@ -94,9 +99,8 @@ def _as_pods(workers):
     return [shared | {"RINGSUM_NAME": f"w{rank}"} for rank in range(workers)]
 
 
-def _as_torchrun(workers):
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        shared = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(probe.getsockname()[1])}
+def _as_torchrun(workers, port):
+    shared = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(port)}
     shared |= dict.fromkeys(["WORLD_SIZE", "LOCAL_WORLD_SIZE"], str(workers))
     shared |= {"TORCHELASTIC_RUN_ID": "trial"}
     return [shared | dict.fromkeys(["RANK", "LOCAL_RANK"], str(rank)) for rank in range(workers)]

@@ -44,7 +44,8 @@ class Trainer(transformers.Trainer):
         self.ringsum, self._lengths = Hooks(ringsum), lengths
         group.start_for_accelerate()
         super().__init__(*args, **kwargs)
-        check_accelerator(self.accelerator)
+
+    def create_accelerator_and_postprocess(self) -> None:
         if self.args.fsdp or self.args.save_on_each_node:
             raise Unsupported(
                 "leave fsdp and save_on_each_node off: every worker has the whole model, and all "
@@ -54,6 +55,8 @@ class Trainer(transformers.Trainer):
             raise Unsupported("enable_jit_checkpoint has workers save apart, so use save_steps")
         if "lomo" in self.args.optim or "layerwise" in self.args.optim:
             raise Unsupported("this optim steps in the backward pass, before the sum; take another")
+        super().create_accelerator_and_postprocess()
+        check_accelerator(self.accelerator)
 
     def train(self, resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any) -> Any:
         folder = resume_from_checkpoint

@@ -4,6 +4,7 @@ Each script runs in its folder, on ringsum or on stock DDP, with the options in 
 workers have 12 batches and 6 steps in an epoch, and a checkpoint follows every fourth step.
 """
 
+import atexit
 import json
 import os
 import random
@@ -82,6 +83,14 @@ def _record_checkpoints(event, arguments):
 
 if options.watch:
     sys.addaudithook(_record_checkpoints)
+
+
+@atexit.register
+def _end_a_stock_worker():
+    """Gloo's threads sometimes abort a process while Python shuts down."""
+    if options.stock and not hasattr(sys, "last_value"):
+        sys.stdout.flush()
+        os._exit(0)
 
 
 class InTheSave:

@@ -33,6 +33,11 @@ def errors(job):
     return errors
 
 
+def test_exact_names_may_come_from_a_generator(errors):
+    exact, compressed = errors(muon_and_adamw, exact=(name for name in ["0.weight"]))
+    assert exact == 0 < compressed
+
+
 def test_a_job_with_muon_gets_4_bits_and_is_told(errors, caplog):
     assert max(errors(muon_and_adamw)) < 0.02
     assert "gradients will travel at 4 bits a value, since Muon" in caplog.text

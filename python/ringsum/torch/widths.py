@@ -35,12 +35,13 @@ def for_optimizers(
     parameters: Mapping[str, Tensor], optimizers: Sequence[Optimizer], settings: Mapping[str, Any]
 ) -> dict[str, Any]:
     """`settings` for `join`, with the `bits` and `tuning` that these optimizers need."""
-    bits = choose_bits(parameters, optimizers, settings)
+    settings = {**settings, "exact": [*settings.get("exact", ())]}  # It may be a generator.
+    bits = _choose_bits(parameters, optimizers, settings)
     settings = {**settings, "bits": bits}
-    return {**settings, "tuning": choose_tuning(optimizers, settings)}
+    return {**settings, "tuning": _choose_tuning(optimizers, settings)}
 
 
-def choose_bits(
+def _choose_bits(
     parameters: Mapping[str, Tensor], optimizers: Sequence[Optimizer], settings: Mapping[str, Any]
 ) -> int | None:
     """`bits` for `join`. The caller's own comes first, with a warning if it will do harm."""
@@ -66,7 +67,7 @@ def choose_bits(
     return given
 
 
-def choose_tuning(optimizers: Sequence[Optimizer], settings: Mapping[str, Any]) -> dict[str, Any]:
+def _choose_tuning(optimizers: Sequence[Optimizer], settings: Mapping[str, Any]) -> dict[str, Any]:
     """`tuning` for `join`. The caller's own keys come first."""
     has_lion = any("lion" in type(each).__name__.lower() for each in optimizers)
     tuning = {**(LION_TUNING if has_lion else {}), **(settings.get("tuning") or {})}

@@ -17,6 +17,14 @@ def socket_address(text: str | int) -> str:
     return f"[{ip}]:{int(port)}" if ":" in ip else f"{ip}:{int(port)}"
 
 
+def later_port(address: str | None, count: int) -> str | None:
+    """For a process's further rings, since a port that is named is for its first model's."""
+    if address is None:
+        return None
+    host, _, port = socket_address(address).rpartition(":")
+    return f"{host}:{int(port) and int(port) + count}"
+
+
 def _split(text: str) -> tuple[str, str]:
     if text.isdecimal():
         return "", text

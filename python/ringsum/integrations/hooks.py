@@ -12,10 +12,11 @@ from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
 
 from ringsum.core import launchers
+from ringsum.core.addresses import later_port
 from ringsum.core.errors import BadInput
 from ringsum.integrations import group
 from ringsum.integrations.updates import Updates
-from ringsum.torch import DataParallel, HookState, backend, ddp_hook
+from ringsum.torch import DataParallel, HookState, ddp_hook
 from ringsum.torch.optimizers import as_list
 from ringsum.torch.private import GradBucket, call_at_end
 from ringsum.torch.support import Unsupported
@@ -75,7 +76,7 @@ class Hooks:
         settings = self.settings | {"job": _jobs[-1]}
         for key in ("listen", "advertise"):
             address = settings.get(key) or os.environ.get(f"RINGSUM_{key.upper()}") or None
-            settings[key] = backend.later_port(address, _PORTS_OF_GROUPS + number)
+            settings[key] = later_port(address, _PORTS_OF_GROUPS + number)
         return settings
 
     def close(self) -> None:

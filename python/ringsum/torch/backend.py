@@ -12,6 +12,7 @@ from torch._C._distributed_c10d import Store
 from torch.distributed.rendezvous import register_rendezvous_handler
 
 from ringsum.core import launchers
+from ringsum.core.addresses import later_port
 from ringsum.core.errors import SettingError
 from ringsum.core.joining import join
 from ringsum.core.settings import resolve
@@ -80,14 +81,6 @@ def _job_of_rank_0(group: Any, own: str) -> str:
     if group.group_rank == 0:
         group.store.set("job", own)
     return str(group.store.get("job").decode())
-
-
-def later_port(address: str | None, count: int) -> str | None:
-    """A port that is named is for the model's ring."""
-    if address is None or address.endswith(":0"):
-        return address
-    host, _, port = address.rpartition(":")
-    return f"{host}:{int(port) + count}"
 
 
 _NO_STORE = "no store"

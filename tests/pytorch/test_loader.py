@@ -250,11 +250,11 @@ def test_a_rollback_inside_the_loop_deals_those_samples_again(wrap):
     assert steps[2:5] == steps[5:8] and flat(steps[:2] + steps[5:]) == [*range(40)]
 
 
-def resumed_after(wrap, steps):
+def resumed_after(wrap, steps, kind=DistributedSampler):
     """A model, its loader and its sampler, resumed from so many of an epoch's 10 steps."""
 
     def start(name):
-        model, sampler = counting(wrap, job=name), DistributedSampler(range(40), 1, 0)
+        model, sampler = counting(wrap, job=name), kind(range(40), 1, 0)
         return model, Loader(model, DataLoader(sampler.dataset, 4, sampler=sampler)), sampler
 
     model, loader, _ = start("first")
@@ -270,6 +270,27 @@ def test_a_script_that_tells_its_sampler_the_epoch_resumes_from_a_last_step(wrap
     next(iter(loader))
     found = [sampler.set_epoch(at) or len([*steps_of(model, loader)]) for at in range(first, 2)]
     assert found == expected
+
+
+class Curriculum(DistributedSampler):
+    def set_epoch(self, epoch):
+        self.epoch, self.longest = epoch, [5, 30][epoch]
+
+
+class HidesItsEpoch(DistributedSampler):
+    epoch = property(lambda self: self.count, lambda self, epoch: setattr(self, "count", epoch))
+
+
+def test_a_resume_gives_set_epoch_nothing_that_the_script_did_not(wrap):
+    model, loader, sampler = resumed_after(wrap, 10, Curriculum)
+    found = [sampler.set_epoch(at) or len([*steps_of(model, loader)]) for at in range(2)]
+    assert found == [0, 10]
+
+
+def test_a_samplers_default_epoch_is_not_taken_for_the_scripts_count(wrap):
+    model, loader, _ = resumed_after(wrap, 10, HidesItsEpoch)
+    with pytest.raises(Unsupported, match=r"loader\.epochs\(n\)"):
+        next(steps_of(model, loader))
 
 
 def test_a_script_that_counts_epochs_in_secret_cannot_resume_from_a_last_step(wrap):

@@ -12,7 +12,13 @@ from ringsum.torch.old_states import upgraded
 from ringsum.torch.own_batches import OwnBatches
 from ringsum.torch.parallel import DataParallel
 from ringsum.torch.prefetch import Prefetcher
-from ringsum.torch.samplers import SamplerView, order_of, seeded_part, set_order
+from ringsum.torch.samplers import (
+    SamplerView,
+    mark_epoch_unset,
+    order_of,
+    seeded_part,
+    unmark_epoch,
+)
 from ringsum.torch.support import Unsupported
 from ringsum.torch.tally import Tally
 from ringsum.torch.turns import Source
@@ -20,8 +26,6 @@ from ringsum.torch.turns import Source
 logger = logging.getLogger("ringsum")
 
 _VERSION = 2
-_NOT_SET = (1 << 31) - 1
-"""A sampler's epoch from a load until the script sets it, where that must be told from 0."""
 _SAY_IF_WHOLE = (
     "this loader has a sampler or stream of its own. Give is_whole=False if it yields this "
     "worker's batches, as under DDP, or is_whole=True if it yields all batches on every worker. "
@@ -110,6 +114,8 @@ class Loader:
         """The script has left its loop over batches after the epoch's last step."""
         self._loaded_end: Mapping[str, Any] | None = None
         """A state from an epoch's last step, until the script has come to that epoch's end."""
+        self._hears_epoch = True
+        """The sampler will show whether the script has set it to the epoch of that state."""
         self._ended_order: int | None = None
         """Between epochs: what the sampler's `set_epoch` was given for the last."""
         self._skipped_order: int | None = None
@@ -247,8 +253,7 @@ class Loader:
         self._skipped_order = self._ended_order = state.get("ended_order")
         if self._source.is_over:
             self._loaded_end = state
-            if order_of(self._seeded) == 0:
-                set_order(self._seeded, _NOT_SET)
+            self._hears_epoch = state["order"] != 0 or mark_epoch_unset(self._seeded)
 
     def resume_at(self, steps: int) -> None:
         """For a checkpoint that may lack this loader's state, such as one of DDP's."""
@@ -285,7 +290,7 @@ class Loader:
             return True
         if end["order"] is not None and end["source"].get("counted_to") is None:
             told = order_of(self._seeded)
-            if told in (end["order"], end["order"] + 1):
+            if (told or self._hears_epoch) and told in (end["order"], end["order"] + 1):
                 return bool(told == end["order"])
         if self._model.progress.passes is None:
             return None
@@ -312,8 +317,7 @@ class Loader:
         self._source.next_epoch()
 
     def _before_moving(self) -> None:
-        if order_of(self._seeded) == _NOT_SET:
-            set_order(self._seeded, 0)
+        unmark_epoch(self._seeded)
         self._loaded_end = self._skipped_order = self._tally.refusal = None
         self._is_left = False
         self._prefetcher.close()

@@ -1,6 +1,8 @@
 """A job goes on from a checkpoint that a script saved with the release ace43432."""
 
 import shutil
+from contextlib import closing
+from itertools import islice
 from pathlib import Path
 
 import pytest
@@ -9,7 +11,9 @@ from crews import launch  # noqa: F401
 from job_scripts import ITEMS, Script, counts, history, variant
 from ringsum.checkpoints import Folder
 from ringsum.core.errors import BROKEN
+from ringsum.torch import DataParallel, Loader
 from torch import nn
+from torch.utils.data import DataLoader
 
 INSIDE_AN_EPOCH = Path(__file__).with_name("released") / "step-13.pt"
 AT_AN_EPOCHS_END = INSIDE_AN_EPOCH.with_name("step-20.pt")
@@ -47,6 +51,21 @@ def test_a_released_checkpoint_gives_weights_moments_schedule_step_and_epoch(lau
 def test_the_end_of_an_epoch_that_the_script_had_yet_to_run_is_run(launch):
     crew = launch(variant(Upgraded, options={"start_from": AT_AN_EPOCHS_END}), 1).ends()
     assert [(each["step"], each["epoch"]) for each in crew.events("ended")] == [(20, 2), (44, 3)]
+
+
+@pytest.mark.parametrize(("steps", "ends"), [(3, [2, 3]), (4, [2, 3]), (5, [3])])
+def test_a_loader_of_this_release_says_its_epoch(launch, job, tmp_path, steps, ends):
+    module = nn.Linear(1, 1)
+    place = {"coordinator": job.coordinator.url, "name": "w0", "workers": 1, "bits": 32}
+    with closing(DataParallel(module, torch.optim.SGD(module.parameters()), **place)) as model:
+        loader = Loader(model, DataLoader(torch.ones(2, 1)))
+        for batch in islice((batch for _ in loader.epochs(3) for batch in loader), steps):
+            model(batch).sum().backward()
+            state = loader.state_dict()
+    torch.save(torch.load(INSIDE_AN_EPOCH) | {"loader": state}, tmp_path / "new.pt")
+    crew = launch(variant(Upgraded, options={"start_from": "new.pt"}), 1).ends()
+    assert {epoch for epoch, _ in counts(crew)} == {*range(steps // 2, 3)}
+    assert [each["epoch"] for each in crew.events("ended")] == ends
 
 
 def test_a_job_with_a_checkpoint_of_its_own_no_longer_needs_the_scripts(launch, tmp_path):

@@ -229,12 +229,14 @@ class Loader:
         """Text and numbers, the same on every worker. Any number of workers can load it."""
         if self._is_left:
             self._next_epoch()
+        is_ending = self._source.is_over
+        for_a_job = {"epoch": self._source.epoch + is_ending, "is_ending": is_ending}
         if self._loaded_end is not None:
-            return dict(self._loaded_end)
+            return {**self._loaded_end, **for_a_job}
         source = self._source.state_dict()
         order = source["deal"]["epoch"] + source["deal"]["shift"] if "deal" in source else None
         state = {"version": _VERSION, "source": source, "steps": self._tally.steps}
-        return state | {"order": source.get("order", order)}
+        return state | {"order": source.get("order", order), **for_a_job}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """The number of workers, the batch size and the accumulation may differ."""

@@ -219,14 +219,6 @@ impl Ring {
         py.detach(|| self.ring.behind())
     }
 
-    fn patience(&self, py: Python<'_>) -> Option<f64> {
-        py.detach(|| self.ring.patience()).map(|wait| wait.as_secs_f64())
-    }
-
-    fn seconds_awaited(&self, py: Python<'_>) -> f64 {
-        py.detach(|| self.ring.awaited_for()).as_secs_f64()
-    }
-
     fn is_sitting_out(&self, py: Python<'_>) -> bool {
         py.detach(|| self.ring.is_sitting_out())
     }

@@ -33,11 +33,6 @@ impl Consensus {
         self.most_skipped() > 0
     }
 
-    /// How long a round now waits for a late member, if it may close without one.
-    pub fn patience(&self) -> Option<Duration> {
-        self.may_skip().then(|| self.straggler_wait())
-    }
-
     fn most_skipped(&self) -> usize {
         let (members, min_workers) = (self.view.members.len(), self.view.quorum.min_workers);
         self.timing.straggler_wait.most_skipped(members, min_workers)

@@ -236,7 +236,7 @@ impl Consensus {
     }
 
     /// For how long this round has been slow for want of our caller. A view change only pauses that.
-    pub fn waited_for_us(&self, now: Duration) -> Duration {
+    pub(super) fn waited_for_us(&self, now: Duration) -> Duration {
         let since = |late: &Lateness| late.since.max(self.loading_moved + self.slow_after());
         let since = self.lateness.as_ref().filter(|_| self.is_awaited()).map(since);
         self.kept_waiting + since.map_or(Duration::ZERO, |since| now.saturating_sub(since))

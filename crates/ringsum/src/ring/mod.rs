@@ -77,16 +77,6 @@ impl Ring {
         self.node.state.lock().worker.transfer().has_copy()
     }
 
-    /// How long a step now waits for a late worker, if it may close without one.
-    pub fn patience(&self) -> Option<Duration> {
-        self.node.state.lock().worker.consensus().patience()
-    }
-
-    /// For how long the others have been waiting for the caller's next gradient.
-    pub fn awaited_for(&self) -> Duration {
-        self.node.state.lock().worker.consensus().waited_for_us(self.node.now())
-    }
-
     /// Whether the next step goes on without the caller, which has been given all before it.
     pub fn is_sitting_out(&self) -> bool {
         self.node.state.lock().worker.is_sitting_out(self.node.now())

@@ -15,6 +15,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload differential oldest-frameworks
 .PHONY: recipe recipe-gate bench-job bench-checkpoints checkpoint-faults
+.PHONY: job-promises
 
 # A release build, in .venv.
 build: toolchain
@@ -59,6 +60,13 @@ bench-pytorch: everything
 # On S3, `make test` kills at every fifth write of a save. This kills at each, in about 10 minutes.
 checkpoint-faults: everything
 	S3_STRIDE=1 $(PYTHON) -m pytest tests/checkpoints -k s3
+
+# Shows that Job's checker catches planted bugs, and then runs it through about 5,000 random faults.
+# Needs root, and about 20 minutes on 24 cores. `OPTIONS="--seconds 60"` is shorter.
+job-promises: everything
+	scripts/install-debian $(LAB_PACKAGES)
+	$(PYTHON) tests/promises plants --kinds job
+	$(PYTHON) tests/promises campaign --kinds job --seconds 800 $(OPTIONS)
 
 # Needs 16 idle cores and 80 GiB. `OPTIONS="--workers 2 --trained 0.05"` needs 4 and 12.
 bench-checkpoints: everything

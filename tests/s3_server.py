@@ -31,23 +31,23 @@ def client_of(environment):
 
 
 @contextmanager
-def s3_server(folder):
+def s3_server(folder, host="127.0.0.1"):
     """Yields the environment that leads a client to its bucket, which is named `tests`."""
     weed = subprocess.check_output([ROOT / "scripts/install-s3-server"], text=True).strip()
     names = [f"{s}.port{g}" for s in ("master", "volume", "filer", "s3") for g in ("", ".grpc")]
     ports = dict(zip(names, _free_ports(len(names)), strict=True))
     user = {"name": KEY, "credentials": [{"accessKey": KEY, "secretKey": SECRET}]}
     (folder / "s3.json").write_text(json.dumps({"identities": [user | {"actions": ["Admin"]}]}))
-    command = [weed, "server", "-s3", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", f"-dir={folder}"]
+    command = [weed, "server", "-s3", f"-ip={host}", f"-ip.bind={host}", f"-dir={folder}"]
     command += ["-s3.config=s3.json", "-s3.port.iceberg=0", "-master.telemetry=false"]
     command += ["-master.raftHashicorp", "-master.electionTimeout=1s", "-volume.max=50"]
     command += ["-master.volumeSizeLimitMB=256", *(f"-{k}={port}" for k, port in ports.items())]
     environment = {
-        "AWS_ENDPOINT_URL": f"http://127.0.0.1:{ports['s3.port']}",
+        "AWS_ENDPOINT_URL": f"http://{host}:{ports['s3.port']}",
         "AWS_ACCESS_KEY_ID": KEY,
         "AWS_SECRET_ACCESS_KEY": SECRET,
         "AWS_REGION": "us-east-1",
-        "NO_PROXY": "127.0.0.1",
+        "NO_PROXY": host,
     }
     with (folder / "output").open("w") as output:
         server = subprocess.Popen(command, cwd=folder, stdout=output, stderr=output)

@@ -16,13 +16,13 @@ from threading import Lock
 
 from plants import PLANTS
 
-SHARES = {"sum": 2, "training": 4, "saves": 6, "scenes": 4, "talk": 2, "again": 2}
+SHARES = {"job": 6, "sum": 2, "training": 4, "saves": 6, "scenes": 4, "talk": 2, "again": 2}
 LONGEST_RUN = 900
 
 
 def run(kind, seed, settings, keep):
     """Returns the run's verdict. One that gave none has failed."""
-    folder = keep / re.sub(r"\W+", "-", " ".join([kind, str(seed), *settings]))
+    folder = keep / re.sub(r"\W+", "-", f"{kind} {seed} {' '.join(settings)[-150:]}".strip())
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     command = [sys.executable, Path(__file__).parent, "run", kind, "--seed", str(seed)]
@@ -77,6 +77,7 @@ def summarize(verdicts):
     failed = [verdict for verdict in verdicts if verdict["broken"]]
     breached = {p for p, _ in known} | {p for verdict in failed for p, _ in verdict["broken"]}
     promises = [f"P{number}" for number in range(1, 104)]
+    promises += [f"J{number}" for number in range(1, 17)]
     print("\nWhat ran")
     for kind, totals in sorted(counts.items()):
         print(f"  {kind}:", ", ".join(f"{times} {what}" for what, times in totals.items()))

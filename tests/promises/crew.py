@@ -7,6 +7,7 @@ and ends as any script does, since ringsum acts at both of those moments.
 import json
 import os
 import runpy
+import shutil
 import signal
 import subprocess
 import sys
@@ -64,19 +65,23 @@ class Process:
 
 
 class Crew:
-    def __init__(self, folder):
+    def __init__(self, folder, host="127.0.0.1"):
         self.folder, self.path, self.records = folder, folder / "record.jsonl", []
         self.path.touch()
-        self.offset, self.store, self.url = 0, None, "ringsum://127.0.0.1:7400"
+        self.offset, self.store, self.address = 0, None, f"{host}:7400"
+        self.url = f"ringsum://{self.address}"
         os.environ.update(CHECK_RECORD=str(self.path), CHECK_WHO='{"name": "checker"}')
         os.environ.update(RINGSUM_SECRET=SECRET)
 
-    def start_store(self):
-        """The coordinator. If there was one, it comes back empty."""
+    def start_store(self, keeps_data=False):
+        """The coordinator. If there was one, it comes back empty, unless it keeps its data."""
         if self.store:
             self.store.kill()
             self.store.wait()
-        command = [sys.executable, "-m", "ringsum", "coordinator", "--listen", "127.0.0.1:7400"]
+        command = [sys.executable, "-m", "ringsum", "coordinator", "--listen", self.address]
+        command += ["--data-dir", self.folder / "store"]
+        if not keeps_data:
+            shutil.rmtree(self.folder / "store", ignore_errors=True)
         with open(self.folder / "store.log", "a") as log:
             self.store = subprocess.Popen(command, stdout=log, stderr=log)
         while not subprocess.check_output(["ss", "-Hltn", "sport = 7400"]):

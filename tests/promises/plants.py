@@ -52,3 +52,31 @@ PLANTS += [
         ("pickles", 0, "P103"),
     ]
 ]
+JOB = 'seconds=12 sizes=[3] storage=disk gan=false batch_norm=true adds=true evaluates={"steps":7}'
+JOB += ' script=batches items=150 discards=false settings={"bits":32,"heartbeat_timeout":3}'
+PLANTS += [
+    ("job", 0, promise, f'{JOB} faults=["{fault}"] plant={plant}')
+    for promise, fault, plant in [
+        ("J1", "stall", "disagrees"),
+        ("J2", "calm_pause", "loses_scheduler"),
+        ("J3", "stall", "seeds_by_worker"),
+        ("J4", "stall", "miscounts_buffers"),
+        ("J4", "stall", "miscounts_sums"),
+        ("J5", "terminate", "loses_batches"),
+        ("J5", "calm_pause", "repeats_batches"),
+        ("J6", "stall", "loses_a_score"),
+        ("J6", "stall", "skips_a_task"),
+        ("J7", "stall", "loses_the_best"),
+        ("J8", "stall", "removes_a_checkpoint"),
+        ("J8", "stall", "keeps_too_few"),
+        ("J9", "stall", "saves_another_rate"),
+        ("J10", "calm_pause", "resumes_an_older_one"),
+        ("J11", "kill", "hangs_after_a_copy"),
+        ("J12", "stall", "ends_with_other_weights"),
+        ("J13", "calm_pause", "pauses_without_a_save"),
+        ("J14", "second_launch", "ignores_the_lease"),
+        ("J15", "kill", "fails_on_a_restart"),
+        ("J16", "stall", "loses_log_records"),
+        ("P3", "stall", 'loses_residuals settings={"compression":16,"heartbeat_timeout":3}'),
+    ]
+]

@@ -1,0 +1,210 @@
+"""What can be done to a job. A fault strikes before its first `yield`, or returns if it cannot."""
+
+import signal
+import time
+from functools import partial
+
+from crew import record
+from machines import HUB
+
+from .launch import DONE, PAUSED, Launch
+
+PATIENCE = 120
+"""Seconds for whatever must happen once faults have healed. A worker's back-off may take 60."""
+PLACES = dict(loss=0.5, update=0.5, score=0.3, then=0.5, write=0.1, read=0.1)
+"""Where a fault may catch a worker, and the odds each time that one comes by."""
+ALONE = ["flip", "calm_pause", "second_launch", "usurp"]
+"""These strike a whole job with no other fault, so that the documents say what must follow."""
+
+
+def until(is_so, seconds=PATIENCE):
+    deadline = time.time() + seconds
+    while not is_so() and time.time() < deadline:
+        yield 0.01
+    return bool(is_so())
+
+
+def some(world, victim, dice):
+    return sorted({victim, *dice.sample(world.launch.names, len(world.launch.names) // 2)})
+
+
+def everyone(world, victim, dice):
+    return world.launch.names
+
+
+def one(world, victim, dice):
+    return [victim]
+
+
+def kill(whom, world, victim, dice):
+    world.launch.kill(whom(world, victim, dice), seconds := dice.choice([0, 0, 0.5, 2]))
+    yield seconds
+
+
+def terminate(whom, world, victim, dice):
+    world.launch.send(signal.SIGTERM, whom(world, victim, dice))
+    yield 0.5
+
+
+def freeze(whom, world, victim, dice):
+    frozen = [world.launch.process[name] for name in whom(world, victim, dice)]
+    for each in frozen:
+        each.send(signal.SIGSTOP)
+    yield span(world, dice)
+    for each in frozen:
+        each.send(signal.SIGCONT)
+
+
+def span(world, dice):
+    """About half outlast the ring's patience with a silent worker."""
+    return dice.uniform(0.1, 2.2) * world.case.settings["heartbeat_timeout"]
+
+
+def stall(world, victim, dice):
+    world.order(f"stall.{dice.choice([*PLACES])}", seconds := dice.uniform(0.3, 2))
+    yield seconds
+
+
+def twin(world, victim, dice):
+    """A second process takes the name of a frozen one, which then wakes."""
+    if (old := world.launch.process[victim]).poll() is None:
+        old.send(signal.SIGSTOP)
+        world.launch.start(victim)
+        yield 1 + span(world, dice)
+        old.send(signal.SIGCONT)
+        yield 1
+        old.kill()
+
+
+def cut(whom, world, victim, dice):
+    pairs = world.machines.around(whom(world, victim, dice), but=dice.choice([[], [HUB]]))
+    pairs = dice.choice([pairs, pairs, pairs[::2], pairs[1::2]])
+    rules = world.machines.drop(pairs, dice.choice(["", "", "", "numgen random mod 100 < 20"]))
+    yield span(world, dice)
+    world.machines.heal(rules)
+
+
+def reset(world, victim, dice):
+    world.machines.run(victim, "ss -K state established")
+    yield 0.1
+
+
+def restart_coordinator(world, victim, dice):
+    if "coordinator" not in world.busy:
+        world.busy.add("coordinator")
+        world.crew.store.kill()
+        yield dice.uniform(0, 2)
+        world.crew.start_store(keeps_data=dice.random() < 0.7)
+        world.busy.remove("coordinator")
+
+
+def sicken(whom, world, victim, dice):
+    if "storage" not in world.busy:
+        world.busy.add("storage")
+        kind = dice.choice(["hangs", "hangs", "ESTALE", "EIO", "ENOSPC", "EROFS", "loses answers"])
+        record("sick", how=kind)
+        for name in (names := whom(world, victim, dice)):
+            world.order(f"sick.{name}", kind)
+        yield dice.choice([0.5, 1, 2, 3, 3, 13 if kind == "hangs" else 4])
+        for name in names:
+            world.withdraw(f"sick.{name}")
+        world.busy.remove("storage")
+
+
+def unmount(world, victim, dice):
+    """One machine sees an empty disk, or an old copy, and nobody sees what it writes there."""
+    if "storage" not in world.busy and world.case.storage == "disk":
+        world.busy.add("storage")
+        shared, own = world.folder / "storage", f"/dev/shm/disk-{dice.getrandbits(32)}"
+        copy = dice.choice(["", f"cp -a {shared}/. {own} 2>&1 || true;"])
+        record("sick", how="old copy" if copy else "empty")
+        world.machines.run(victim, f"mkdir {own}; {copy} mount --bind {own} {shared}")
+        yield dice.uniform(0.5, 3)
+        world.machines.run(victim, f"umount --lazy {shared}")
+        world.busy.remove("storage")
+
+
+def request(world, victim, dice):
+    world.order("request", dice.choice(["save", "pause"]))
+    yield 0.5
+
+
+def flip(world, victim, dice):
+    launch = world.launch
+    if len(launch.names) > 2 and ("flip", launch.number) not in world.busy:
+        world.busy.add(("flip", launch.number))
+        world.order("flip")
+        yield 0
+        yield from until(lambda: world.is_taken("flip") or {*launch.codes()} != {None})
+        world.withdraw("flip")
+        yield from world.await_everyone()
+
+
+def calm_pause(world, victim, dice):
+    (launch := world.launch).send(signal.SIGTERM)
+    yield 0
+    has_paused = yield from until(lambda: {PAUSED, DONE} & {*launch.codes()})
+    world.verdict.hold("J13", has_paused, f"SIGTERM did not pause launch {launch.number}")
+
+
+def second_launch(world, victim, dice):
+    first, began = world.launch, time.time()
+    world.busy.add("folder")
+    second = Launch(world, ["r0", "r1"], first.terms, job=f"second-{began}")
+    record("rivals", loser=second.number)
+    yield 0
+    yield from until(lambda: {*second.codes()} != {None} or any(world.have_counted(second, began)))
+    has_trained = any(world.have_counted(second, began))
+    is_refused = {*second.codes()} != {None} and not has_trained
+    text = f"launch {second.number} was not refused the folder of {first.number}"
+    world.verdict.hold("J14", is_refused or {DONE, PAUSED} & {*first.codes()}, text)
+    second.end()
+    world.busy.remove("folder")
+
+
+def usurp(world, victim, dice):
+    """A second launch takes the folder of a frozen job, which then wakes."""
+    first, began = world.launch, time.time()
+    world.busy.add("folder")
+    first.restarts = False
+    first.send(signal.SIGSTOP)
+    second = Launch(world, ["r0", "r1"], world.terms(), job=f"second-{began}")
+    record("rivals", loser=first.number)
+    yield 0
+    yield from until(lambda: any(world.have_counted(second, began)) or None not in second.codes())
+    text = f"launch {second.number} did not get the folder of a frozen job: {second.codes()}"
+    world.verdict.hold("J14", any(world.have_counted(second, began)), text)
+    first.send(signal.SIGCONT)
+    has_ended = yield from until(lambda: {*first.codes()} != {None})
+    world.verdict.hold("J14", has_ended, f"launch {first.number} goes on without its folder")
+    yield dice.uniform(0, 1)
+    second.end()
+    world.relaunch()
+    world.busy.remove("folder")
+
+
+FAULTS = {
+    "kill": (partial(kill, one), 20),
+    "kill_some": (partial(kill, some), 3),
+    "kill_all": (partial(kill, everyone), 2),
+    "terminate": (partial(terminate, one), 6),
+    "terminate_some": (partial(terminate, some), 1),
+    "terminate_all": (partial(terminate, everyone), 2),
+    "freeze": (partial(freeze, one), 12),
+    "freeze_all": (partial(freeze, everyone), 1),
+    "stall": (stall, 5),
+    "twin": (twin, 2),
+    "cut": (partial(cut, one), 10),
+    "split": (partial(cut, some), 4),
+    "reset": (reset, 3),
+    "restart_coordinator": (restart_coordinator, 3),
+    "sick_mount": (partial(sicken, one), 8),
+    "sick_storage": (partial(sicken, everyone), 2),
+    "unmount": (unmount, 4),
+    "request": (request, 1),
+    "flip": (flip, 4),
+    "calm_pause": (calm_pause, 3),
+    "second_launch": (second_launch, 3),
+    "usurp": (usurp, 2),
+}
+"""Each with its share."""

@@ -1,0 +1,248 @@
+"""Holds a run's record against the promises of `Job`, which journal/promises.md numbers."""
+
+import re
+from collections import Counter, defaultdict
+from types import SimpleNamespace
+
+from .launch import PAUSED
+from .recipe import Recipe, unpack
+from .replay import ROUNDING, Replay
+
+
+def judge(case, records, verdict):
+    of = defaultdict(list)
+    for each in records:
+        of[each.kind].append(each)
+    items = contents(of["gave"], verdict)
+    events = replay(case, of["got"], items, verdict)
+    saved = checkpoints(case, of, events, verdict)
+    last = next((each.id for each in reversed(saved) if each.id), "start")
+    line = ancestry(events, last)
+    verdict.counts.update(steps=events[last].result.step, checkpoints=len(saved))
+    verdict.counts["evaluations"] += sum(each.what == "valid" for each in line)
+    agreement(of["got"], verdict)
+    history(saved, line, verdict)
+    for turn in range(1 + case.gan):
+        batches(case, turn, line, items, of, verdict)
+    tasks(case, line, {each.id for each in of["returned"]}, verdict)
+    conservation(of["got"], events, verdict)
+    endings(of, saved, events, verdict)
+    errors(of, verdict)
+    log(of, verdict)
+
+
+def contents(gave, verdict):
+    items = {}
+    for each in gave:
+        first = items.setdefault(tuple(each.batch), each.items)
+        verdict.hold("J5", first == each.items, f"batch {each.batch} is {first} and {each.items}")
+    return items
+
+
+def replay(case, got, items, verdict):
+    """Replays every update and task that any worker made, also in runs that were then lost."""
+    first = Replay(case, verdict)
+    start = SimpleNamespace(result=SimpleNamespace(state=first.recipe.digest(), step=0, steps={0}))
+    events, children = {"start": start}, defaultdict(list)
+    for each in got:
+        if events.setdefault(each.id, each) is each:
+            children[each.after].append(each)
+            ids = [tuple(id) for own in getattr(each, "members", {}).values() for id in own]
+            each.batches = [(id, items[id]) for id in ids if id in items]
+            verdict.hold("J5", len(each.batches) == len(ids), f"nobody computed one of {ids}")
+    stack = [("start", first)]
+    while stack:
+        parent, player = stack.pop()
+        for each in children[parent]:
+            own = player if each is children[parent][-1] else player.fork()
+            each.result = own.apply(each)
+            stack.append((each.id, own))
+    orphans = [id for id, each in events.items() if not hasattr(each, "result")]
+    verdict.hold("J2", not orphans, f"{orphans[:1]} follows a state that no worker made")
+    return {id: each for id, each in events.items() if hasattr(each, "result")}
+
+
+def ancestry(events, id):
+    line = []
+    while id != "start":
+        line.append(events[id])
+        id = events[id].after
+    return line[::-1]
+
+
+def agreement(got, verdict):
+    """The workers of a run make the same updates and tasks, from the same states."""
+    first = {}
+    for each in got:
+        place = (each.what, each.step, each.epoch, getattr(each, "turn", 0))
+        for key in each.after, place:
+            other = first.setdefault((each.run, key), each)
+            text = f"{each.name} and {other.name} differ in {place} of launch {each.launch}"
+            verdict.hold("J1", other.id == each.id, text)
+
+
+def checkpoints(case, of, events, verdict):
+    """Returns those that were confirmed, in order. One that went before it was read has no id."""
+    saved = {}
+    for entry in of["entry"]:
+        if entry.what == "checkpoint":
+            new = SimpleNamespace(**entry.kept[-1], id=None, run=entry.run)
+            saved[new.name] = new
+        tagged = {tag: each.name for each in saved.values() for tag in each.tags}
+        lost = {*[*saved][-case.keep :], *tagged.values()} - {each["name"] for each in entry.kept}
+        verdict.hold("J8", not lost, f"entry {entry.number} does not keep {lost}")
+    for each in of["log"]:
+        if name := each.entry.get("saved"):
+            verdict.hold("J8", name in saved, f"{name} was confirmed, and is not in the folder")
+    for audit in of["audit"]:
+        name = audit.checkpoint
+        if verdict.hold("J8", not audit.error, f"{name} cannot be read: {audit.error}"):
+            result = audit.id in events and events[audit.id].result
+            is_right = result and result.state == audit.state and saved[name].step in result.steps
+            if verdict.hold("J9", is_right, f"{name} does not hold the state of its step"):
+                saved[name].id = audit.id
+    return [*saved.values()]
+
+
+def history(saved, line, verdict):
+    """No resume goes back past a checkpoint, and the best ones are those that the replay chose."""
+    places, reached = {"start": -1} | {each.id: at for at, each in enumerate(line)}, -1
+    for each in saved:
+        if each.id:
+            place = places.get(each.id, -2)
+            verdict.hold("J10", place >= reached, f"the job did not go on from {each.name}")
+            reached = max(place, reached)
+    asked = {each.step for each in line if each.result.tag}
+    tagged = {each.step for each in saved if "best" in each.tags}
+    verdict.hold("J7", asked == tagged, f"best, but not saved so, or the reverse: {asked ^ tagged}")
+
+
+def batches(case, turn, line, items, of, verdict):
+    """Each item counts once an epoch in this turn, and only after it has in the first."""
+    counted, seen, begun, finished = defaultdict(Counter), set(), set(), 0
+    stopped = {each.launch_asked for each in of["stop"]}
+    ends = {e.id: e.terms.get("epochs", 0) for e in of["returned"] if e.launch not in stopped}
+    bad = {id: own for id, own in items.items() if {*own} & {*case.bad_items}}
+    for (epoch, *_), own in bad.items():
+        counted[epoch].update(own)
+
+    def finish(epochs):
+        for epoch in range(finished, epochs):
+            times = [counted[epoch][item] for item in range(case.items)]
+            most = max(times) if case.script == "mix" else 1
+            wrong = {item: n for item, n in enumerate(times) if not 1 <= n <= most}
+            verdict.hold("J5", not wrong, f"items, and how often epoch {epoch} had them: {wrong}")
+        return max(finished, epochs)
+
+    for each in line:
+        finished = finish(each.epoch)
+        if getattr(each, "turn", None) == 0:
+            begun.update(id for id, _ in each.batches)
+        for id, own in each.batches if getattr(each, "turn", None) == turn else ():
+            is_due = id in begun and id not in seen and id[0] >= finished
+            verdict.hold("J5", is_due, f"batch {id} counts again in step {each.step}")
+            seen.add(id)
+            counted[id[0]].update(own)
+        finished = finish(ends.get(each.id, 0))
+    if case.script in ("stream", "endless", "mix"):
+        holes = {(epoch, unit, at - 1) for epoch, unit, at in seen if at} - seen - bad.keys()
+        verdict.hold("J5", not holes, f"streams went past {sorted(holes)[:5]}")
+    verdict.counts["epochs"] += finished
+
+
+def tasks(case, line, ends, verdict):
+    """Each runs once whenever it is due, in order, and before the next step or the job's end."""
+    every, done = Recipe(case).tasks, Counter()
+
+    def due(step, epoch):
+        now = {"steps": step, "epochs": epoch}
+        turns = {name: now[unit] // n for name, when in every.items() for unit, n in when.items()}
+        return {name: turn for name, turn in turns.items() if turn > done[name]}
+
+    for each in line:
+        waiting = {} if getattr(each, "turn", 0) else due(each.step, each.epoch)
+        text = f"{each.what} ran at step {each.step}, where {[*waiting]} were due"
+        verdict.hold("J6", each.what == next(iter(waiting), "update"), text)
+        done |= Counter(
+            waiting if each.what == "update" else {each.what: waiting.get(each.what, 0)}
+        )
+        if each.id in ends:
+            left = due(each.result.step, each.epoch)
+            verdict.hold("J6", not left, f"the job ended at step {each.step} before {[*left]}")
+
+
+def conservation(got, events, verdict):
+    """From one step with every worker's residual to the next, through whatever lies between."""
+    heard, last = defaultdict(dict), {}
+    for each in got:
+        if hasattr(each, "residual") and each.id in events:
+            heard[each.run, each.id][each.name] = each
+    for (run, id), workers in heard.items():
+        one, total = next(iter(workers.values())), Counter()
+        if len(workers) < one.size:
+            continue
+        for each in workers.values():
+            total.update({k: v.double().flatten() for k, v in unpack(each.residual).items()})
+        since, last[run] = last.get(run), SimpleNamespace(id=id, total=total, round=one.round)
+        if not since:
+            continue
+        if max(each.written_off for each in workers.values()) > since.round:
+            verdict.counts["spans with a write-off"] += 1
+            continue
+        gap = {name: since.total[name] - total[name] for name in total}
+        size, steps = sum(each.abs().max().item() for each in total.values()), 0
+        while id not in (since.id, "start"):
+            for name, owed in events[id].result.owed.items():
+                gap[name] += owed.flatten()
+            size, steps, id = size + events[id].result.size, steps + 1, events[id].after
+        worst, name = max((each.abs().max().item(), name) for name, each in gap.items())
+        text = f"{worst:.3g} of {name} was lost in the {steps} steps up to {one.step} ({one.id})"
+        verdict.counts["spans conserved"] += verdict.hold("P3", worst <= ROUNDING * size, text)
+
+
+def endings(of, saved, events, verdict):
+    stopped = {each.launch_asked for each in of["stop"]}
+    finals = {each.step for each in saved if "final" in each.tags}
+    for each in of["returned"]:
+        result = each.id in events and events[each.id].result
+        is_right = result and result.state == each.state and result.steps & finals
+        if is_right and each.launch not in stopped:
+            is_right = each.terms.get("steps", result.step) in result.steps
+        text = f"run() gave {each.name} of launch {each.launch} a state that is not the final one"
+        verdict.hold("J12", is_right, text)
+    for run in {each.run for each in pauses(of)}:
+        own = [each for each in of["got"] if each.run == run]
+        tips = {each.id for each in own} - {each.after for each in own}
+        unsaved = tips - {each.id for each in saved}
+        verdict.hold("J13", not unsaved, f"run {run} paused, and had not saved {unsaved}")
+
+
+def errors(of, verdict):
+    twins = {each.victim for each in of["fault"] if each.fault == "twin"}
+    rivals = {each.loser for each in of["rivals"]}
+    for each in of["ended"]:
+        if each.error != "Paused":
+            verdict.counts[f"raised {each.error}"] += 1
+            is_expected = each.error in ("RingDead", "JoinError")
+            is_expected |= each.launch in rivals and bool(re.search("in use|taken over", each.text))
+            is_expected |= each.name in twins and "has taken this one's place" in each.text
+            text = f"{each.launch}.{each.name}.{each.life} raised {each.error}: {each.text}"
+            verdict.hold("J15", is_expected, text)
+
+
+def log(of, verdict):
+    """A step is in the log if a worker that made it lived until the job paused or finished."""
+
+    def process(each):
+        return each.launch, each.name, each.life
+
+    logged = {(e.entry["step"], e.entry["loss"]) for e in of["log"] if "loss" in e.entry}
+    lasting = {*map(process, of["returned"] + pauses(of))}
+    for each in of["got"]:
+        if getattr(each, "turn", None) == 0 and process(each) in lasting:
+            text = f"the log lacks step {each.step + 1} of launch {each.launch}"
+            verdict.hold("J16", (each.step + 1, each.loss) in logged, text)
+
+
+def pauses(of):
+    return [each for each in of["ended"] if each.code == PAUSED]

@@ -1,0 +1,218 @@
+"""Launches the job again and again, and strikes it with bursts of faults.
+
+After each burst the job must get further than it has ever been, so no fault is spent on a job that
+is stuck. Workers are forked, so there are no threads: a fault is a generator, which yields the
+seconds that it wants to wait.
+"""
+
+import os
+import random
+import signal
+import time
+from itertools import count
+from pathlib import Path
+
+from crew import Crew, record
+from machines import HUB, Machines
+
+from .faults import ALONE, FAULTS, PATIENCE, PLACES, until
+from .launch import DONE, PAUSED, REFUSED, Launch
+
+HERE = Path(__file__).parent
+STEPS_BETWEEN_BURSTS = 5
+
+
+class Nemesis:
+    def __init__(self, case, folder, verdict):
+        self.case, self.folder, self.verdict = case, folder, verdict
+        self.dice, self.numbers = random.Random(case.seed), count()
+        self.hosts = [f"w{rank}" for rank in range(max(case.sizes))]
+        self.machines, self.crew = Machines([*self.hosts, "r0", "r1"]), Crew(folder, HUB)
+        self.launch, self.tasks, self.busy, self.trapped = None, {}, set(), {}
+        self.step = self.epoch = 0
+        """The furthest that any launch has got."""
+        self.counted = {}
+        """When each process last saw a batch of its own count."""
+        (folder / "orders").mkdir()
+        (folder / "storage").mkdir()
+
+    def run(self):
+        self.crew.start_store()
+        os.environ["CHECK_FOLDER"] = self.start_storage()
+        auditor = self.crew.start(HERE / "auditor.py", {"name": "auditor"})
+        self.relaunch()
+        self.spawn(self.launcher())
+        story = self.spawn(self.story())
+        while story in self.tasks and not self.verdict.broken:
+            self.listen()
+            self.launch.supervise()
+            for task in [task for task, when in self.tasks.items() if when <= time.time()]:
+                if (seconds := next(task, None)) is None:
+                    del self.tasks[task]
+                else:
+                    self.tasks[task] = time.time() + seconds
+            time.sleep(0.01)
+        self.launch.end()
+        self.order("last audit")
+        while auditor.poll() is None:
+            time.sleep(0.02)
+        self.verdict.hold("-", auditor.code == 0, "the auditor failed")
+        self.crew.read()
+
+    def start_storage(self):
+        for name in [name for name in os.environ if name.startswith("AWS")]:
+            del os.environ[name]
+        if self.case.storage == "disk":
+            return str(self.folder / "storage/exp")
+        server = self.crew.start(HERE / "s3.py", {"name": "s3"})
+        while not (said := self.crew.read()) and server.poll() is None:
+            time.sleep(0.1)
+        os.environ.update(said[0].environment)
+        return "s3://tests/exp"
+
+    def spawn(self, task):
+        self.tasks[task] = 0
+        return task
+
+    def listen(self):
+        for each in self.crew.read():
+            if each.kind == "got":
+                self.step, self.epoch = max(self.step, each.step), max(self.epoch, each.epoch)
+                if each.name in getattr(each, "members", ()):
+                    self.counted[each.launch, each.name, each.life] = each.t
+            elif each.kind == "trapped":
+                self.trapped[each.place] = each
+
+    def order(self, name, text="yes"):
+        self.withdraw(name)
+        (self.folder / "orders" / name).symlink_to(str(text))
+
+    def is_taken(self, name):
+        return not (self.folder / "orders" / name).is_symlink()
+
+    def withdraw(self, name):
+        """Returns whether no worker had taken it."""
+        try:
+            (self.folder / "orders" / name).unlink()
+        except FileNotFoundError:
+            return False
+        return True
+
+    def have_counted(self, launch, since):
+        workers = launch.process.values()
+        return [
+            self.counted.get((each.launch, each.name, each.life), 0) > since for each in workers
+        ]
+
+    def terms(self):
+        pick = self.dice.choice
+        end = {"steps": self.step + pick([40, 150, 600])}
+        if self.case.script != "endless":
+            end = pick([end, {"epochs": self.epoch + pick([2, 5, 20])}])
+        return end | {"micro_batches": pick(self.case.micro_batches)}
+
+    def relaunch(self):
+        if self.launch:
+            self.launch.end()
+        size = self.dice.choice(self.case.sizes)
+        if self.launch and size != len(self.launch.names):
+            self.verdict.counts["resumes at another size"] += 1
+        self.launch = Launch(self, self.hosts[:size], self.terms())
+
+    def launcher(self):
+        """A job that has paused or finished is launched again, with a later end."""
+        while True:
+            yield 0.05
+            launch, codes = self.launch, self.launch.codes()
+            if "folder" in self.busy or not {DONE, PAUSED, REFUSED} & {*codes}:
+                continue
+            if DONE in codes:
+                yield from self.await_the_end()
+            else:
+                launch.restarts = False
+                yield from until(lambda launch=launch: None not in launch.codes(), 3)
+            if launch is self.launch and not (DONE in codes and "end" in self.busy):
+                self.relaunch()
+
+    def await_the_end(self):
+        launch = self.launch
+        has_ended = yield from until(
+            lambda: {*launch.codes()} <= {DONE, REFUSED} or launch is not self.launch
+        )
+        self.verdict.hold("J12", has_ended, f"launch {launch.number} ends as {launch.codes()}")
+
+    def story(self):
+        yield from self.await_progress("the start")
+        deadline = time.time() + self.case.seconds
+        while time.time() < deadline:
+            weights = [FAULTS[kind][1] for kind in self.case.faults]
+            kinds = self.dice.choices(self.case.faults, weights, k=self.dice.randint(1, 5))
+            kinds = kinds[:1] if kinds[0] in ALONE else [k for k in kinds if k not in ALONE]
+            if kinds[0] in ALONE or self.dice.random() < 0.2:
+                yield from self.await_everyone()
+            burst = [self.spawn(self.strike(kind, at > 0)) for at, kind in enumerate(kinds)]
+            while self.tasks.keys() & burst:
+                yield 0.01
+            yield from self.await_progress(kinds)
+        self.busy.add("end")
+        deadline = time.time() + PATIENCE
+        while DONE not in self.launch.codes() and time.time() < deadline:
+            record("stop", launch_asked=self.launch.number)
+            self.order("request", "stop")
+            yield 0.5
+        yield from self.await_the_end()
+
+    def await_progress(self, cause):
+        goal = self.step + STEPS_BETWEEN_BURSTS
+        goes_on = yield from until(lambda: self.step >= goal)
+        self.verdict.hold("J11", goes_on, f"stuck at step {self.step} after {cause}")
+
+    def await_everyone(self):
+        now = time.time()
+        is_whole = yield from until(lambda: all(self.have_counted(self.launch, now)))
+        text = f"not all count again: {self.have_counted(self.launch, now)}"
+        self.verdict.hold("J11", is_whole, text)
+
+    def strike(self, kind, is_delayed):
+        yield self.dice.uniform(0, 1.5) * is_delayed
+        place, caught = self.dice.choice([None] * 4 + [*PLACES]), None
+        if place and place not in self.busy and kind not in ALONE:
+            caught = yield from self.trap(place)
+        is_ours = caught and caught.launch == self.launch.number
+        victim = caught.name if is_ours else self.dice.choice(self.launch.names)
+        fault = FAULTS[kind][0](self, victim, self.dice)
+        began, seconds = time.time(), next(fault, None)
+        if caught and not (is_ours and kind in ("freeze", "freeze_all", "twin")):
+            yield from self.release(caught.pid)
+        if seconds is not None:
+            record("fault", fault=kind, victim=victim, place=caught and place, began=began)
+            self.verdict.counts.update(["faults", kind, *[f"inside {place}"] * bool(is_ours)])
+            yield seconds
+            yield from fault
+            record("healed", fault=kind, victim=victim, began=began)
+        if caught:
+            yield from self.release(caught.pid)
+
+    def trap(self, place):
+        """Returns the record of a worker that now stands still at that place, if one came by."""
+        self.busy.add(place)
+        self.order(f"trap.{place}", PLACES[place])
+        yield from until(lambda: place in self.trapped, 1.5)
+        if not self.withdraw(f"trap.{place}"):
+            yield from until(lambda: place in self.trapped, 15)
+        self.busy.remove(place)
+        if caught := self.trapped.pop(place, None):
+            yield from until(lambda: state_of(caught.pid) in "TZ", 5)
+        return caught
+
+    def release(self, pid):
+        if state_of(pid) == "T":
+            os.kill(pid, signal.SIGCONT)
+        yield 0
+
+
+def state_of(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
+    except OSError:
+        return "Z"

@@ -1,0 +1,107 @@
+"""Bugs to plant in a worker's ringsum, in memory, to show that each check can fail.
+
+Each names a method, and gives what is done in its place, with the usual method as `f`.
+"""
+
+import os
+import pkgutil
+import time
+from dataclasses import replace
+
+from ringsum.job import JobError, Paused
+
+JOB, SAVES = "ringsum.job", "ringsum.checkpoints"
+
+
+def plant(name):
+    for target, change in PLANTS[name].items():
+        path, _, method = target.rpartition(".")
+        usual = getattr(owner := pkgutil.resolve_name(path), method)
+        if isinstance(usual, property):
+            setattr(owner, method, property(change))
+        else:
+            setattr(owner, method, lambda *a, f=usual, change=change, **k: change(f, *a, **k))
+
+
+def one_worker_rounds_up(f, exchange, gradients):
+    factor = 1 + 2**-22 * (os.environ["RINGSUM_NAME"] == "w1")
+    f(exchange, {parameter: each * factor for parameter, each in gradients.items()})
+
+
+def load_skips_the_scheduler(f, each, state):
+    if "last_epoch" not in getattr(state, "keys", list)():
+        f(each, state)
+
+
+def lose_a_score(f, tasks):
+    tasks._results.pop(3)
+    return f(tasks)
+
+
+def lose_residuals(f, training, exchange, step, *rest):
+    f(training, exchange, step, *rest)
+    if step.number % 10 == 0:
+        exchange.ring.discard(step)
+
+
+def sweep_the_first(f, folder, number):
+    for each in folder.checkpoints()[:1]:
+        folder.storage.remove_folder(each.name)
+
+
+def save_another_rate(f, state):
+    header, tensors = f(state)
+    return header.replace(b'"gamma", 0.999', b'"gamma", 0.99'), tensors
+
+
+def resume_from_an_older_one(f, entry, tag=None):
+    return f(replace(entry, kept=entry.kept[:1]), tag)
+
+
+def end_with_other_weights(f, rounds, *rest):
+    f(rounds, *rest)
+    next(rounds._recipe.objects["model"].parameters()).data.add_(1e-6)
+
+
+def pause_without_a_save(f, rounds, *rest):
+    f(rounds, *rest)
+    if rounds._course.pause_at is not None:
+        raise Paused("the job has saved", 75)
+
+
+def fail_on_a_restart(f, *arguments):
+    raise JobError("a restart cannot take a copy")
+
+
+PLANTS = {
+    "disagrees": {"ringsum.torch.exchange.Exchange.set_gradients": one_worker_rounds_up},
+    "loses_scheduler": {f"{JOB}.state.load_into": load_skips_the_scheduler},
+    "seeds_by_worker": {
+        f"{JOB}.training.seed_everything": lambda f, *k: f(*k, *[os.getpid()] * ("train" in k))
+    },
+    "miscounts_buffers": {f"{JOB}.buffers.Buffers.average": lambda f, s, t, n: f(s, t, n + 1)},
+    "miscounts_sums": {
+        f"{JOB}.sums.Sums.read": lambda f, *a: (sums := f(*a)) | {"items": sums["items"] + 1}
+    },
+    "loses_batches": {f"{JOB}.ledger.Ledger._give_back": lambda *_: None},
+    "repeats_batches": {f"{JOB}.ledger.Ledger.resume": lambda f, s, **_: f(s, has_new_data=True)},
+    "loses_a_score": {f"{JOB}.tasks.Tasks._totals": lose_a_score},
+    "skips_a_task": {f"{JOB}.tasks.is_due": lambda f, *a: f(*a) and a[-1] != 20},
+    "loses_the_best": {f"{JOB}.job.Job.save": lambda f, s, tag: f(s, tag if s.step > 7 else None)},
+    "removes_a_checkpoint": {f"{SAVES}.folder.Folder.sweep": sweep_the_first},
+    "keeps_too_few": {f"{SAVES}.saving.thinned": lambda f, kept, *_: kept[-1:]},
+    "saves_another_rate": {f"{JOB}.state.State.tensors": save_another_rate},
+    "resumes_an_older_one": {f"{SAVES}.log.Entry.newest": resume_from_an_older_one},
+    "hangs_after_a_copy": {f"{JOB}.log.Log.note_gap": lambda *_: time.sleep(1e6)},
+    "ends_with_other_weights": {f"{JOB}.rounds.Rounds.run": end_with_other_weights},
+    "pauses_without_a_save": {f"{JOB}.rounds.Rounds._follow_requests": pause_without_a_save},
+    "ignores_the_lease": {f"{SAVES}.folder.Folder.check_free": lambda *_: None},
+    "fails_on_a_restart": {f"{JOB}.ledger.Ledger.load_state_dict": fail_on_a_restart},
+    "loses_log_records": {
+        f"{JOB}.log.Log.add_step": lambda f, s, *a: s._course.step % 9 and f(s, *a)
+    },
+    "loses_residuals": {
+        f"{JOB}.training.Training._update": lose_residuals,
+        "ringsum.Ring.write_offs": lambda ring: [],
+    },
+}

@@ -1,0 +1,15 @@
+"""Serves S3 to the run's machines."""
+
+import signal
+import sys
+from pathlib import Path
+
+from crew import record
+from machines import HUB
+
+sys.path.append(str(Path(__file__).parents[2]))
+from s3_server import s3_server
+
+with s3_server(Path("storage").absolute(), HUB) as environment:
+    record("s3", environment=environment)
+    signal.pause()

@@ -1,0 +1,178 @@
+"""A script on `Job` that records what it gave and got.
+
+Each update or task puts a hash of what it got, and of the last such hash, in the state. So records
+and checkpoints say exactly which history they belong to, however often the job has gone back.
+"""
+
+import json
+import logging
+import os
+import random
+import time
+from functools import partial
+from types import SimpleNamespace
+
+import machines
+from crew import record
+
+from job import traps
+from job.recipe import VALID, VALID_BATCH, Recipe, digest, pack
+
+machines.enter(os.environ["CHECK_MACHINE"])
+
+import ringsum  # noqa: E402
+from ringsum.torch import Batches, Job, Stream  # noqa: E402
+
+from job.plants import plant  # noqa: E402
+
+SECONDS_A_STEP = 0.03
+case = SimpleNamespace(**json.loads(os.environ["CHECK_CASE"]))
+terms = json.loads(os.environ["CHECK_TERMS"])
+recipe, me = Recipe(case), SimpleNamespace(ring=None, run=None, is_flipped=False)
+
+
+def note_ring(ring, *arguments, usual=ringsum.Ring.__init__, **options):
+    """`Job` does not show its ring, whose run and residuals the checker needs."""
+    usual(ring, *arguments, **options)
+    me.ring = ring
+
+
+def chunks(items):
+    return [items[at : at + case.batch] for at in range(0, len(items), case.batch)]
+
+
+def order(seed, epoch):
+    return chunks(random.sample(range(case.items), case.items))
+
+
+def read(shard):
+    items = range(shard, case.items, case.shards)
+    yield from chunks(random.sample(items, len(items)))
+
+
+def read_for_ever(seed):
+    dice, items = random.Random(seed), sorted({*range(case.items)} - {*case.bad_items})
+    while True:
+        yield dice.sample(items, case.batch)
+
+
+def training_data():
+    items, shards = list(range(case.items)), list(range(case.shards))
+    loaders = {"num_workers": case.loaders}
+    stream = partial(Stream, read=read, key=list, **loaders)
+    match case.script:
+        case "batches":
+            return Batches(items, case.batch, list, **loaders)
+        case "durations":
+            lengths = recipe.train.lengths
+            return Batches.by_duration(items, lengths, 4.0 * case.batch, list, **loaders)
+        case "order":
+            return Batches(items, order, list, **loaders)
+        case "stream":
+            return stream(shards)
+        case "endless":
+            return Stream.endless(read_for_ever, **loaders)
+        case "mix":
+            return Stream.mix({stream(shards[::2]): 0.7, stream(shards[1::2]): 0.3})
+
+
+def loss(turn, items):
+    record("gave", batch=list(job.batch), items=items)
+    time.sleep(SECONDS_A_STEP / terms["micro_batches"] / len(recipe.optimizers))
+    traps.pass_by("loss")
+    if request := traps.take("request"):
+        job.request(request)
+    return recipe.loss(turn, items)
+
+
+def score(items):
+    traps.pass_by("score")
+    return recipe.score(items)
+
+
+def note(what, own=None, **got):
+    trail, me.run = recipe.state["trail"], me.ring.run_id
+    got |= dict(what=what, step=job.step, epoch=job.epoch, state=recipe.digest(), after=trail["id"])
+    trail["id"] = digest(json.dumps(got, sort_keys=True))
+    if not me.is_flipped:
+        record("got", id=trail["id"], run=me.run, **got, **own or {})
+
+
+def residual():
+    """What this worker has yet to deliver, unless its ring is past the step that it applies."""
+    if "compression" in case.settings and os.environ["RINGSUM_NAME"] in job.members:
+        residuals = {key.partition(":")[2]: each for key, each in me.ring.residuals().items()}
+        own = pack({name: residuals[name] for name, _ in recipe.model.named_parameters()})
+        last = max((each.step for each in me.ring.write_offs), default=-1)
+        if not me.ring.behind:
+            return dict(residual=own, written_off=last, round=me.ring.next_step - 1)
+
+
+def update(turn):
+    me.is_flipped = False
+    note(
+        "update",
+        residual(),
+        turn=turn,
+        members={name: [*map(list, batches)] for name, batches in job.members.items()},
+        gradients=pack({name: each.grad for name, each in recipe.parameters(turn).items()}),
+        buffers=pack(dict(recipe.model.named_buffers())),
+        sums=pack(job.sums),
+        loss=job.loss,
+        weight=job.weight,
+    )
+    traps.pass_by("update")
+    recipe.update(turn)
+    if traps.take("flip"):
+        me.is_flipped = True
+        recipe.model["net"].last.weight.detach().numpy().view("i4")[0, 0] ^= 1 << 22
+
+
+def judge(totals):
+    plain = dict(loss=float(totals["loss"]), errors=int(totals["errors"]), items=totals["items"])
+    note("valid", totals=plain)
+    recipe.judge(totals)
+    traps.pass_by("then")
+
+
+def thaw():
+    note("thaw")
+    recipe.thaw()
+
+
+def log(entry):
+    kept = {"step", "loss", "saved", "tags", "resumed", "dropped", "differs", "warning"}
+    record("log", entry={key: entry[key] for key in entry.keys() & kept})
+
+
+logging.basicConfig(level=logging.INFO, format="%(created).3f %(message)s")
+ringsum.Ring.__init__ = note_ring
+traps.watch_storage(os.environ["CHECK_FOLDER"])
+if case.plant:
+    plant(case.plant)
+job = recipe.job = Job(
+    recipe.model,
+    recipe.optimizers if case.gan else recipe.optimizers[0],
+    state=recipe.state,
+    checkpoints=os.environ["CHECK_FOLDER"],
+    save_every=case.save_every,
+    keep=case.keep,
+    seed=case.seed,
+    log=log,
+    progress=False,
+    **case.settings,
+)
+valid = Batches(list(range(VALID)), VALID_BATCH, list, num_workers=case.loaders // 2)
+job.evaluate("valid", score, valid, then=judge, **recipe.tasks["valid"])
+job.every(thaw, **recipe.tasks["thaw"])
+losses, updates = (
+    [partial(each, 0), partial(each, 1)] if case.gan else partial(each, 0)
+    for each in (loss, update)
+)
+try:
+    job.run(losses, training_data(), update=updates, **terms)
+except BaseException as error:
+    kind = next(each.__name__ for each in type(error).mro() if each.__name__[0] != "_")
+    record("ended", run=me.run, error=kind, code=getattr(error, "code", 1), text=str(error))
+    raise
+record("returned", id=recipe.state["trail"]["id"], state=recipe.digest(), terms=terms)

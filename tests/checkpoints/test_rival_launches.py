@@ -93,7 +93,15 @@ def test_a_killed_run_holds_its_folder_no_longer_than_its_lease(launch, location
     assert time.monotonic() - began < lease.SECONDS
 
 
-@pytest.mark.parametrize("where", ["", "ftp://127.0.0.1/exp", Path("s3://tests/exp")])
+@pytest.mark.parametrize(
+    "where",
+    [
+        "",
+        "ftp://127.0.0.1/exp",
+        *map(Path, ["s3://tests/exp", "s3a://tests/exp", "S3://tests/exp", "file:///exp"]),
+        Path("gs://tests/exp").resolve(),
+    ],
+)
 def test_a_location_that_is_no_folder_is_refused(where):
     with pytest.raises(Refused, match="URL"):
         Folder(where)

@@ -313,7 +313,17 @@ def test_a_job_whose_last_save_of_its_result_failed_has_not_succeeded(job, out, 
 
 
 @pytest.mark.parametrize("kind", [str, Path])
-@pytest.mark.parametrize("url", ["s3://bucket/a", "gs://b/a", "file:///a", "zip::s3://b/a"])
+@pytest.mark.parametrize(
+    "url",
+    [
+        "s3://bucket/a",
+        "gs://b/a",
+        "file:///a",
+        "zip::s3://b/a",
+        " S3://b/a",
+        os.path.abspath("s3://b/a"),
+    ],
+)
 def test_a_url_is_refused_and_the_job_goes_on(job, out, monkeypatch, url, kind):
     _, groups = start(job, 2)
     monkeypatch.chdir(out)

@@ -415,3 +415,15 @@ def test_a_step_that_committed_behind_an_interrupt_is_neither_applied_nor_saved(
     model.optimizer.zero_grad(set_to_none=False)
     assert model.step == 0 and model.replay() and model.step == 1
     assert_identical([list(expected), [parameter.grad for parameter in model.parameters()]])
+
+
+def test_the_state_is_saved_to_no_url_and_may_be_saved_in_a_home(launch, tmp_path, monkeypatch):
+    (model,) = launch(1)
+    (current := tmp_path / "current").mkdir()
+    monkeypatch.chdir(current)
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    with pytest.raises(ringsum.SaveFailed, match="is a URL"):
+        model.ringsum_state.save("s3://bucket/run")
+    model.ringsum_state.save("~/run")
+    model.ringsum_state.load("~/run")
+    assert any((tmp_path / "home/run").iterdir()) and not any(current.iterdir())

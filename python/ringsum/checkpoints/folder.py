@@ -28,8 +28,6 @@ class Folder:
 
     def __init__(self, location: str | os.PathLike[str], storage: Storage | None = None) -> None:
         self.location = os.fspath(location)
-        if not self.location or re.match(r"(s3|gs|az):/[^/]", self.location):
-            raise Refused(f"{self.location!r} is no folder. Give a path, or a URL as a plain str")
         self.storage = storage or storage_at(self.location)
         self.log = Log(self.storage, self.location)
 

@@ -13,7 +13,7 @@ from obstore.exceptions import AlreadyExistsError, BaseError
 from obstore.store import from_url
 
 from ringsum.checkpoints.errors import Refused
-from ringsum.core.files import sync
+from ringsum.core.files import is_url, rename, sync
 
 _ATTEMPTS = 6
 
@@ -40,7 +40,11 @@ class Storage(Protocol):
 
 def storage_at(location: str) -> Storage:
     path = location.removeprefix("file://")
-    return Bucket(location) if "://" in path else Disk(Path(path).expanduser().absolute())
+    if "://" in path:
+        return Bucket(location)
+    if not path or is_url(path):
+        raise Refused(f"{location!r} is no folder. Give a path, or a URL as a plain str")
+    return Disk(Path(path).expanduser().absolute())
 
 
 class Disk:
@@ -68,7 +72,7 @@ class Disk:
     def replace(self, name: str, data: bytes) -> None:
         with self._draft(name) as draft:
             draft.write_bytes(data)
-            draft.replace(self._root / name)
+            rename(draft, self._root / name)
 
     def read(self, name: str) -> memoryview:
         return memoryview((self._root / name).read_bytes())

@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import os
+import re
 import secrets
 import shutil
 from collections.abc import Callable, Iterator
@@ -12,8 +13,15 @@ from pathlib import Path
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 _ROOM_BYTES = 128 << 10
 """A save must leave this much free. It is more than a file's buffer holds."""
+_URL = re.compile(r"^\s*[a-z][a-z0-9+.-]+:[/:]|://|/(s3a?|gc?s|az|abfss?|hdfs|https?):/", re.I)
+"""`Path` turns "s3://bucket" into "s3:/bucket", and `resolve` puts a folder in front of that.
+fsspec chains schemes with "::"."""
 
 Stamp = frozenset[tuple[str, int, int]]
+
+
+def is_url(path: str | os.PathLike[str]) -> bool:
+    return _URL.search(os.fspath(path)) is not None
 
 
 def is_folder(path: Path) -> bool:

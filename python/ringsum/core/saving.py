@@ -28,8 +28,6 @@ PathLike = str | os.PathLike[str]
 
 KEPT = 3
 """How many files of other runs stay beside a name that has been saved over."""
-_URL = re.compile(r"[A-Za-z][A-Za-z0-9+.-]+:[/:]")
-"""`Path` turns "s3://bucket" into "s3:/bucket", and fsspec chains schemes with "::"."""
 _POLL_SECONDS = 0.25
 
 
@@ -207,7 +205,7 @@ class Writer:
 
 
 def local_path(path: PathLike) -> str:
-    if _URL.match(os.fspath(path)):
+    if files.is_url(path):
         raise SaveFailed(
             f"{os.fspath(path)} is a URL, and a save needs a file system. Save to a folder and "
             "upload that, or give the URL to ringsum.torch.Job as checkpoints="

@@ -9,6 +9,7 @@ from typing import Any
 from ringsum.core import launchers
 from ringsum.core.addresses import socket_address
 from ringsum.core.errors import SettingError
+from ringsum.core.files import is_url
 from ringsum.core.widths import (
     DEFAULT_COMPRESSION,
     MOST_COMPRESSION,
@@ -211,6 +212,6 @@ def _switch(value: object) -> bool:
 
 
 def _folder(path: str | os.PathLike[str]) -> str:
-    if "://" in os.fspath(path):
+    if is_url(path):
         raise ValueError("it must be a folder of this machine, and not a URL")
     return os.path.abspath(os.path.expanduser(path))

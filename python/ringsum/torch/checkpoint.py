@@ -15,6 +15,7 @@ from torch import nn
 from ringsum.core.errors import Error
 from ringsum.core.files import put_in_place
 from ringsum.core.ring import Ring
+from ringsum.core.saving import local_path
 from ringsum.torch import private
 from ringsum.torch.progress import Progress
 from ringsum.torch.support import Unsupported
@@ -86,7 +87,7 @@ class RingsumState:
 
     def save(self, folder: str | os.PathLike[str]) -> None:
         """Writes `state_dict()`, whole or not at all. Any worker may, and one is enough."""
-        path = Path(folder, _FILES.format(quote(self._ring.name, safe="")))
+        path = Path(local_path(folder), _FILES.format(quote(self._ring.name, safe="")))
         path.parent.mkdir(parents=True, exist_ok=True)
         state, draft = self.state_dict(), path.with_suffix(".draft")
         with draft.open("wb") as file:
@@ -98,7 +99,8 @@ class RingsumState:
 
         If the folder holds files of several saves, the weights pick the right one.
         """
-        paths = sorted(Path(folder).glob(_FILES.format("*")), key=os.path.getmtime, reverse=True)
+        found = Path(folder).expanduser().glob(_FILES.format("*"))
+        paths = sorted(found, key=os.path.getmtime, reverse=True)
         if not paths:
             raise FileNotFoundError(f"{folder} holds nothing that ringsum_state.save() wrote")
         weights = self._digest()

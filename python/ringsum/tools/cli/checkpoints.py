@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from ringsum.core.errors import Error
-from ringsum.core.files import put_in_place
+from ringsum.core.files import is_url, put_in_place
 
 if TYPE_CHECKING:
     from ringsum.checkpoints import Folder
@@ -59,6 +59,8 @@ def export(
     """Write a checkpoint's model as a plain state_dict: ringsum export exp model.safetensors"""
     from ringsum.checkpoints.export import write_safetensors
 
+    if is_url(output):
+        raise Error(f"{output} is a URL. Export to a file, and upload that")
     if output.exists():
         raise Error(f"{output} exists. Remove it, or give another name")
     with _opened(location) as folder:

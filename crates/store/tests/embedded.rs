@@ -147,8 +147,12 @@ fn a_url_that_makes_no_sense_is_refused_with_examples() {
 /// Runs a coordinator on `folder` for one look and, if given, one write. A doubt shows as `?`.
 async fn one_life(folder: &std::path::Path, then_write: Option<&str>) -> String {
     let coordinator = Coordinator::bind(ANY_PORT.parse().unwrap(), &secret()).unwrap();
+    life_of(coordinator.keep_in(folder).unwrap(), then_write).await
+}
+
+async fn life_of(coordinator: Coordinator, then_write: Option<&str>) -> String {
     let store = open(coordinator.local_address());
-    let serving = tokio::spawn(coordinator.keep_in(folder).unwrap().serve());
+    let serving = tokio::spawn(coordinator.serve());
     let found = store.guarded("ring").read().await.unwrap();
     if let Some(value) = then_write {
         assert!(store.guarded("ring").swap(found.version, value.as_bytes()).await.unwrap());
@@ -181,4 +185,19 @@ async fn two_coordinators_cannot_share_a_disk() {
     let bind = || Coordinator::bind(ANY_PORT.parse().unwrap(), &secret()).unwrap();
     let _first = bind().keep_in(folder.path()).unwrap();
     assert!(bind().keep_in(folder.path()).is_err());
+}
+
+#[tokio::test]
+async fn a_disk_is_doubted_once_its_coordinator_has_served_without_it() {
+    // No other test has this address, so the port stays free between lives.
+    let bind = |address| Coordinator::bind(address, &secret()).unwrap();
+    let address = bind("127.0.77.1:0".parse().unwrap()).local_address();
+    for has_another_disk in [false, true] {
+        let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let on = |folder: &tempfile::TempDir| bind(address).keep_in(folder.path()).unwrap();
+        life_of(on(&own), Some("old")).await;
+        assert_eq!(life_of(on(&own), None).await, "old");
+        life_of(if has_another_disk { on(&other) } else { bind(address) }, Some("new")).await;
+        assert_eq!(life_of(on(&own), None).await, "old?");
+    }
 }

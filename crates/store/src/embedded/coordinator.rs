@@ -12,7 +12,7 @@ use ringsum_secure::{BindError, Listener, Secret, Stream, read_value, write_valu
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
-use super::disk::Disk;
+use super::disk::{Disk, Identity, break_other_seals};
 use super::{MESSAGE_LIMIT_BYTES, Request};
 use crate::{Entry, Serial, Write, new_version};
 
@@ -23,6 +23,7 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(30);
 pub struct Coordinator {
     listener: Listener,
     table: Table,
+    identity: Identity,
 }
 
 impl Coordinator {
@@ -34,12 +35,14 @@ impl Coordinator {
             started: Instant::now(),
             disk: None,
         };
-        Ok(Self { listener: Listener::bind(address, secret)?, table })
+        let listener = Listener::bind(address, secret)?;
+        let identity = secret.sign(format!("seal {}", listener.local_address().port()).as_bytes());
+        Ok(Self { listener, table, identity })
     }
 
     /// Takes up the table that `folder` holds, and answers no write before it is synced there.
     pub fn keep_in(mut self, folder: &Path) -> io::Result<Self> {
-        let (disk, entries) = Disk::open(folder)?;
+        let (disk, entries) = Disk::open(folder, self.identity)?;
         self.table.entries = entries.into_iter().map(|(key, it)| (key, Arc::new(it))).collect();
         self.table.disk = Some(disk);
         Ok(self)
@@ -52,6 +55,7 @@ impl Coordinator {
 
     /// Answers clients until this future is dropped, which closes every connection.
     pub async fn serve(mut self) {
+        break_other_seals(self.identity, self.table.disk.as_ref());
         let table = Arc::new(Mutex::new(self.table));
         let mut clients = JoinSet::new();
         loop {

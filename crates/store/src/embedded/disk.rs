@@ -2,6 +2,8 @@
 //!
 //! A disk that is restored from a backup looks like any other. So each write also leaves a *seal*
 //! in shared memory, which outlives the process, but is in no backup.
+//! A disk is also old once its coordinator has served without it, so a start breaks the other seals
+//! that were made on its port and with its secret.
 
 use std::collections::HashMap;
 use std::error::Error;
@@ -11,14 +13,18 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use redb::{Database, ReadableTable, TableDefinition};
-use ringsum_secure::random;
+use ringsum_secure::{SIGNATURE_LEN, random};
 
 use crate::Entry;
 
 const ENTRIES: TableDefinition<&str, &[u8]> = TableDefinition::new("entries-1");
 /// The seal's name, and how many writes there have been under it.
 const SEAL: TableDefinition<(), (u64, u64)> = TableDefinition::new("seal-1");
+const SEALS: &str = "/dev/shm";
+const SEAL_PREFIX: &str = ".ringsum-seal-";
 
+/// A signature of the port. It is the same for all coordinators that one job could take for its own.
+pub(super) type Identity = [u8; SIGNATURE_LEN];
 type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
 pub(super) struct Disk {
@@ -30,11 +36,11 @@ pub(super) struct Disk {
 
 impl Disk {
     /// Without its seal, every entry is given a new serial, which a guarded key takes for a doubt.
-    pub fn open(folder: &Path) -> io::Result<(Self, HashMap<String, Entry>)> {
-        Self::try_open(folder).map_err(io::Error::other)
+    pub fn open(folder: &Path, identity: Identity) -> io::Result<(Self, HashMap<String, Entry>)> {
+        Self::try_open(folder, identity).map_err(io::Error::other)
     }
 
-    fn try_open(folder: &Path) -> Outcome<(Self, HashMap<String, Entry>)> {
+    fn try_open(folder: &Path, identity: Identity) -> Outcome<(Self, HashMap<String, Entry>)> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let database = Database::create(folder.join("table.redb"))?;
         let transaction = database.begin_write()?;
@@ -56,7 +62,7 @@ impl Disk {
         let seal =
             File::options().write(true).create_new(true).mode(0o600).open(seal_path(name))?;
         let mut disk = Self { database, seal, name, writes: 0 };
-        disk.seal.write_all_at(&0u64.to_le_bytes(), 0)?;
+        disk.seal.write_all_at(&[&0u64.to_le_bytes()[..], &identity].concat(), 0)?;
         disk.commit(entries.iter().map(|(key, entry)| (key.as_str(), entry)))?;
         if let Some((last, _)) = last {
             _ = fs::remove_file(seal_path(last));
@@ -84,15 +90,33 @@ impl Disk {
     }
 }
 
+/// Casts doubt on every disk that this coordinator has had, but for the one that it has now.
+pub(super) fn break_other_seals(identity: Identity, own: Option<&Disk>) {
+    let own = own.map(|disk| seal_path(disk.name));
+    for file in fs::read_dir(SEALS).into_iter().flatten().flatten() {
+        let path = file.path();
+        if file.file_name().to_string_lossy().starts_with(SEAL_PREFIX)
+            && Some(&path) != own.as_ref()
+            && read_seal(&path).is_some_and(|(_, maker)| maker == identity)
+        {
+            _ = fs::remove_file(path);
+        }
+    }
+}
+
 /// The table may be one write ahead, which nobody was told of.
 fn is_sealed(name: u64, writes: u64) -> bool {
-    let path = seal_path(name);
+    read_seal(&seal_path(name)).is_some_and(|(sealed, _)| sealed <= writes)
+}
+
+fn read_seal(path: &Path) -> Option<(u64, Identity)> {
     let user = rustix::process::geteuid().as_raw();
-    let is_ours = fs::symlink_metadata(&path).is_ok_and(|it| it.is_file() && it.uid() == user);
-    let sealed = || Some(u64::from_le_bytes(fs::read(&path).ok()?.try_into().ok()?));
-    is_ours && sealed().is_some_and(|sealed| sealed <= writes)
+    fs::symlink_metadata(path).ok().filter(|it| it.is_file() && it.uid() == user)?;
+    let bytes = fs::read(path).ok()?;
+    let (writes, identity) = bytes.split_first_chunk()?;
+    Some((u64::from_le_bytes(*writes), identity.try_into().ok()?))
 }
 
 fn seal_path(name: u64) -> PathBuf {
-    format!("/dev/shm/.ringsum-seal-{name:016x}").into()
+    format!("{SEALS}/{SEAL_PREFIX}{name:016x}").into()
 }

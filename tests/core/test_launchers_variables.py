@@ -1,6 +1,7 @@
 """Who is in a job, and what it is called, under each mix of launchers."""
 
 import os
+import socket
 
 import pytest
 import ringsum
@@ -106,3 +107,32 @@ def test_a_worker_that_waits_alone_says_what_named_its_job(monkeypatch):
     words = "name comes from SLURM_JOB_ID and SLURM_STEP_ID.* RINGSUM_JOB"
     with ringsum.Coordinator() as store, pytest.raises(ringsum.JoinError, match=words):
         ringsum.join({"w": (4,)}, store.url, join_timeout=1)
+
+
+AGENTS = f"{BATCH} SLURM_NTASKS=2 SLURM_STEP_NUM_TASKS=2 GROUP_WORLD_SIZE=2 {TORCHRUN}70"
+BY_HAND = "RANK=1 WORLD_SIZE=2 MASTER_ADDR=head"
+
+
+@pytest.mark.parametrize(
+    ("shared", "differing"),
+    [(AGENTS, "SLURM_STEP_ID"), (f"{BATCH} {BY_HAND}", "MASTER_PORT"), (BY_HAND, "MASTER_PORT")],
+)
+def test_two_launches_side_by_side_are_two_jobs(settings, shared, differing):
+    assert settings(f"{shared} {differing}=1").job != settings(f"{shared} {differing}=2").job
+
+
+def test_a_torchrun_with_one_srun_for_each_machine_is_one_job(settings):
+    steps = [f"{AGENTS} SLURM_STEP_NUM_TASKS=1 SLURM_STEP_ID={step}" for step in (1, 2)]
+    assert len({settings(step).job for step in steps}) == 1
+
+
+@pytest.mark.parametrize("launch", [f"{TORCHRUN}none", f"{BY_HAND} MASTER_PORT=29500"])
+@pytest.mark.parametrize("loopback", ["127.0.0.1", "localhost"])
+def test_launches_that_each_meet_on_their_own_machine_are_two_jobs(
+    settings, monkeypatch, launch, loopback
+):
+    def job_on(machine):
+        monkeypatch.setattr(socket, "gethostname", lambda: machine)
+        return settings(f"{BATCH} {launch} MASTER_ADDR={loopback}").job
+
+    assert job_on("one") != job_on("another")

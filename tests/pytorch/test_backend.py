@@ -9,6 +9,7 @@ import pytest
 from launching import run
 from support import hold_a_port
 
+BATCH = {"SLURM_PROCID": 0, "SLURM_NTASKS": 1, "SLURM_JOB_ID": 70}
 START = "import os, sys, datetime, torch, torch.distributed as dist, ringsum.torch\n"
 TRAIN = """
 layer = torch.nn.Linear(2, 2)
@@ -48,6 +49,31 @@ def test_what_the_script_tells_init_process_group_wins_over_slurm(job, ids):
     with socket.socket() as held:
         init = f"'ringsum', 'tcp://{hold_a_port(held)}', rank=rank, world_size=2"
         assert_trained_together(two_ranks(job, f"dist.init_process_group({init}){TRAIN}", slurm))
+
+
+@pytest.mark.parametrize("backend", ["gloo", "ringsum"])
+def test_two_process_groups_in_one_allocation_share_no_ring(job, tmp_path, backend):
+    def experiment(name):
+        init = f"'{backend}', 'file://{tmp_path / name}', rank=rank, world_size=2"
+        stay = f"""both = dist.FileStore("{tmp_path}/both")
+both.set("{name}", "")
+both.wait(["a", "b"], datetime.timedelta(seconds=60))"""
+        return two_ranks(job, f"dist.init_process_group({init}){TRAIN}{stay}", lambda _: BATCH)
+
+    for ends in job.each("ab", experiment):
+        assert_trained_together(ends)
+
+
+def test_a_job_takes_its_place_from_the_scripts_process_group(job, tmp_path):
+    script = f"""
+dist.init_process_group("gloo", "file://{tmp_path}/store", rank=rank, world_size=2)
+layer = torch.nn.Linear(2, 2)
+job = ringsum.torch.Job(layer, torch.optim.SGD(layer.parameters()), checkpoints="{tmp_path}/exp")
+job.run(lambda batch: layer(batch).sum(), ringsum.torch.Batches(torch.ones(12, 2), 2), epochs=1)
+print(job.step)
+"""
+    ends = two_ranks(job, script, lambda _: BATCH)
+    assert [(each.returncode, each.stdout.strip()) for each in ends] == [(0, "3")] * 2, ends
 
 
 def test_ranks_may_meet_at_the_coordinator_with_no_master_address(job):

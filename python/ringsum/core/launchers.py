@@ -6,6 +6,7 @@ that did not give a worker its rank says nothing about the size of its job.
 
 import os
 import re
+import socket
 from pathlib import Path
 from typing import NamedTuple
 
@@ -93,6 +94,14 @@ def job_name(workers: int | None = None) -> str:
     return ".".join(_naming_variables(workers).values()) or "default"
 
 
+def name_for_a_group(workers: int) -> str:
+    """The name that a process group's rank 0 tells the others. No launcher may know of them."""
+    if _get("RINGSUM_WORKERS") or _naming_variables(workers).keys() - {"SLURM_JOB_ID"}:
+        return job_name(workers)
+    launch = _meeting_place().values() or (socket.gethostname(), str(os.getpid()))
+    return ".".join([job_name(workers), *launch])
+
+
 def origin_of(job: str, workers: int) -> str:
     """For an error's end. Workers that different launches have started wait in different jobs."""
     if job != job_name(workers) or not (variables := _naming_variables(workers)):
@@ -105,20 +114,37 @@ def origin_of(job: str, workers: int) -> str:
 
 def _naming_variables(workers: int | None) -> dict[str, str]:
     """Slurm's allocation, and within it the launch that started all of this job's workers."""
-    names = ["SLURM_JOB_ID"]
+    launch: dict[str, str] = {}
     for launcher in reversed(_launchers()):
         if workers and launcher.size and workers > launcher.size:
             continue
         match launcher.variables[0], _get("TORCHELASTIC_RUN_ID"):
             case "SLURM_PROCID", _ if len(_launchers()) == 1 or _is_copied(launcher):
-                names += ["SLURM_STEP_ID"]
+                launch |= _those_set("SLURM_STEP_ID")
             case "OMPI_COMM_WORLD_RANK", None:
-                names += ["PMIX_NAMESPACE"]
+                launch |= _those_set("PMIX_NAMESPACE")
+            case "RANK", None:  # DeepSpeed's launcher, or a shell's loop
+                launch = launch or _meeting_place()
             case "RANK", "none":  # torchrun without --rdzv-id
-                names += ["MASTER_ADDR", "MASTER_PORT"]
+                launch |= _meeting_place()
             case "RANK", _:
-                names += ["TORCHELASTIC_RUN_ID"]
-    return {name: value for name in names if (value := _get(name))}
+                # Scripts often give every launch one id, such as the allocation's.
+                if (_number("SLURM_STEP_NUM_TASKS") or 0) >= (_number("GROUP_WORLD_SIZE") or 1):
+                    launch |= _those_set("SLURM_STEP_ID")
+                launch |= _those_set("TORCHELASTIC_RUN_ID")
+    return _those_set("SLURM_JOB_ID") | launch
+
+
+def _meeting_place() -> dict[str, str]:
+    """Where PyTorch's ranks meet. Each machine has a loopback address of its own."""
+    found = _those_set("MASTER_ADDR", "MASTER_PORT") if _get("MASTER_PORT") else {}
+    if re.fullmatch(r"localhost|127(\.[0-9]+){3}|0\.0\.0\.0|::1", found.get("MASTER_ADDR", "")):
+        found["MASTER_ADDR"] = socket.gethostname()
+    return found
+
+
+def _those_set(*keys: str) -> dict[str, str]:
+    return {key: value for key in keys if (value := _get(key))}
 
 
 def has_given_a_rank() -> bool:

@@ -69,7 +69,8 @@ class Hooks:
     def next_settings(self) -> dict[str, Any]:
         """For one more ring, which after the first needs a name and a port of its own."""
         if not (number := len(_jobs)):
-            _jobs.append(os.environ.get("RINGSUM_JOB") or launchers.job_name(dist.get_world_size()))
+            given = os.environ.get("RINGSUM_JOB")
+            _jobs.append(given or launchers.name_for_a_group(dist.get_world_size()))
             dist.broadcast_object_list(_jobs)
             return self.settings | {"job": _jobs[0]}
         _jobs.append(f"{_jobs[0]}-model{number}")

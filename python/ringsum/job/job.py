@@ -26,6 +26,7 @@ from ringsum.job.training import Update
 from ringsum.torch import widths
 from ringsum.torch.optimizers import is_zero_redundancy, parameters_of
 from ringsum.torch.parallel import DataParallel
+from ringsum.torch.placing import placed
 from ringsum.torch.support import check_parameters
 
 logger = logging.getLogger("ringsum")
@@ -216,7 +217,7 @@ class Job:
             (rounds := Rounds(machine, checkpoints, self._requests)),
         )
         options = widths.for_optimizers(self._parameters, self._optimizers, self._options)
-        rounds.run(self._quorum_timeout, options)
+        rounds.run(self._quorum_timeout, placed(options, None, check_parameters(self._parameters)))
         if self._drill:
             raise SystemExit  # The rest of the script would take this model for a trained one.
 

@@ -79,7 +79,8 @@ def _job_of_rank_0(group: Any, own: str) -> str:
     if group.store.check([_NO_STORE]):
         return own
     if group.group_rank == 0:
-        group.store.set("job", own)
+        is_named = os.environ.get("RINGSUM_JOB")
+        group.store.set("job", own if is_named else launchers.name_for_a_group(group.group_size))
     return str(group.store.get("job").decode())
 
 

@@ -1,4 +1,4 @@
-"""How the wrapper and the hook join a job: at the place that a process group gives."""
+"""How the wrapper, the hook and `Job` join a job: at the place that a process group gives."""
 
 import os
 from collections.abc import Mapping
@@ -23,7 +23,7 @@ def placed(given: Mapping[str, Any], group: Any, device: torch.device) -> dict[s
         return {**place, **given}
     if of_the_backend := backend.place():
         return {**of_the_backend, **place, **given}
-    names = [launchers.job_name(place["workers"])]
+    names = [launchers.name_for_a_group(place["workers"])]
     first = 0 if group is None else dist.get_global_rank(group, 0)
     on = device if dist.get_backend(group) == "nccl" else None
     dist.broadcast_object_list(names, first, group, on)

@@ -190,12 +190,21 @@ def test_a_short_step_whose_passes_are_repeated_is_refused_before_it_counts(wrap
     assert model.step == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one pass cannot leave a repeat out")
-def test_a_short_last_step_counts_each_batch_once_if_the_script_makes_one_pass_of_them_all(wrap):
+def test_one_pass_of_all_of_a_short_steps_batches_is_refused_before_a_repeat_counts(wrap):
     batches = iter(short_last_step(model := counting(wrap)))
-    for _ in range(2):
+    sum(map(model, itertools.islice(batches, 3))).backward()
+    update(model)
+    with pytest.raises(Unsupported, match="a backward pass for each batch"):
         sum(map(model, itertools.islice(batches, 3))).backward()
-        assert len({*update(model).values()}) == 1
+    assert model.step == 1
+
+
+def test_a_script_that_takes_its_batches_ahead_can_resume_at_a_short_step(wrap):
+    loader = short_last_step(model := counting(wrap))
+    loader.resume_at(1)
+    batches = iter(loader)
+    (step,) = steps_of(model, [*itertools.islice(batches, 3)], 3)
+    assert step == pytest.approx(dict.fromkeys(range(12, 20), 1 / 12))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an idle worker's loop needs a batch")

@@ -1,6 +1,5 @@
 """Matches the batches that a `Loader` has given with the steps that the script makes of them."""
 
-import logging
 from collections.abc import Sequence
 from typing import Any
 
@@ -16,8 +15,6 @@ from ringsum.torch.prefetch import Prefetcher
 from ringsum.torch.support import Unsupported
 from ringsum.torch.turns import Source, Turn
 
-logger = logging.getLogger("ringsum")
-
 
 class Tally(Follower):
     def __init__(
@@ -30,7 +27,7 @@ class Tally(Follower):
         """Why the script must make no step now."""
         self._model, self._source, self._prefetcher = model, source, prefetcher
         self._count, self._names = accumulation, model.collectives.members
-        self.has_begun = self._has_strayed = self._has_warned = False
+        self.has_begun = self._has_strayed = False
         self._has_a_pass_each = False
         """The script made a backward pass for each batch of the last step."""
         self._takes_ahead = False
@@ -77,11 +74,11 @@ class Tally(Follower):
             self._check_passes(len(turn.own))
         if self._muted >= self._repeats or self._has_a_pass_each:
             return turn.fullness if turn.own else 0.0
-        if self._count % len(turn.own) and not self._has_warned:
-            self._has_warned = True
-            logger.warning(
-                "an epoch's last step is short of batches, and the script makes no backward pass "
-                "for each, so some weigh more than others. Have an epoch fill whole steps"
+        if self._count % len(turn.own):
+            raise Unsupported(
+                f"this step has {len(turn.own)} batches, and {self._repeats} repeats that fill it, "
+                "which would count too. Make a backward pass for each batch, all but the last "
+                "inside no_sync(), or have an epoch fill whole steps"
             )
         return turn.fullness * len(turn.own) / self._count
 
@@ -138,6 +135,9 @@ class Tally(Follower):
 
         A script that takes its batches ahead has been given real ones before its first pass.
         """
+        if not (self.has_begun or self._passes or self._model.is_summing()):
+            # A run's first step has no earlier one to go by. `_check_passes` sees that this held.
+            self._takes_ahead = self._has_a_pass_each = self._given == self._count
         is_early = self._takes_ahead and self._passes < self._repeats
         if self._given <= self._repeats or is_early:
             self._muted = self._passes + 1

@@ -169,6 +169,17 @@ def test_a_last_step_that_is_short_of_batches_has_ddps_gradient(wrap, style):
     assert step == pytest.approx(dict.fromkeys(range(12, 20), 1 / 12))
 
 
+def test_running_statistics_have_no_repeat_of_a_short_step(wrap):
+    samples, expected = torch.arange(20.0)[:, None], nn.BatchNorm1d(1)
+    model, inner = wrap(nn.BatchNorm1d(1)), DataLoader(samples, 4, drop_last=True)
+    for index, batch in enumerate(Loader(model, inner, accumulation=3), 1):
+        with model.no_sync() if index % 3 else nullcontext():
+            model(batch).sum().backward()
+    for batch in inner:
+        expected(batch)
+    torch.testing.assert_close(model.module.state_dict(), expected.state_dict())
+
+
 def test_a_short_step_keeps_what_the_script_has_carried_in_its_gradients(wrap):
     for index, batch in enumerate(short_last_step(model := counting(wrap)), 1):
         with model.no_sync() if index % 3 else nullcontext():

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 from torch.utils.hooks import RemovableHandle
 
 from ringsum.core.step import Step
@@ -43,6 +43,8 @@ class Tally(Follower):
         self._turn: Turn | None = None
         self._given = self._passes = self._repeats = self._muted = 0
         self._is_ahead = False
+        self._statistics: list[Tensor] = []
+        """The running statistics from before this turn's repeats."""
         while self._hooks:
             self._hooks.pop().remove()
 
@@ -55,6 +57,8 @@ class Tally(Follower):
             self._turn, self._repeats = turn, -len(turn.own) % self._count
             filled = (p for p in self._model.parameters() if p.requires_grad)
             self._hooks = [p.register_hook(self._mute) for p in filled] if self._repeats else []
+            if self._repeats:
+                self._statistics = [each.clone() for each in _running_statistics(self._model)]
         self._given = max(self._given, index + 1)
         index -= self._count - len(turn.own)
         return turn.samples[index] if index >= 0 else []
@@ -62,6 +66,9 @@ class Tally(Follower):
     def after_accumulating(self) -> None:
         self._passes += 1
         self._is_ahead |= self._given > self._passes
+        if self._muted == self._passes:
+            for now, before in zip(_running_statistics(self._model), self._statistics, strict=True):
+                now.data.copy_(before)
 
     def before_step(self) -> float:
         if self.refusal is not None:
@@ -143,3 +150,8 @@ class Tally(Follower):
             self._muted = self._passes + 1
             return torch.zeros_like(gradient)
         return None
+
+
+def _running_statistics(model: nn.Module) -> list[Tensor]:
+    layers = (each for each in model.modules() if getattr(each, "track_running_stats", False))
+    return [buffer for layer in layers for buffer in layer.buffers(recurse=False)]

@@ -218,14 +218,14 @@ def test_a_script_that_takes_its_batches_ahead_can_resume_at_a_short_step(wrap):
     assert step == pytest.approx(dict.fromkeys(range(12, 20), 1 / 12))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an idle worker's loop needs a batch")
-def test_a_scripts_own_sum_over_its_batches_has_each_sample_once(job, wrap):
+@pytest.mark.parametrize("samples", [25, 26, 27, 29, 31])
+def test_a_scripts_own_sum_over_its_batches_has_each_sample_once(job, wrap, samples):
     def count(rank):
         model, sizes = counting(wrap, rank, 3), []
-        [*steps_of(model, (sizes.append(len(batch)) or batch for batch in plain(model, 27)))]
+        [*steps_of(model, (sizes.append(len(batch)) or batch for batch in plain(model, samples)))]
         return sum(sizes)
 
-    assert sum(job.each(range(3), count)) == 27
+    assert sum(job.each(range(3), count)) == samples
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the script takes each one's mean")

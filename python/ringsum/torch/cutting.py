@@ -42,11 +42,18 @@ class Deal:
     """Then, a bit for each sample that it had left."""
     extra: list[int] = field(default_factory=list)
     """Samples that an earlier epoch owes, in a checkpoint from before lockstep."""
+    leaves_none_idle: bool = False
+    """False in an epoch that began before lockstep, which must keep its steps."""
 
     @property
     def share(self) -> int:
         """A worker's samples in a full step."""
         return self.batch_size * self.accumulation
+
+    @property
+    def least_share(self) -> int:
+        """Two samples to a batch, for BatchNorm, if half a step has so many."""
+        return (2 if self.batch_size > 3 else 1) * self.accumulation
 
 
 def as_bits(samples: Indices, count: int) -> str:
@@ -78,6 +85,8 @@ def into_steps(
         return []
     full = min(max(deal.workers, most_workers) * deal.share, deal.samples)
     fewest = math.ceil(min(_SMALLEST_STEP * full, deal.workers * deal.share / 2))
+    if deal.leaves_none_idle and deal.batch_size > 1 and not deal.drop_last:
+        fewest = max(fewest, deal.workers * deal.least_share)
     if lengths is not None:
         return _steps_of_like_length(deal, lengths, order, fewest)
     # A resume must not make the batch of one that the script was spared without it.
@@ -94,11 +103,11 @@ def keeps_batches_whole(deal: Deal, samples: int) -> bool:
 
 
 def share_of(deal: Deal, step: Indices, lengths: Lengths | None, rank: int) -> Indices:
-    """The last ranks may have nothing. Few samples make a few full batches, not many tiny ones."""
+    """The last ranks have nothing if there are too few samples for all."""
     if lengths is not None:
         return balance(step, lengths, deal.workers)[rank]
     if not deal.drop_last:
-        busy = min(deal.workers, -(-len(step) // deal.share))
+        busy = min(deal.workers, max(1, len(step) // deal.least_share))
         return step[rank::busy] if rank < busy else step[:0]
     even = len(step) - len(step) % (deal.workers * deal.batch_size)
     odd = step[even + rank * deal.batch_size :][: deal.batch_size]

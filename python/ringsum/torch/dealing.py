@@ -47,6 +47,7 @@ class Dealer:
             accumulation=accumulation,
             drop_last=self._batching["drop_last"],
             lengths=None if frames is None else zlib.crc32(frames.tobytes()),
+            leaves_none_idle=True,
             **self._shuffling(),
         )
         _agree(collectives, self._first, loader, is_whole)

@@ -335,12 +335,19 @@ def test_a_cycle_over_the_rest_of_a_resumed_epoch_is_refused(wrap, steps):
     assert model.step == 10 - steps
 
 
-@pytest.mark.xfail(strict=True, raises=StopIteration, reason="it looks like an epoch's empty end")
-def test_a_cycle_that_a_resume_has_left_empty_is_refused_in_a_loop_over_steps(wrap):
+def test_a_loop_over_steps_that_an_empty_cycle_has_ended_cannot_save_its_weights(wrap):
     model, loader, _ = resumed_after(wrap, 10)
-    batches = (batch for _, batch in zip(model.steps(10), itertools.cycle(loader), strict=False))
-    with pytest.raises(Unsupported, match=r"loader\.epochs"):
-        next(steps_of(model, batches))
+    assert not [*zip(model.steps(10), itertools.cycle(loader), strict=False)]
+    for saved_part in model, model.module:
+        with pytest.raises(Unsupported, match=r"loader\.epochs"):
+            saved_part.state_dict()
+
+
+def test_an_endless_loop_over_steps_resumes_from_an_epochs_last_step_and_saves(wrap):
+    model, loader, _ = resumed_after(wrap, 10)
+    steps = steps_of(model, itertools.chain.from_iterable(itertools.repeat(loader)))
+    assert flat([next(steps) for _ in model.steps(10)]) == [*range(40)]
+    assert model.state_dict()
 
 
 def test_a_save_after_the_loop_over_batches_resumes_in_the_next_epoch(wrap):

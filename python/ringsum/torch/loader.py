@@ -6,6 +6,7 @@ from typing import Any
 
 from torch import nn
 from torch.utils import data
+from torch.utils.hooks import RemovableHandle
 
 from ringsum.torch.dealing import Dealer, is_plain
 from ringsum.torch.old_states import upgraded
@@ -22,6 +23,7 @@ from ringsum.torch.samplers import (
 from ringsum.torch.support import Unsupported
 from ringsum.torch.tally import Tally
 from ringsum.torch.turns import Source
+from ringsum.torch.weak import WeakHook
 
 logger = logging.getLogger("ringsum")
 
@@ -40,6 +42,11 @@ _CYCLED = (
     "the loader resumed in the middle of an epoch, and the script goes on with none of its "
     "batches. itertools.cycle() would repeat only the rest of that epoch, so write a generator "
     "with `while True: yield from loader`, or loop over loader.epochs()"
+)
+_ENDED_EMPTY = (
+    "the checkpoint is from an epoch's last step, so the loader's first pass was empty, and the "
+    "script left model.steps() there, with its steps not made. In place of itertools.cycle(), "
+    "write a generator with `while True: yield from loader`, or loop over loader.epochs()"
 )
 
 
@@ -119,6 +126,8 @@ class Loader:
         self._ended_order: int | None = None
         """Between epochs: what the sampler's `set_epoch` was given for the last."""
         self._skipped_order: int | None = None
+        self._empty_pass: RemovableHandle | None = None
+        """A guard on the weights, from an empty pass in `model.steps()` until the next pass."""
         if hasattr(self.sampler, "load_state_dict"):
             self.sampler = SamplerView(self.sampler, self._sampler_state, self.load_state_dict)
         if hasattr(batches := self.batch_sampler, "load_state_dict"):
@@ -202,6 +211,8 @@ class Loader:
         """What is left of the current epoch."""
         source, tally, progress = self._source, self._tally, self._model.progress
         progress.end_dry_runs()
+        if self._empty_pass:
+            self._empty_pass.remove()
         skipped, self._skipped_order, tally.refusal = self._skipped_order, None, None
         if skipped is not None and skipped == order_of(self._seeded):
             return
@@ -296,11 +307,15 @@ class Loader:
                 return bool(told == end["order"])
         if self._model.progress.passes is None:
             return None
-        logger.warning(
-            "the checkpoint is from an epoch's last step, so this pass of the loader is empty. "
-            "itertools.cycle() would end here, and `while True: yield from loader` goes on"
+        self._empty_pass = self._model.module.register_state_dict_pre_hook(
+            WeakHook(self._check_went_on)
         )
         return True
+
+    def _check_went_on(self, *_: object) -> None:
+        """A `zip` ends in silence with an empty cycle, and the weights must not pass for final."""
+        if self._model.progress.passes is None:
+            raise Unsupported(_ENDED_EMPTY)
 
     def _look_ahead(self, end: Mapping[str, Any]) -> Iterator[Any]:
         """Gives the next epoch's batches to look at, and not to train on."""

@@ -2,6 +2,7 @@
 
 import errno
 import itertools
+import multiprocessing
 import os
 import subprocess
 import sys
@@ -9,8 +10,9 @@ import threading
 from concurrent.futures import wait
 from pathlib import Path
 
+import numpy as np
 import pytest
-from ringsum import CallMismatch, CollectiveTimeout, SaveFailed, Unfinished
+from ringsum import CallMismatch, CollectiveTimeout, Error, SaveFailed, Unfinished
 from ringsum.core import drafts, files
 from ringsum.core.saving import Writer
 from saved_files import FORMS, contents, file_of, folder_of, kept, refuse, saver, start, visible
@@ -144,6 +146,31 @@ def test_a_full_disk_fails_a_save_whose_function_drops_the_error_of_its_close(ou
     mount = f'mount -t tmpfs -o size=256k small {out} && cd {out} && exec "$@"'
     command = ["unshare", "-m", "sh", "-c", mount, "-", sys.executable, "-c", ON_A_SMALL_DISK, kind]
     assert subprocess.check_output(command, text=True).split() == [str(errno.ENOSPC), '"old"']
+
+
+def test_an_array_that_lacks_its_end_is_not_confirmed_though_the_disk_has_room(out):
+    def write(draft):
+        np.save(draft, np.ones(2000))
+        os.truncate(draft, 3 * 4096)
+
+    (writer := Writer("w0")).save(lambda draft: np.save(draft, [{"step": 1}]), out / "last.npy")
+    with pytest.raises(SaveFailed, match="lacks its end"):
+        writer.save(write, out / "last.npy")
+    assert np.load(out / "last.npy", allow_pickle=True).tolist() == [{"step": 1}]
+
+
+def test_a_forked_childs_save_raises_and_changes_no_file(job, out):
+    _, (group,) = start(job, 1)
+    group.save(file_of("the parent's"), out / "last")
+
+    def save():
+        for saving in group, group.writer:
+            with pytest.raises(Error, match="fork"):
+                saving.save(file_of("the child's"), out / "last")
+
+    (child := multiprocessing.get_context("fork").Process(target=save)).start()
+    child.join()
+    assert child.exitcode == 0 and visible(out) == {"last": "the parent's"}
 
 
 @pytest.mark.parametrize("merge", [False, True])

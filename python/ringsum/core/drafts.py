@@ -72,6 +72,7 @@ class Draft:
             raise OSError(
                 f"{self.new} is still open or changing. Close it, or return a Future to wait for"
             )
+        files.check_arrays(self.new)
         rename(self.new.parent, self.whole.parent)
         sync(self.folder)
 

@@ -107,7 +107,9 @@ def share_of(deal: Deal, step: Indices, lengths: Lengths | None, rank: int) -> I
     if lengths is not None:
         return balance(step, lengths, deal.workers)[rank]
     if not deal.drop_last:
-        busy = min(deal.workers, max(1, len(step) // deal.least_share))
+        busy = min(deal.workers, -(-len(step) // deal.share))
+        if deal.leaves_none_idle and len(step) >= deal.workers * deal.least_share:
+            busy = deal.workers
         return step[rank::busy] if rank < busy else step[:0]
     even = len(step) - len(step) % (deal.workers * deal.batch_size)
     odd = step[even + rank * deal.batch_size :][: deal.batch_size]

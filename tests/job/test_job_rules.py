@@ -88,6 +88,28 @@ def test_a_worker_with_a_flipped_bit_is_named_and_takes_a_copy_and_spoils_no_ste
     check_each_item_once(crew, epochs=3)
 
 
+def test_what_a_worker_scored_with_a_flipped_bit_does_not_count_after_its_copy(launch):
+    class Scoring(Script):
+        def update(self):
+            super().update()
+            if self.name == "w0" and self.job.step == 4 and self.once("flip"):
+                self.model[0].weight.detach().numpy().view("i4")[0, 0] ^= 1 << 22
+
+        def add_tasks(self):
+            def score(items):
+                return {"weights": [self.model[0].weight[0, 0].item()]}
+
+            def then(totals):
+                self.record("totals", **totals)
+
+            self.job.evaluate("valid", score, Batches(range(12), 1), then=then, steps=5)
+
+    crew = launch(variant(Scoring, steps=5, epochs=None)).ends()
+    weight = crew.result("w1")["model"]["0.weight"][0, 0].item()
+    assert "w0 takes a copy" in crew.output()
+    assert {tuple(each["weights"]) for each in crew.events("totals")} == {(weight,) * 12}
+
+
 def test_a_flipped_bit_far_into_a_large_state_reaches_no_checkpoint(launch):
     class Large(Script):
         def make_state(self):

@@ -57,6 +57,7 @@ class Tasks:
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._results = dict(json.loads(state["results"]))
+        self._occasion = None  # What this worker has scored may be of a state that was wrong.
 
     def resume(self) -> None:
         """This launch may have other tasks, or other data, so an evaluation starts again."""

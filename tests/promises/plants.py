@@ -62,7 +62,7 @@ PLANTS += [
         ("J3", "stall", "seeds_by_worker"),
         ("J4", "stall", "miscounts_buffers"),
         ("J4", "stall", "miscounts_sums"),
-        ("J5", "terminate", "loses_batches"),
+        ("J5", "kill", "loses_batches sizes=[7] seconds=30"),
         ("J5", "calm_pause", "repeats_batches"),
         ("J6", "stall", "loses_a_score"),
         ("J6", "stall", "skips_a_task"),

@@ -3,11 +3,15 @@
 import itertools
 import json
 from contextlib import nullcontext
+from random import uniform
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
+from ringsum.job import seed_everything
 from ringsum.torch import Loader, Unsupported, cutting
+from ringsum.torch.same_data import check_same_data
 from torch import nn
 from torch.utils.data import DataLoader, DistributedSampler, Subset
 
@@ -416,3 +420,29 @@ def test_workers_whose_datasets_differ_are_refused_before_they_train(job, wrap, 
         Loader(counting(wrap, rank, 2), DataLoader(dataset, 4, sampler=sampler))
 
     assert all("is_whole=False" in str(error) for error in job.errors(range(2), make))
+
+
+@pytest.mark.parametrize("picker", ["dataset", "collate_fn"])
+def test_data_that_is_split_by_rank_already_is_not_dealt_out_again(job, wrap, picker):
+    def make(rank):
+        inner = DataLoader(range(40), 4, collate_fn=lambda batch: {"ids": batch[rank::2]})
+        inner = DataLoader(range(rank, 40, 2), 4) if picker == "dataset" else inner
+        Loader(counting(wrap, rank, 2), inner)
+
+    assert all("is_whole=False" in str(error) for error in job.errors(range(2), make))
+
+
+@pytest.mark.parametrize("processes", [0, 1])
+def test_the_check_of_the_data_sees_past_augmentation_and_draws_no_random_number(processes):
+    def augment(samples):
+        return torch.rand(len(samples)) + np.random.rand() + uniform(0, 1)
+
+    inner, checksums = DataLoader(range(40), 4, num_workers=processes, collate_fn=augment), []
+    collectives = SimpleNamespace(gather_objects=lambda own, what: checksums.append(own) or {})
+    for rank in range(2):
+        seed_everything(rank)
+        expected = augment(range(4))
+        seed_everything(rank)
+        check_same_data(collectives, inner)
+        assert torch.equal(augment(range(4)), expected)
+    assert checksums[0] == checksums[1] != 0

@@ -11,6 +11,7 @@ from torch.utils import data
 from ringsum.core.collectives import Collectives
 from ringsum.torch import cutting
 from ringsum.torch.cutting import Deal, Indices
+from ringsum.torch.same_data import check_same_data
 from ringsum.torch.support import Unsupported
 from ringsum.torch.turns import Turn
 
@@ -214,3 +215,5 @@ def _agree(collectives: Collectives, deal: Deal, loader: Any, is_whole: bool) ->
             f"num_replicas) are {places[:8]}. If each has a shard, give is_whole=False. If each "
             "has the whole dataset, give is_whole=True or the job's own rank and size"
         )
+    if deal.workers > 1 and not (is_placed or is_whole):
+        check_same_data(collectives, loader)

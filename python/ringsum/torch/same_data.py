@@ -1,0 +1,79 @@
+"""Checks that all workers have the same data, before a `Loader` gives each a part of it.
+
+If the dataset or its `collate_fn` had picked a rank's part already, most samples would never count.
+"""
+
+import random
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from functools import partial
+from typing import Any
+from zlib import crc32
+
+import numpy as np
+import torch
+from torch.utils.data import DataLoader
+
+from ringsum.core.collectives import Collectives
+from ringsum.torch.packing import bytes_of
+from ringsum.torch.support import Unsupported
+
+
+def check_same_data(collectives: Collectives, loader: Any) -> None:
+    """Every worker loads one batch of the same indices, with the same random numbers."""
+    count = len(loader.dataset)
+    indices = np.linspace(0, count - 1, min(count, loader.batch_size), dtype=int).tolist()
+    one = DataLoader(
+        loader.dataset,
+        batch_sampler=[indices],
+        collate_fn=loader.collate_fn,
+        # A dataset may open files that a process must not hold when it forks its readers.
+        num_workers=min(1, loader.num_workers),
+        worker_init_fn=partial(_start_reader, loader.worker_init_fn),
+        multiprocessing_context=loader.multiprocessing_context,
+    )
+    with _seeded():
+        (batch,) = one
+    if len({*collectives.gather_objects(_checksum(batch), what="batches").values()}) > 1:
+        raise Unsupported(
+            "the workers' loaders give different batches for the same indices. If the dataset or "
+            "its collate_fn picks this worker's part, give is_whole=False. If each worker has all "
+            "the data, and only augments or names it in its own way, give is_whole=True"
+        )
+
+
+@contextmanager
+def _seeded() -> Iterator[None]:
+    before = random.getstate(), np.random.get_state(), torch.get_rng_state()
+    try:
+        _seed()
+        yield
+    finally:
+        random.setstate(before[0])
+        np.random.set_state(before[1])
+        torch.set_rng_state(before[2])
+
+
+def _start_reader(scripts_own: Callable[[int], None] | None, reader: int) -> None:
+    if scripts_own:
+        scripts_own(reader)
+    _seed()
+
+
+def _seed() -> None:
+    random.seed(0)
+    np.random.seed(0)
+    torch.default_generator.manual_seed(0)
+
+
+def _checksum(value: Any) -> int:
+    """Of its tensors, arrays, numbers and text. Objects of other classes are left out."""
+    if isinstance(value, torch.Tensor) and value.layout is torch.strided and not value.is_nested:
+        value = bytes_of(value).cpu().numpy()
+    if isinstance(value, np.ndarray | np.generic) and not value.dtype.hasobject:
+        return crc32(value.tobytes())
+    if isinstance(value, Mapping):
+        return sum(map(_checksum, value.items()))
+    if isinstance(value, list | tuple):
+        value = str([*map(_checksum, value)])
+    return crc32(repr(value).encode()) if isinstance(value, int | float | str | bytes) else 0

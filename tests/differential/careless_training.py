@@ -6,6 +6,7 @@ The arguments are a folder, "ddp" or "wrapper", and a function's name. Workers w
 import json
 import os
 import random
+import shutil
 import signal
 import sys
 from contextlib import nullcontext
@@ -15,6 +16,7 @@ from pathlib import Path
 import ringsum.torch
 import torch
 import torch.distributed as dist
+from safetensors.torch import save_file
 from torch import nn
 from torch.utils.data import DataLoader, DistributedSampler
 
@@ -112,6 +114,55 @@ def freezes_before_its_own_save():
             record(frozen=os.getpid())
             os.kill(os.getpid(), signal.SIGSTOP)
         torch.save("first launch" if is_first else "second launch", folder / "result.pt")
+        save_file({"is_first": torch.tensor(is_first)}, folder / "model.safetensors")
+
+
+def clears_its_folder_at_every_start():
+    """Its set-up deletes one file and writes another, and its training then saves both."""
+    if rank == 0:
+        (folder / "last").unlink(missing_ok=True)
+        (folder / "best").write_text("untrained")
+    if not saved:
+        update(torch.arange(BATCH))
+        for name in "last", "best":
+            save(lambda to: Path(to).write_text("trained"), folder / name)
+        save_and_lose_rank_1({"step": 1})
+
+
+def dies_in_its_own_save():
+    class Fatal:
+        def __reduce__(self):
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    if rank == 0:
+        torch.save({"step": 1}, path)
+        torch.save({"step": Fatal()}, path)
+    update(torch.arange(BATCH))
+
+
+def drops_the_error_of_a_full_disk():
+    """Another program fills the disk for a moment."""
+
+    def write(to):
+        other = folder / "small" / "other"
+        other.write_bytes(bytes(shutil.disk_usage(other.parent).free - 4096))
+        json.dump("new" * 2000, open(to, "w"))  # noqa: SIM115
+        other.unlink()
+
+    save(write, state := folder / "small" / "state")
+    record(size=state.stat().st_size)
+
+
+def save(write, to):
+    """Under DDP too it writes a draft, syncs it and renames it."""
+    if not is_ddp:
+        return model.save(write, to)
+    if rank == 0:
+        write(draft := to.with_suffix(".draft"))
+        with draft.open() as file:
+            os.fsync(file)
+        draft.replace(to)
+    return dist.barrier()
 
 
 def record(**seen):

@@ -10,7 +10,8 @@ from pathlib import Path
 import psutil
 import pytest
 import torch
-from support import until
+from safetensors.torch import load_file
+from support import needs_root, until
 
 SCRIPT = Path(__file__).with_name("careless_training.py")
 pytestmark = [
@@ -21,13 +22,13 @@ pytestmark = [
 
 @pytest.fixture
 def launch(job, tmp_path, way):
-    def launch(function, workers=2, restarts=1):
+    def launch(function, workers=2, restarts=1, prefix=()):
         torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--no-python"]
         torchrun += [f"--nproc-per-node={workers}", f"--max-restarts={restarts}"]
         env = os.environ | {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"}
         env |= {"RINGSUM_COORDINATOR": job.coordinator.url, "RINGSUM_STATE_DIR": str(job.state_dir)}
         script = [sys.executable, SCRIPT, tmp_path, way, function]
-        return subprocess.run([*torchrun, *script], env=env).returncode
+        return subprocess.run([*prefix, *torchrun, *script], env=env).returncode
 
     return launch
 
@@ -85,3 +86,23 @@ def test_a_frozen_rank_0s_own_torch_save_overwrites_that_of_a_later_launch(launc
         finally:
             frozen.resume()
     assert torch.load(tmp_path / "result.pt") == "first launch"
+    assert load_file(tmp_path / "model.safetensors")["is_first"]
+
+
+def test_a_restarts_set_up_deletes_and_overwrites_what_was_saved(launch, tmp_path):
+    assert launch("clears_its_folder_at_every_start") == 0
+    assert (tmp_path / "best").read_text() == "untrained" and not (tmp_path / "last").exists()
+
+
+def test_a_restart_cannot_load_a_torch_save_in_which_rank_0_died(launch, tmp_path, capfd):
+    assert launch("dies_in_its_own_save") != 0
+    assert "EOFError" in capfd.readouterr().err
+
+
+@needs_root
+def test_a_writer_that_drops_the_error_of_its_close_leaves_a_torn_file(launch, tmp_path):
+    (small := tmp_path / "small").mkdir()
+    mount = f'mount -t tmpfs -o size=256k small {small} && exec "$@"'
+    prefix = ["unshare", "-m", "sh", "-c", mount, "-"]
+    assert launch("drops_the_error_of_a_full_disk", restarts=0, prefix=prefix) == 0
+    assert seen(tmp_path) == [{"size": 4096}] * 2

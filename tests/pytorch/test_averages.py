@@ -10,9 +10,10 @@ import ringsum
 import torch
 from launching import DEVICES, NEEDS_GPU, SIMULATED, assert_identical
 from ringsum.core.outputs import Outputs
-from ringsum.torch import DataParallel, device, simulated
-from ringsum.torch.bridge import HostBridge
-from ringsum.torch.simulated import SimulatedDevice
+from ringsum.torch import DataParallel
+from ringsum.torch.bridges import device, simulated
+from ringsum.torch.bridges.host import HostBridge
+from ringsum.torch.bridges.simulated import SimulatedDevice
 from support import until
 from threaded_job import crash
 from torch import nn

@@ -7,7 +7,7 @@ import ringsum
 import test_averages
 import torch
 from launching import DEVICES, assert_identical
-from ringsum.torch import simulated
+from ringsum.torch.bridges import simulated
 from ringsum.torch.exchange import Exchange
 from support import until
 from test_averages import ACCELERATORS, DTYPES, Given, average, gradients

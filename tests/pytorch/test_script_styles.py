@@ -7,7 +7,7 @@ import ringsum
 import torch
 from launching import DEVICES, assert_identical
 from ringsum.torch import Unsupported
-from ringsum.torch.cuda import CudaDevice
+from ringsum.torch.bridges.cuda import CudaDevice
 from torch import nn
 
 WIDTH = 48

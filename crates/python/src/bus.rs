@@ -1,4 +1,4 @@
-//! The copies of `ringsum.torch.simulated`. Like a real bus's, they need neither the GIL nor the cache.
+//! The simulated device's copies. Like a real bus's, they need neither the GIL nor the cache.
 
 use std::thread;
 

@@ -11,7 +11,7 @@ from copy import deepcopy
 from dataclasses import asdict, fields
 from typing import Any
 
-from ringsum.checkpoints import chores, lease, opening
+from ringsum.checkpoints import background, lease, opening
 from ringsum.checkpoints.errors import Refused, Unavailable
 from ringsum.checkpoints.folder import Folder, name_of
 from ringsum.checkpoints.identity import flatten
@@ -97,7 +97,7 @@ class Checkpoints:
         self._applied_at, self._has_failed = time.monotonic(), False
         self._incoming: dict[str, Any] = {}
         if not is_restart():
-            chores.start(opening.mark, self.folder.storage)
+            background.start(opening.mark, self.folder.storage)
 
     def open(self, ring: Ring) -> None:
         """Call it once, after `join`."""
@@ -159,7 +159,7 @@ class Checkpoints:
         # Only another member's hash would show that work had swapped a weight out and back.
         stage.take_snapshot(wait=wait or ledger.has_disagreed or len(self._crew) < 2)
         if self._member.name in ledger.sick and (not self._recovery or self._recovery.done()):
-            self._recovery = chores.start(self._try_storage, ledger.last)
+            self._recovery = background.start(self._try_storage, ledger.last)
         self._advance()
 
     def parts(self) -> dict[str, Array]:

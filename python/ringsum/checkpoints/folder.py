@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from ringsum.checkpoints import chores, lease
+from ringsum.checkpoints import background, lease
 from ringsum.checkpoints.errors import Damaged, InUse, Refused
 from ringsum.checkpoints.layout import File, Layout, digest_of
 from ringsum.checkpoints.log import LOG, Checkpoint, Entry, Log
@@ -77,7 +77,7 @@ class Folder:
         last, target = self.log.last(), self.find(which)
         self.check_free(last)
         entry = self.log.read(target.entry)
-        chores.for_each(lambda file: self.read(target.name, file), entry.files, _READERS)
+        background.for_each(lambda file: self.read(target.name, file), entry.files, _READERS)
         line = {each.name for each in entry.kept if not each.is_set_aside}
         kept = [replace(each, is_set_aside=each.name not in line) for each in last.kept]
         self.take(last.child("rollback", "", kept=kept, skip_batches=skip_batches))
@@ -145,4 +145,4 @@ class Folder:
         def fill(file: File) -> None:
             layout.scatter(file, 0, self.read(checkpoint.name, file), into)
 
-        chores.for_each(fill, files, _READERS)
+        background.for_each(fill, files, _READERS)

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from ringsum.checkpoints import chores
+from ringsum.checkpoints import background
 from ringsum.checkpoints.errors import Damaged, Unavailable
 from ringsum.checkpoints.layout import File, Layout, digest_of
 from ringsum.checkpoints.log import Checkpoint
@@ -68,7 +68,7 @@ class Loading(Stage):
             ours = [file for file in owed if (place - file.number) % len(readers) < self.copies]
         read, name = self.member.folder.read, self.checkpoint["name"]
         self._reads = {
-            file.number: self._reads.get(file.number) or chores.start(read, name, file)
+            file.number: self._reads.get(file.number) or background.start(read, name, file)
             for file in ours[:_READ_AHEAD]
         }
 
@@ -175,7 +175,7 @@ class Loading(Stage):
         self.member.state.loaded()
 
     def _fetch(self, file: File) -> memoryview:
-        read = chores.start(self.member.folder.read, self.checkpoint["name"], file)
+        read = background.start(self.member.folder.read, self.checkpoint["name"], file)
         try:
             return read.result(10 * self.deadline)
         except (OSError, Damaged, futures.TimeoutError) as error:

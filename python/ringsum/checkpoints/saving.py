@@ -8,7 +8,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
 from typing import Any
 
-from ringsum.checkpoints import chores
+from ringsum.checkpoints import background
 from ringsum.checkpoints.errors import Diverged, InUse, NotFinite
 from ringsum.checkpoints.layout import File
 from ringsum.checkpoints.log import Checkpoint, thinned
@@ -67,9 +67,9 @@ class Writing(Stage):
     def advance(self) -> None:
         if not (snapshot := self.member.snapshot) or not (shares := self._shares()):
             return
-        self._own = self._own or chores.start(self._store, snapshot, shares[0])
+        self._own = self._own or background.start(self._store, snapshot, shares[0])
         if not self._spare and (self.lateness or self.writers[shares[1]] in self.wrote):
-            self._spare = chores.start(self._store, snapshot, shares[1])
+            self._spare = background.start(self._store, snapshot, shares[1])
 
     def note(self) -> Note:
         if not (snapshot := self.member.snapshot):
@@ -77,9 +77,9 @@ class Writing(Stage):
         if not snapshot.digest.done():
             return Note()
         flags, body = 0, bytes.fromhex(snapshot.digest.result())
-        for chore, good, bad in (self._own, WROTE, NOT_WRITTEN), (self._spare, SPARED, NOT_SPARED):
-            if chore and chore.done():
-                flags |= bad if (error := chore.exception()) else good
+        for future, good, bad in (self._own, WROTE, NOT_WRITTEN), (self._spare, SPARED, NOT_SPARED):
+            if future and future.done():
+                flags |= bad if (error := future.exception()) else good
                 if error and not flags & NOT_FINITE:
                     flags |= NOT_FINITE * isinstance(error, NotFinite)
                     body = body[:_DIGEST_BYTES] + f"{error!s:.500}".encode(errors="replace")
@@ -205,7 +205,7 @@ class Confirming(Poll):
         member, log = self.member, self.member.folder.log
         if not self._files:
             raise OSError("it has been restarted since this save began")
-        chores.for_each(self._look_for, self._files, _LOOKERS)
+        background.for_each(self._look_for, self._files, _LOOKERS)
         ours = Checkpoint(**self.save, nbytes=sum(file.size for file in self._files))
         last = log.read(self._last)
         # An earlier save of this run may reach the log after it was given up. Ours then follows it.

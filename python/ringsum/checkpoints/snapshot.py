@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator, Sequence, Set
 
 import numpy as np
 
-from ringsum.checkpoints import chores, state
+from ringsum.checkpoints import background, state
 from ringsum.checkpoints.errors import Refused
 from ringsum.checkpoints.layout import DTYPES, File, Layout, Spec, digest_of
 from ringsum.checkpoints.storage import Storage
@@ -26,7 +26,7 @@ class Snapshot:
         self.files: list[File] = []
         self._writers, self._shares = writers, shares
         self._held: dict[int, Bytes] = {}
-        self.digest = chores.start(self._take, header, specs, buffers)
+        self.digest = background.start(self._take, header, specs, buffers)
         """Of the whole state. The weights must not change until it is done."""
 
     def store(self, storage: Storage, checkpoint: str, share: int) -> bool:
@@ -40,7 +40,7 @@ class Snapshot:
                 storage.create(file.path(checkpoint), self._held[file.number].data)
                 missing.append(file)
 
-        chores.for_each(store, self.files[share :: self._writers], _THREADS)
+        background.for_each(store, self.files[share :: self._writers], _THREADS)
         return bool(missing)
 
     def _take(self, header: bytes, specs: Sequence[Spec], buffers: Sequence[Buffer]) -> str:
@@ -60,7 +60,7 @@ class Snapshot:
                 content = [self._held[number]]
             self.files.append(File(number, size, digest_of(content)))
 
-        chores.for_each(take, range(len(layout.pieces)), _THREADS)
+        background.for_each(take, range(len(layout.pieces)), _THREADS)
         self.files.sort()
         return digest_of(file.digest.encode() for file in self.files)
 

@@ -14,7 +14,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from ringsum.checkpoints import chores
+from ringsum.checkpoints import background
 from ringsum.checkpoints.errors import REFUSALS, Refused
 from ringsum.checkpoints.folder import Folder
 from ringsum.checkpoints.log import Checkpoint
@@ -118,7 +118,7 @@ class Member:
             except (OSError, Refused) as error:
                 logger.warning("%s could not tidy %s: %s", self.name, self.folder.location, error)
 
-        self.tidying = [*(each for each in self.tidying if not each.done()), chores.start(run)]
+        self.tidying = [*(each for each in self.tidying if not each.done()), background.start(run)]
 
 
 @dataclass
@@ -170,21 +170,21 @@ class Poll(Stage):
 
     def __post_init__(self) -> None:
         super().__post_init__()
-        self._chore: Future[bytes] | None = None
+        self._future: Future[bytes] | None = None
 
     def perform(self) -> Any:
         """Runs on another thread, and returns JSON."""
         raise NotImplementedError
 
     def advance(self) -> None:
-        if not self._chore and self.member.name in self.candidates[: self.asked]:
-            self._chore = chores.start(self._answer)
+        if not self._future and self.member.name in self.candidates[: self.asked]:
+            self._future = background.start(self._answer)
 
     def note(self) -> Note:
-        if self._chore and not self._chore.done():
+        if self._future and not self._future.done():
             return Note()
-        is_new = self._chore and not self._has_answered(self.member.name)
-        body = self._chore.result() if self._chore and is_new else b""
+        is_new = self._future and not self._has_answered(self.member.name)
+        body = self._future.result() if self._future and is_new else b""
         return Note(self.late_after(self.deadline), body)
 
     def gather(self, notes: Mapping[str, Note], crew: Set[str]) -> list[str]:

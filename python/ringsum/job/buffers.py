@@ -14,7 +14,7 @@ from xxhash import xxh3_64_digest
 from ringsum.core.step import Step
 from ringsum.job.errors import JobError
 from ringsum.torch.memory import as_resizable_array
-from ringsum.torch.packing import bytes_of
+from ringsum.torch.tensor_bytes import bytes_of
 
 _MOST_VALUES_GROUPED = 4096
 """A larger buffer travels alone, so that a constant table costs no bytes when BatchNorm moves."""

@@ -21,7 +21,8 @@ from ringsum.job.notes import Notes
 from ringsum.job.state import encoded
 from ringsum.torch import private
 from ringsum.torch.memory import as_resizable_array
-from ringsum.torch.packing import Packer, bytes_of, checksum
+from ringsum.torch.packing import Packer
+from ringsum.torch.tensor_bytes import bytes_of, checksum
 
 _WINDOW_BYTES = 1 << 19
 _SMALL_BYTES = 1 << 10

@@ -15,7 +15,6 @@ from ringsum.core.options import Options
 from ringsum.job.data import BatchId, Catalogue, Data
 from ringsum.job.drill import Drill
 from ringsum.job.errors import JobError, exiting_if_broken, whole, whole_or_none
-from ringsum.job.lookout import FINAL, PAUSED
 from ringsum.job.machine import Machine
 from ringsum.job.recipe import Recipe, StartFrom, Task, Turn
 from ringsum.job.requests import Requests
@@ -23,6 +22,7 @@ from ringsum.job.rounds import Rounds
 from ringsum.job.sinks import Destination, sinks_for
 from ringsum.job.state import check_declared
 from ringsum.job.training import Update
+from ringsum.job.watchdog import FINAL, PAUSED
 from ringsum.torch import widths
 from ringsum.torch.optimizers import is_zero_redundancy, parameters_of
 from ringsum.torch.parallel import DataParallel

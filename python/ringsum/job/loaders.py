@@ -22,7 +22,7 @@ import torch
 from ringsum.job.data import BatchFailed, BatchId, Catalogue, alone
 from ringsum.job.order import extended
 from ringsum.job.seeds import seed_everything
-from ringsum.torch.packing import bytes_of
+from ringsum.torch.tensor_bytes import bytes_of
 
 _Unit = tuple[int, int]
 _END = object()

@@ -15,11 +15,11 @@ from ringsum.core.launchers import report_finished, report_paused
 from ringsum.core.step import Step
 from ringsum.job.errors import JobError, Paused
 from ringsum.job.loaders import Loaders
-from ringsum.job.lookout import FINAL, PAUSED, Lookout
 from ringsum.job.machine import Machine
 from ringsum.job.notes import Flag, Format, Note, Notes
 from ringsum.job.requests import Requests
 from ringsum.job.tasks import is_due
+from ringsum.job.watchdog import FINAL, PAUSED, Watchdog
 from ringsum.torch.exchange import Exchange, Outcome
 
 logger = logging.getLogger("ringsum")
@@ -39,7 +39,7 @@ class Rounds:
         self._recipe = recipe = machine.recipe
         self._course = machine.course
         self._format = Format(0 if recipe.catalogue.data.is_indexed else recipe.micro_batches)
-        self._lookout = Lookout(checkpoints, recipe, requests)
+        self._watchdog = Watchdog(checkpoints, recipe, requests)
         self._loaders: dict[str, Loaders] = {}
         self._exchange: Exchange | None = None
         self._note = b""
@@ -53,13 +53,13 @@ class Rounds:
 
     def run(self, quorum_timeout: float, options: Mapping[str, Any]) -> None:
         """Returns with the last checkpoint confirmed, and its state in the script's objects."""
-        if not (final := self._lookout.final()):
+        if not (final := self._watchdog.final()):
             try:
                 self._take_part(quorum_timeout, options)
             except Error as error:
                 if isinstance(error, JobError):
                     raise
-                if not (final := self._lookout.final()):
+                if not (final := self._watchdog.final()):
                     if isinstance(error, Cancelled):
                         raise _paused("its ring does not answer, so it goes", _SIGNALLED) from None
                     raise
@@ -82,9 +82,9 @@ class Rounds:
             for each in (recipe.catalogue, *(task.catalogue for task in recipe.tasks.values())):
                 if each:
                     self._loaders[each.name] = stack.enter_context(closing(Loaders(each)))
-            stack.enter_context(self._lookout)
+            stack.enter_context(self._watchdog)
             stack.callback(self._machine.log.close)
-            own = {"state": self, "same_start": True, "cancel": self._lookout.gives_up}
+            own = {"state": self, "same_start": True, "cancel": self._watchdog.gives_up}
             self._exchange = exchange = Exchange(
                 recipe.objects["model"],
                 recipe.parameters,
@@ -95,11 +95,11 @@ class Rounds:
             stack.enter_context(exchange.ring)
             stack.callback(lambda: self._checkpoints.close(is_over=self._ends_for_all))
             stack.enter_context(self._requests.hearing_sigterm())
-            self._lookout.cancel = exchange.ring.cancel
+            self._watchdog.cancel = exchange.ring.cancel
             self._checkpoints.open(exchange.ring)
             while not self._ending:
                 self._apply(exchange, exchange.next_missed() or self._work(exchange))
-                self._lookout.note_round()
+                self._watchdog.note_round()
 
     @property
     def _is_held(self) -> bool:

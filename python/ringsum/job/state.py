@@ -12,8 +12,9 @@ from torch.optim import Optimizer
 from ringsum import checkpoints
 from ringsum.core.buffers import Buffer
 from ringsum.job.errors import JobError, blaming
-from ringsum.torch.packing import Packer, Unpacking, buffer_of, dtype_name
+from ringsum.torch.packing import Packer, Unpacking, dtype_name
 from ringsum.torch.states import load_into, state_of
+from ringsum.torch.tensor_bytes import buffer_of
 
 
 class State:

@@ -49,39 +49,39 @@ def start(work: Callable[[], object]) -> Completion:
     return completion
 
 
-class Courier:
-    """A thread that does errands in order, for as long as this lives."""
+class SerialExecutor:
+    """A thread that does tasks in order, for as long as this lives."""
 
     def __init__(self) -> None:
-        self._errands: deque[Completion] = deque()
+        self._tasks: deque[Completion] = deque()
         """Each stays until it is done, so that `flush` need not wake the thread to know."""
         self._failed: list[Completion] = []
         self._bell: SimpleQueue[bool] = SimpleQueue()
         weakref.finalize(self, self._bell.put, False)
-        start(partial(_run_errands, self._bell, self._errands, self._failed))
+        start(partial(_run_tasks, self._bell, self._tasks, self._failed))
 
     def put(self, work: Callable[[], object]) -> Completion:
-        self._errands.append(errand := Completion(work))
+        self._tasks.append(task := Completion(work))
         self._bell.put(True)
-        return errand
+        return task
 
     def flush(self) -> None:
-        """Waits for all errands so far, and raises the first failure since it was last called."""
-        if self._errands:
+        """Waits for all tasks so far, and raises the first failure since it was last called."""
+        if self._tasks:
             self.put(lambda: None).synchronize()
         failed, self._failed[:] = self._failed[:1], []
-        for errand in failed:
-            errand.synchronize()
+        for task in failed:
+            task.synchronize()
 
 
-def _run_errands(
-    bell: "SimpleQueue[bool]", errands: deque[Completion], failed: list[Completion]
+def _run_tasks(
+    bell: "SimpleQueue[bool]", tasks: deque[Completion], failed: list[Completion]
 ) -> None:
     while bell.get():
-        while errands:
-            if not errands[0].run():
-                failed.append(errands[0])
-            errands.popleft()
+        while tasks:
+            if not tasks[0].run():
+                failed.append(tasks[0])
+            tasks.popleft()
 
 
 def _wait_at_exit() -> None:

@@ -25,10 +25,11 @@ from ringsum.core.pending import Pending
 from ringsum.core.step import Array, Step
 from ringsum.torch import private
 from ringsum.torch.autograd import GradientHooks
-from ringsum.torch.bridge import Bridge, Event, HostBridge
-from ringsum.torch.cuda import CudaDevice
-from ringsum.torch.device import DeviceBridge
-from ringsum.torch.simulated import SimulatedDevice
+from ringsum.torch.bridges.base import Bridge, Event
+from ringsum.torch.bridges.cuda import CudaDevice
+from ringsum.torch.bridges.device import DeviceBridge
+from ringsum.torch.bridges.host import HostBridge
+from ringsum.torch.bridges.simulated import SimulatedDevice
 from ringsum.torch.support import Unsupported, check_parameters
 
 logger = logging.getLogger("ringsum")
@@ -76,7 +77,6 @@ class Exchange:
         }
         self._pending: Pending | None = None
         self._last_refusal = "none"
-        self._refusal: tuple[str, str] | None = None
         self._is_handing_in = False
         self._written_off = -1
         self._weight: float | None = None
@@ -175,11 +175,6 @@ class Exchange:
         """From now on this worker abstains from this step."""
         self._weight, self._lacking, self._handed_in = None, dict(self._slots), {}
         self._bucket, self._values_added, self._bucket_ends = [], 0, 0
-        self._refusal = None
-
-    def refuse(self, tensor: str, reason: str) -> None:
-        """Makes this step a `BadInput` on every member."""
-        self._refusal = tensor, reason
 
     @contextmanager
     def handing_in(self) -> Iterator[None]:
@@ -238,8 +233,6 @@ class Exchange:
             else:
                 for name, values in metadata().items():
                     pending.add(name, values)
-            if self._refusal:
-                pending.refuse(*self._refusal)
             if data := note():
                 pending.note(data)
             return pending.finish()

@@ -10,7 +10,7 @@ from torch import Tensor
 
 from ringsum.core.step import Array
 from ringsum.torch import private
-from ringsum.torch.packing import bytes_of
+from ringsum.torch.tensor_bytes import bytes_of
 
 PARTS = 12
 BITS = 16

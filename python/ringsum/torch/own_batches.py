@@ -29,7 +29,6 @@ _HAS_MORE, _IS_REORDERED = 1, 2
 class OwnBatches:
     """A `Source`. If `is_whole`, every worker lists the same batches, and keeps its rank's."""
 
-    position: int
     first_busy: int
     """The first rank that has a batch for the next step."""
     _done: int
@@ -105,7 +104,7 @@ class OwnBatches:
                 "gives its own rank's, as under DDP, give is_whole=False. Otherwise seed them alike"
             )
         going = [rank for rank, note in enumerate(notes) if note[0] & _HAS_MORE]
-        self.position, self._done = self.position + 1, self._done + self._stride
+        self._done += self._stride
         self.is_over, self.first_busy = not going, min(going, default=0)
         self.lost += self._accumulation * sum(bool(note[0] & _IS_REORDERED) for note in notes)
         self._marks = [note[1:].hex() for note in notes]
@@ -159,7 +158,7 @@ class OwnBatches:
             set_order(self.seeded, self._counted_to)
 
     def _start(self, done: int) -> None:
-        self._done, self.position, self.is_over = done, -(-done // self._stride), False
+        self._done, self.is_over = done, False
         self.first_busy, self._order, self._marks = 0, None, []
 
     def _own_count(self) -> int | None:

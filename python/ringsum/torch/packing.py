@@ -5,27 +5,24 @@ sending nor loading copies one that is contiguous.
 """
 
 import json
-import threading
 from bisect import bisect
 from collections import Counter, OrderedDict, deque
 from collections.abc import Mapping
-from functools import reduce
 from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor
 
-from ringsum.core.buffers import Buffer, Bytes
+from ringsum.core.buffers import Buffer
 from ringsum.torch import private
-from ringsum.torch.memory import as_resizable_array
 from ringsum.torch.support import Unsupported
+from ringsum.torch.tensor_bytes import buffer_of
 
 _PLAIN = {type(None), bool, int, float, str}
 _MAPPINGS = {kind.__name__: kind for kind in (dict, OrderedDict, Counter)}
 _SEQUENCES = {kind.__name__: kind for kind in (list, tuple, set, frozenset, torch.Size)}
 _BASES: dict[type, Any] = {Mapping: dict, list: list, tuple: tuple}
-_CHECKSUM_PIECE_BYTES = 64 << 20
 
 
 class Packer:
@@ -159,55 +156,6 @@ class Unpacking:
             return False
         self._taken[at:at] = [span] if tensor.nbytes else []
         return True
-
-
-class OnDevice:
-    """A tensor's bytes. Each copy waits for the work that is queued before it.
-
-    Another thread's read, as a save's is, waits only for what was queued when this was made.
-    """
-
-    def __init__(self, raw: Tensor) -> None:
-        self._raw = raw
-        self.nbytes = len(raw)
-        self._thread = threading.get_ident()
-        self._made = torch.cuda.current_stream(raw.device).record_event() if raw.is_cuda else None
-
-    def read(self, start: int, stop: int) -> Bytes:
-        if self._made is None or threading.get_ident() == self._thread:
-            return self._raw[start:stop].cpu().numpy()
-        self._made.synchronize()
-        with torch.cuda.device_of(self._raw), torch.cuda.stream(torch.cuda.Stream()):
-            return self._raw[start:stop].cpu().numpy()
-
-    def write(self, start: int, values: Bytes) -> None:
-        self._raw[start : start + len(values)].copy_(torch.from_numpy(values))
-
-
-def buffer_of(tensor: Tensor) -> Buffer:
-    raw = bytes_of(
-        tensor.data
-    )  # So that a graph which has saved the tensor can still run backward.
-    return as_resizable_array(raw) if raw.is_cpu else OnDevice(raw)
-
-
-def bytes_of(tensor: Tensor) -> Tensor:
-    """In C order, on the tensor's own device."""
-    dense = tensor.detach().resolve_conj().resolve_neg().contiguous()
-    # A contiguous tensor of one value may still have any stride, which `view` refuses.
-    return dense.as_strided((dense.numel(),), (1,)).view(torch.uint8)
-
-
-def checksum(tensor: Tensor) -> Tensor:
-    """Of all its bytes. A device computes it itself, and is not waited for."""
-
-    def of_piece(raw: Tensor) -> Tensor:
-        aligned = raw.clone() if raw.storage_offset() % 8 else raw
-        words = len(raw) // 8 * 8
-        total = aligned[:words].view(torch.int64).sum()
-        return total if words == len(raw) else total + aligned[words:].sum()
-
-    return reduce(torch.add, map(of_piece, bytes_of(tensor).split(_CHECKSUM_PIECE_BYTES)))
 
 
 def dtype_name(tensor: Tensor) -> str:

@@ -17,6 +17,9 @@ from torch.utils._pytree import keystr, tree_flatten_with_path, tree_leaves
 
 from ringsum.torch.support import Unsupported
 
+ASKED_BY_SCALERS = "_step_supports_amp_scaling"
+"""`GradScaler.step` asks an optimizer for this attribute before anything else."""
+
 # The last part's sum is exposed, and each cut costs the compiler some fusion.
 _GRAPH_PARTS = 32
 # The compiler accepts no less, and DDP uses no more.

@@ -13,10 +13,8 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle
 
+from ringsum.torch.private import ASKED_BY_SCALERS
 from ringsum.torch.support import Unsupported
-
-_ASKED_BY_SCALERS = "_step_supports_amp_scaling"
-"""`GradScaler.step` asks an optimizer for this attribute before anything else."""
 
 
 class Untold(enum.Enum):
@@ -50,13 +48,13 @@ class Scaling:
     def guard(self, optimizer: Optimizer) -> None:
         """Until `tell`, a GradScaler that steps this optimizer raises."""
         if self.is_untold and optimizer not in self._guarded:
-            self._guarded[optimizer] = getattr(optimizer, _ASKED_BY_SCALERS, False)
-            setattr(optimizer, _ASKED_BY_SCALERS, self._refusal)
+            self._guarded[optimizer] = getattr(optimizer, ASKED_BY_SCALERS, False)
+            setattr(optimizer, ASKED_BY_SCALERS, self._refusal)
 
     def remove(self) -> None:
         while self._guarded:
             optimizer, answer = self._guarded.popitem()
-            setattr(optimizer, _ASKED_BY_SCALERS, answer)
+            setattr(optimizer, ASKED_BY_SCALERS, answer)
 
 
 class _Refusal:

@@ -24,8 +24,6 @@ class Turn:
 class Source(Protocol):
     """Its place is the same on every worker, and moves only with a committed step."""
 
-    position: int
-    """The steps of this epoch so far."""
     lost: int
 
     @property
@@ -47,7 +45,7 @@ class Source(Protocol):
         """Of this epoch, so far."""
 
     def turns(self) -> Iterator[Turn]:
-        """This worker's, from `position` on."""
+        """This worker's, from the next step on."""
 
     def advance(self, notes: Sequence[bytes]) -> None:
         """By one step. The notes are those of its turns, by rank."""

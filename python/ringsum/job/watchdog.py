@@ -18,7 +18,7 @@ _SECONDS_FOR_THE_FOLDER = 10.0
 _SECONDS_AFTER_A_SIGNAL = 60.0
 
 
-class Lookout:
+class Watchdog:
     """Only the folder can tell a worker that was away that its job has ended meanwhile."""
 
     def __init__(self, checkpoints: Checkpoints, recipe: Recipe, requests: Requests) -> None:
@@ -41,7 +41,7 @@ class Lookout:
         self._heard_at = time.monotonic()
 
     def __enter__(self) -> None:
-        threading.Thread(target=self._watch, name="ringsum-lookout", daemon=True).start()
+        threading.Thread(target=self._watch, name="ringsum-watchdog", daemon=True).start()
 
     def __exit__(self, *_: object) -> None:
         self._is_closed.set()

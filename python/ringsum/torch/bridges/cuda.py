@@ -7,8 +7,8 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from ringsum.torch.bridge import Event
-from ringsum.torch.device import Copies, Device
+from ringsum.torch.bridges.base import Event
+from ringsum.torch.bridges.device import Copies, Device
 
 
 class CudaDevice(Device):

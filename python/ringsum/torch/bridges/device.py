@@ -18,7 +18,7 @@ from torch import Tensor
 
 from ringsum.core.outputs import Outputs, Piece
 from ringsum.torch import background
-from ringsum.torch.bridge import Arrival, Bridge, Event
+from ringsum.torch.bridges.base import Arrival, Bridge, Event
 from ringsum.torch.memory import NUMPY_DTYPES, allocate, as_array
 from ringsum.torch.private import count_users
 
@@ -94,7 +94,7 @@ class DeviceBridge(Bridge):
 
     def __init__(self, outputs: Outputs, device: Device, values: int) -> None:
         super().__init__(outputs)
-        self._courier.put(device.enter_thread)
+        self._executor.put(device.enter_thread)
         self._device = device
         self._staged: dict[str, tuple[Tensor, NDArray[Any]]] = {}
         size = min(max(_QUEUE_SHARE * 4 * values, _LEAST_QUEUE_BYTES), _MOST_QUEUE_BYTES)
@@ -129,7 +129,7 @@ class DeviceBridge(Bridge):
         downloaded = self._device.download(copies, after)
         for name in bucket:
             self._uploader.averages[name].after.append(downloaded)
-        self._courier.put(partial(_await, copies, downloaded, partial(arrive, arrays)))
+        self._executor.put(partial(_await, copies, downloaded, partial(arrive, arrays)))
 
     def close(self) -> tuple[dict[str, Tensor], bool]:
         is_whole = self._outputs.close()

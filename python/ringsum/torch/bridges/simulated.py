@@ -16,8 +16,8 @@ from torch import Tensor
 
 from ringsum import _core
 from ringsum.torch import background
-from ringsum.torch.bridge import PAST, Event
-from ringsum.torch.device import Copies, Device
+from ringsum.torch.bridges.base import PAST, Event
+from ringsum.torch.bridges.device import Copies, Device
 
 # Gains a test of the device's path without a device, and no speed. Off since it only adds copies:
 # at 1.2e9 values a step exposed 198 ms with it. Set it only in tests and benchmarks. See
@@ -70,12 +70,12 @@ class _CopyEngine:
 
     def __init__(self, bytes_per_second: float, latency_seconds: float) -> None:
         self._rate, self._latency = bytes_per_second, latency_seconds
-        self._courier = background.Courier()
+        self._executor = background.SerialExecutor()
         self._busy_until = 0.0
 
     def queue(self, copies: Copies, after: Sequence[Event]) -> Event:
         _poison([target for _, target in copies])
-        return self._courier.put(partial(self._copy, copies, after, time.monotonic()))
+        return self._executor.put(partial(self._copy, copies, after, time.monotonic()))
 
     def _copy(self, copies: Copies, after: Sequence[Event], queued: float) -> None:
         for event in after:

@@ -15,8 +15,8 @@ import torch
 from torch.utils.data import DataLoader
 
 from ringsum.core.collectives import Collectives
-from ringsum.torch.packing import bytes_of
 from ringsum.torch.support import Unsupported
+from ringsum.torch.tensor_bytes import bytes_of
 
 
 def check_same_data(collectives: Collectives, loader: Any) -> None:

@@ -3,7 +3,7 @@
 SAVES = "script=pytorch layout=file rotates=false clears=false deaths=0 steps=60"
 TRAINING = "data=plain sizes=[4,4] accumulation=1 fault_every=0.3"
 PLANTS = [
-    ("sum", 3, "forged", "seconds=40 collectives=true rollbacks=0.04 forges=true"),
+    ("sum", 3, "forged", "seconds=40 rollbacks=0.04 forges=true"),
     ("training", 0, "P74", f"{TRAINING} plant=lost_batches_forgotten"),
     ("training", 0, "P74", f"{TRAINING} data=ranked plant=absent_lane_advances"),
     ("training", 0, "P62", f'{TRAINING} settings={{"bits":32}} data=lengths plant=weights_ignored'),

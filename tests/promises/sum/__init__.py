@@ -1,4 +1,4 @@
-"""A NumPy job on machines of its own: sums, residuals, recovery, stores, copies and collectives."""
+"""A NumPy job on machines of its own: sums, residuals, recovery, stores and copies."""
 
 import json
 import pickle
@@ -51,7 +51,6 @@ def draw(seed):
     return job | dict(
         flushes=dice.choice([0, 0.003, 0.03]),
         rollbacks=dice.choice([0, 0, 0.005, 0.04]),
-        collectives=dice.random() < 0.5,
         has_ports=dice.random() < 0.5,
     )
 

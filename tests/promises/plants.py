@@ -2,13 +2,14 @@
 
 SAVES = "script=pytorch layout=file rotates=false clears=false deaths=0 steps=60"
 TRAINING = "data=plain sizes=[4,4] accumulation=1 fault_every=0.3"
+TALK = 'seconds=15 faults=["kill"] store=ringsum join={"workers":3,"patience":6}'
 PLANTS = [
+    ("talk", 0, "P53", f"{TALK} plant=wrong_part"),
+    ("talk", 0, "P8", f"{TALK} plant=starts_over"),
+    ("talk", 0, "P4", f"{TALK} plant=wrong_exit"),
     ("sum", 3, "forged", "seconds=40 rollbacks=0.04 forges=true"),
-    ("training", 0, "P74", f"{TRAINING} plant=lost_batches_forgotten"),
-    ("training", 0, "P74", f"{TRAINING} data=ranked plant=absent_lane_advances"),
     ("training", 0, "P62", f'{TRAINING} settings={{"bits":32}} data=lengths plant=weights_ignored'),
     ("training", 0, "P74", f"{TRAINING} plant=resume_loses_place"),
-    ("training", 0, "P65", f"{TRAINING} plant=joiner_lacks_momentum"),
     ("saves", 0, "P8", f"{SAVES} plant=torn"),
     ("saves", 0, "P8", f"{SAVES} plant=stale"),
     ("saves", 0, "P8", f"{SAVES} plant=deleted"),
@@ -39,16 +40,15 @@ PLANTS += [
         ("forger", 0, "P101"),
         ("launcher_restarts", 0, "P93"),
         ("launcher_verdict", 1, "P93"),
-        ("restart_at_the_end", 0, "P59"),
+        ("launcher_restarts_all", 0, "P93"),
         ("stray_replica", 0, "P64"),
         ("unsupported", 0, "P69"),
-        ("lost_quorum", 0, "P67"),
+        ("lost_worker", 0, "P55"),
         ("forked_child", 0, "P73"),
         ("drill", 1, "P97"),
         ("forged_record", 0, "P97"),
         ("parity", 1, "P82"),
         ("refusal", 2, "P88"),
-        ("falling_rate", 0, "P80"),
         ("pickles", 0, "P103"),
     ]
 ]

@@ -9,7 +9,6 @@ from .nemesis import Nemesis
 LIBRARIES = {
     "numpy": [],
     "pytorch": ["torch._dynamo"],
-    "own_files": ["torch._dynamo"],
     "replicas": ["torch._dynamo", "torch.distributed.fsdp"],
     "trainer": ["torch._dynamo", "transformers.trainer"],
     "accelerate": ["torch._dynamo", "accelerate"],
@@ -29,9 +28,7 @@ def draw(seed):
         every=pick([2, 3, 5]),
         steps=pick([150, 210]),
         workers=pick([3, 3, 4]),
-        clears=pick([True, False]),
         can_exchange=pick([True, False]),
-        has_history=pick([True, True, False]),
         deaths=pick([0, 2, 4]),
         faults=pick([["kill", "freeze", "full"], ["kill", "freeze"], ["freeze"], ["kill"]]),
         counts_samples=pick([True, True, False]),

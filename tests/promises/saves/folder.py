@@ -48,7 +48,7 @@ def files_of(path):
 class Folder:
     def __init__(self, path, keep):
         self.path, self.keep, self.cache = path, keep, {}
-        self.steps_of = defaultdict(set)  # Each mark's steps. One without members changes none.
+        self.steps_of = defaultdict(set)  # Each mark's steps.
         self.present, self.seen, self.reads = {}, set(), 0
 
     def steps_in(self, path):

@@ -1,4 +1,4 @@
-"""Runs one job to its end, restarting whoever dies, and decides each call at the gate."""
+"""Runs one job to its end, restarting all after a loss, and decides each call at the gate."""
 
 import errno
 import gc
@@ -9,7 +9,6 @@ import signal
 import socket
 import struct
 import time
-from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,7 +17,7 @@ from crew import Crew, record
 from . import judge
 from .folder import Folder, read
 
-PATIENCE = 100  # Seconds without a new step that make a hang. A worker's back-off may take 60.
+PATIENCE = 100  # Seconds without a new step that make a hang.
 NEEDS_ROOM = ("mkdir", "open", "fsync", "symlink", "link", "rename")
 
 
@@ -32,18 +31,15 @@ class Nemesis:
         self.gate = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self.gate.bind("\0gate")
         self.gate.listen(64)
-        self.launch, self.ports, self.is_over = -1, iter(range(20000, 30000)), False
+        self.launch, self.ports = -1, iter(range(20000, 30000))
         self.next_stray_fault, self.requeues, self.sleepers = 0, 0, []
-        self.is_spoilt = False  # The folder was cleared, so that nothing more can be judged.
-        self.workers, self.deaths, self.full_disks = {}, case.deaths, 4
+        self.workers, self.deaths, self.full_disks, self.kills = {}, case.deaths, 4, 6
 
     def run(self):
         gc.freeze()  # Or each forked worker's first collection takes seconds.
         self.crew.start_store()
         self.relaunch()
-        while self.workers or self.starts:
-            if self.is_spoilt:
-                return
+        while self.workers:
             if select.select([self.gate], [], [], 0.005)[0]:
                 with self.gate.accept()[0] as line:
                     self.answer(line)
@@ -74,10 +70,8 @@ class Nemesis:
         if is_requeue:
             self.requeues += 1
             self.sleepers += [(self.step + self.dice.randint(1, 12), everyone)]
-        self.read_records()
-        members = {(r.launch, r.name, r.life) for r in self.crew.records if r.kind == "stepped"}
-        for process in everyone:  # One that had yet to join would wake and join the next run.
-            if not is_requeue or (process.launch, process.name, process.life) not in members:
+        else:
+            for process in everyone:
                 process.kill()
         self.read_records()
         self.look()
@@ -85,34 +79,34 @@ class Nemesis:
             self.crew.start_store()
         self.launch += 1
         record("launched", launch=self.launch, step=self.folder.newest())
-        self.workers, self.thaws, self.lives, self.health = {}, {}, Counter(), Counter()
-        self.starts = dict.fromkeys(range(self.case.workers), 0)
+        self.workers, self.thaws, self.codes, self.stepping = {}, {}, [], set()
         self.step, self.moved, self.next_fault = self.folder.newest(), time.time(), 0
         self.calls_to_fault = self.dice.randrange(20)
+        port = next(self.ports)
+        for rank in range(self.case.workers):
+            self.start(rank, next(self.ports) if self.case.script == "replicas" else port)
 
-    def start(self, rank):
-        case, port = self.case, next(self.ports)
+    def start(self, rank, port):
+        case = self.case
         settings = dict(
             CHECK_CASE=json.dumps(vars(case)),
-            CHECK_RANK=rank,
             CHECK_WATCHED=self.folder.path,
             CHECK_GATE="gate",
             RINGSUM_HEARTBEAT_TIMEOUT=1.5,
             RINGSUM_JOIN_TIMEOUT=30,
             RINGSUM_THREADS=1,
+            RINGSUM_GENERATION=self.launch,
         )
         if case.requeues:
             settings |= dict(SLURM_JOB_ID=7, SLURM_RESTART_COUNT=self.requeues)
         settings |= dict(RINGSUM_BITS=32) if case.counts_samples else {}
-        settings |= {} if case.has_history else dict(RINGSUM_HISTORY=0)
-        settings |= dict(RINGSUM_START_OVER="always") if case.script == "own_files" else {}
         size, ranks = case.workers, [rank]
         if case.script == "replicas":
             settings |= dict(RINGSUM_REPLICA=rank, RINGSUM_WORKERS=size)
             size, ranks = 2, [0, 1]
         settings |= dict(WORLD_SIZE=size, LOCAL_WORLD_SIZE=size)
         settings |= dict(MASTER_ADDR="127.0.0.1", MASTER_PORT=port)
-        who = dict(launch=self.launch, name=f"w{rank}", life=self.lives[rank])
+        who = dict(launch=self.launch, name=f"w{rank}")
         self.workers[rank] = [
             self.crew.start(self.script, who | {"part": part}, RANK=r, LOCAL_RANK=r, **settings)
             for part, r in enumerate(ranks)
@@ -120,9 +114,6 @@ class Nemesis:
 
     def supervise(self):
         now = time.time()
-        for rank in [rank for rank, at in self.starts.items() if at <= now]:
-            del self.starts[rank]
-            self.start(rank)
         for rank in [rank for rank, at in self.thaws.items() if at <= now]:
             del self.thaws[rank]
             for process in self.workers.get(rank, ()):
@@ -132,34 +123,20 @@ class Nemesis:
                 process.send(signal.SIGCONT)
         for rank, processes in list(self.workers.items()):
             codes = [process.poll() for process in processes]
-            if any(codes) or None not in codes:
+            if None not in codes:
                 return self.ended(rank, next(filter(None, codes), 0))
         if self.step and now > self.next_stray_fault and self.workers:  # Outside any save.
-            self.next_stray_fault = now + self.dice.uniform(0, 5)
+            self.next_stray_fault = now + self.dice.uniform(0, 20)
             rank = self.dice.choice([min(self.workers), *self.workers])
             if (fault := self.dice.choice(self.case.faults)) != "full":
                 self.strike(rank, self.dice.choice(self.workers[rank]), fault, "no call")
 
     def ended(self, rank, code):
-        for process in self.workers.pop(rank):
-            process.kill()
-        record("exit", launch=self.launch, who=f"w{rank}", life=self.lives[rank], code=code)
-        self.lives[rank] += 1
-        self.health[rank] = 0
-        self.thaws.pop(rank, None)
-        self.read_records()
-        now = [r for r in self.crew.records if getattr(r, "launch", None) == self.launch]
-        if code in (0, 70):
-            self.is_over, self.starts = True, {}
-        elif self.is_over:
-            pass
-        elif any(r.kind == "raised" and r.text.startswith("SaveFailed") for r in now):
+        del self.workers[rank]
+        record("exit", launch=self.launch, who=f"w{rank}", code=code)
+        self.codes.append(code)
+        if not self.workers and any(self.codes) and self.launch < 16 and self.stepping:
             self.relaunch()
-        elif not self.workers and self.launch < 12:
-            record("lost", launch=self.launch, step=self.step)
-            self.relaunch()
-        elif self.lives[rank] < 40:
-            self.starts[rank] = time.time() + self.dice.choice([0, 0, 0.3, 2])
 
     def read_records(self):
         for r in self.crew.read():
@@ -167,9 +144,8 @@ class Nemesis:
                 continue
             for mark in r.marks:
                 self.folder.steps_of[mark].add(r.step)
-            rank = int(r.name[1:])
-            if (r.launch, r.life, r.part) == (self.launch, self.lives[rank], 0):
-                self.health[rank] += r.step >= self.step and rank not in self.thaws
+            if r.launch == self.launch:
+                self.stepping.add(r.name)
                 if r.step > self.step:
                     self.step, self.moved = r.step, time.time()
                     self.verdict.counts["steps"] += 1
@@ -183,11 +159,6 @@ class Nemesis:
         if wrongs and not self.verdict.broken:
             record("wrong", wrongs=wrongs)
             shutil.copytree(self.folder.path, self.crew.folder / "when-wrong", symlinks=True)
-        if wrongs and judge.cleared_a_dead_job(self.crew.records):
-            self.is_spoilt, wrongs = (
-                True,
-                ["a restart cleared the folder as the job ended", *wrongs],
-            )
         self.verdict.hold(self.promise, not wrongs, "; ".join(wrongs))
         if present != self.folder.present:
             record("folder", steps={name: sorted(steps) for name, steps in present.items()})
@@ -203,7 +174,7 @@ class Nemesis:
             (r, p) for r, processes in self.workers.items() for p in processes if p.pid == pid
         ]
         refusal = errno.EINVAL if call == "renameat2" and not self.case.can_exchange else 0
-        if callers and self.health[callers[0][0]] and not self.is_over:
+        if callers and self.is_healthy():
             # Most calls only fill a draft. Those that change a name matter more.
             is_telling = call.startswith("rename") or "final" in path
             if time.time() > self.next_fault or (is_telling and self.dice.random() < 0.05):
@@ -222,25 +193,33 @@ class Nemesis:
             self.relaunch(self.case.requeues)
         elif fault != "full":
             self.strike(rank, process, fault, where)
-        elif call in NEEDS_ROOM and self.case.script != "own_files" and self.full_disks:
+        elif call in NEEDS_ROOM and self.full_disks:
             self.full_disks -= 1
             self.note(fault, rank, where)
             return errno.ENOSPC
         return 0
 
+    def is_healthy(self):
+        return len(self.stepping) == self.case.workers and not self.codes
+
     def strike(self, rank, process, fault, where):
-        """Leaves a majority that has the model, since the job may otherwise end by right."""
-        healthy = [other for other in self.workers if other != rank and self.health[other] >= 3]
-        if len(healthy) <= self.case.workers // 2 or rank in self.thaws or self.is_over:
+        """All wait for a frozen worker, and restart after a kill, so both must be spaced out."""
+        is_due = self.step >= self.case.steps * (1 - self.kills / 6) and self.kills
+        if (
+            not self.is_healthy()
+            or self.thaws
+            or (fault == "kill" and not (is_due or "final" in where))
+        ):
             return
         self.note(fault, rank, where)
-        self.health[rank] = 0
         if fault == "kill":
+            self.kills -= bool(is_due)
             process.kill()
             return
         for each in self.dice.choice([[process], self.workers[rank]]):
             each.send(signal.SIGSTOP)
         self.thaws[rank] = time.time() + self.dice.choice([0.5, 2, 2.5, 3, 5])
+        self.next_fault = self.thaws[rank] + 2
 
     def note(self, fault, rank, where):
         record(

@@ -2,12 +2,12 @@
 
 import random
 
-from . import calls, drill, frameworks, lab, launcher, runs, schedules, strangers, wrapper
+from . import calls, drill, frameworks, lab, launcher, pickles, runs, strangers, wrapper
 from .stage import Stage
 
 SCENES = {
     scene.__name__: scene
-    for module in (runs, calls, strangers, launcher, wrapper, drill, lab, frameworks, schedules)
+    for module in (runs, calls, strangers, launcher, wrapper, drill, lab, frameworks, pickles)
     for scene in module.SCENES
 }
 

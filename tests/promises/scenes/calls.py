@@ -14,29 +14,16 @@ def odd_caller(stage):
     options |= dict(habit="behaves" if habit != "is late" else "dies") if stage.plant else {}
     stage.start_store()
     stage.fault(habit)
-    stage.ends(stage.workers("job", range(4), "calls", options, WORLD_SIZE=4))
+    codes = stage.ends(stage.workers("job", range(4), "calls", options, WORLD_SIZE=4))
     answers = {r.name: r.answer for r in stage.of("answer", step=5)}
-    odd = answers.pop(f"w{rank}", None)
-    if habit == "never comes":
-        is_right = all(
-            "CollectiveTimeout" in str(a) and f"w{rank}" in a for a in [odd, *answers.values()]
-        )
-    elif verb == "broadcast":
-        is_right = all("WorkerMissing" in str(answer) for answer in answers.values())
+    error = {"dies": "WorkerLost", "never comes": "CollectiveTimeout", "differs": "CallMismatch"}
+    if habit == "is late":
+        is_right = [*answers.values()] == [15] * 4 and codes == [0] * 4
     else:
-        is_right = set(answers.values()) == {15 - 2**rank * (habit != "is late")}
-        is_right &= habit != "differs" or "CallMismatch" in str(odd)
-    stage.hold(
-        promise,
-        is_right and len(answers) == 3,
-        f"w{rank} {habit}: it got {odd}, and the rest {answers}",
-    )
-    last = [r.answer for r in stage.of("answer", step=9)]
-    stage.hold(
-        "P53",
-        len(last) >= 3 and len(set(last)) == 1,
-        f"the last call gave {last}: {stage.errors()}",
-    )
+        told = [a for a in map(str, answers.values()) if error[habit] in a and f"w{rank}" in a]
+        is_right = len(told) == len(answers) >= 3 + (habit == "differs") and all(codes)
+        is_right &= not stage.of("answer", step=6)
+    stage.hold(promise, is_right, f"w{rank} {habit}: they got {answers}, and ended with {codes}")
 
 
 SCENES = [odd_caller]

@@ -2,7 +2,6 @@
 
 import importlib
 import math
-import sys
 
 MODULES = dict(
     transformers="transformers.trainer",
@@ -65,31 +64,13 @@ def parity(stage):
 
 
 def refusal(stage):
-    stopper = dict(limit_to_stop=1, limit_warmup=0, direction="min")
-    framework, odd, reason = stage.choose(
-        ("transformers", dict(auto_find_batch_size=True), "auto_find_batch_size"),
-        ("transformers", dict(save_on_each_node=True), "save_on_each_node"),
-        ("accelerate", dict(split_batches=True), "split_batches"),
-        ("accelerate", dict(dispatch_batches=True), "dispatch_batches"),
-        ("lightning", dict(callbacks=[["StochasticWeightAveraging", 0.1]]), "StochasticWeight"),
-        ("lightning", dict(callbacks=[["ModelPruning", "l1_unstructured"]]), "ModelPruning"),
-        ("lightning", dict(sync_batchnorm=True), "sync_batchnorm"),
-        ("lightning", dict(reload_dataloaders_every_n_epochs=1), "reload"),
-        ("fabric", dict(apart=True), "setup"),
-        ("speechbrain", stopper, "stop"),
-        *((framework, {}, "99.0") for framework in MODULES),
-    )
+    framework, reason = "transformers", stage.choose("save_on_each_node", "enable_jit_checkpoint")
     workers, job = draw_job(stage, framework)
-    if not (odd or stage.plant):
-        package = MODULES[framework].partition(".")[0]
-        (found := stage.folder / "site" / f"{package}-99.0.dist-info").mkdir(parents=True)
-        (found / "METADATA").write_text(f"Name: {package}\nVersion: 99.0\n")
-        sys.path.insert(0, str(found.parent))
     stage.fault(reason)
-    codes = launch(stage, "job", workers, job | dict(odd={} if stage.plant else odd))
+    codes = launch(stage, "job", workers, job | dict(odd={} if stage.plant else {reason: True}))
     told = [e for e in stage.errors() if "Unsupported" in e and reason.lower() in e.lower()]
     is_refused = all(codes) and len(told) == workers and not stage.step()
-    stage.hold("P88", is_refused, f"{framework} with {odd or reason}: {codes}, {stage.errors()}")
+    stage.hold("P88", is_refused, f"{framework} with {reason}: {codes}, {stage.errors()}")
 
 
 SCENES = [parity, refusal]

@@ -89,13 +89,11 @@ def launcher_restarts(stage):
 
 
 def launcher_verdict(stage):
-    ending, should_fail = stage.choose(
-        ("saves", False), ("has no result", True), ("raises", True), ("exits 70", True)
-    )
+    ending, should_fail = stage.choose(("saves", False), ("raises", True), ("exits 70", True))
     launcher = launch(
         stage, 2 * (ending == "exits 70"), steps=60, ending="saves" if stage.plant else ending
     )
-    if ending in ("saves", "has no result"):
+    if ending == "saves":
         kill(stage, 0)
     code = code_of(stage, launcher)
     stage.hold(
@@ -107,16 +105,19 @@ def launcher_verdict(stage):
     stage.hold("P59", code or (stage.folder / "result").exists(), "exit 0 without a result")
 
 
-def restart_at_the_end(stage):
-    """Rank 0's set-up removes the last job's result. It is restarted as the others finish."""
-    launcher = launch(stage, 1, steps=60, clears=1, lingers=stage.choose(4, 0.5))
-    stage.reaches(58)
-    kill(stage, 0)
+def launcher_restarts_all(stage):
+    """In lockstep, each kill has all start again from the checkpoint."""
+    launcher = launch(stage, 0 if stage.plant else 9, lockstep=True, saves=True, resumes=True)
+    for _ in range(kills := stage.dice.randint(2, 4)):
+        kill(stage, stage.dice.randrange(3))
+        if not stage.hold("P93", stage.reaches(stage.step() + 15), f"no restart: {stage.errors()}"):
+            return
+    stage.hold("P93", len(stage.of("born")) == 3 + 3 * kills, "not all restarted once a kill")
+    (stage.folder / "stop").touch()
     code = code_of(stage, launcher)
-    if stage.plant:
-        (stage.folder / "result").unlink(missing_ok=True)
-    is_there = (stage.folder / "result").exists()
-    stage.hold("P59", is_there, f"the result was deleted, and the launcher exited with {code}")
+    stage.hold("P59", code == 0 and (stage.folder / "result").exists(), f"it exited with {code}")
+    made = {(r.step, r.agreed["weights"]) for r in stage.of("stepped")}
+    stage.hold("P32", len(made) == stage.step(), "a step that was made again has other bits")
 
 
-SCENES = [launcher_restarts, launcher_verdict, restart_at_the_end]
+SCENES = [launcher_restarts, launcher_verdict, launcher_restarts_all]

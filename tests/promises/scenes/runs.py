@@ -76,21 +76,20 @@ def whole_restart(stage):
 
 
 def restart_without_a_load(stage):
-    """A run from step 0 must not write over the checkpoint of one that did not finish."""
+    """A run from step 0 must keep the checkpoint that it saves over, and say so."""
+    options = dict(saves=True, lockstep=not stage.plant)
     stage.start_store()
-    old = stage.workers("old", options=dict(saves=True))
+    old = stage.workers("old", options=options)
     stage.reaches(stage.dice.randint(22, 40))
     stage.strike(old, SIGKILL)
     saved = (stage.folder / "checkpoint").read_bytes()
-    options = dict(saves=True, steps=15)
-    allowed = dict(RINGSUM_START_OVER=1)
-    codes = stage.ends(stage.workers("new", options=options, **allowed if stage.plant else {}))
-    is_kept = (stage.folder / "checkpoint").read_bytes() == saved
-    stage.hold("P71", is_kept and all(codes), f"a job started over in silence: {codes}")
-    is_told = any("RINGSUM_START_OVER" in text for text in stage.errors())
-    stage.hold("P43", is_told, f"the error does not say what to do: {stage.errors()}")
-    codes = stage.ends(stage.workers("wished", options=options, **allowed))
-    stage.hold("P36", codes == [0] * 3, f"it could not start over: {stage.errors(group='wished')}")
+    codes = stage.ends(stage.workers("new", options=options | dict(steps=45)))
+    stage.hold("P36", codes == [0] * 3, f"it could not start over: {stage.errors(group='new')}")
+    kept = [
+        path.name for path in stage.folder.glob(".ringsum-kept-*") if path.read_bytes() == saved
+    ]
+    is_told = kept and kept[0] in (stage.folder / "new.w0.log").read_text()
+    stage.hold("P71", is_told, f"a job started over in silence, and kept {kept}")
 
 
 def growth(stage):
@@ -125,10 +124,6 @@ def slow_worker(stage):
     stage.start_store()
     stage.fault("a slow worker")
     stage.ends(stage.workers("job", options=options, RINGSUM_STRAGGLER_WAIT=0.05))
-    skips = "".join(
-        "x" if f"w{rank}" in r.agreed["skipped"] else "." for r in stage.of("stepped", name="w0")
-    )
-    stage.hold("P20", rank or "x" not in skips, f"rank 0 was skipped: {skips}")
     name, trail = f"w{rank}", ""  # A g for each of its gradients, and a dot when one counts.
     for r in stage.records:
         if r.name == name and r.kind == "computes":

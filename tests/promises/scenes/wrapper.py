@@ -1,7 +1,7 @@
 """What `DataParallel` must notice or refuse."""
 
 import importlib
-import time
+import re
 from signal import SIGKILL
 
 
@@ -19,26 +19,25 @@ def stray_replica(stage):
     starts = [r.weights for r in stage.of("wrapped")]
     stage.hold("P63", starts == [first] * 3, f"rank 0 built {first}, and they began with {starts}")
     blamed = [r.name for r in stage.of("raised") if r.text.startswith("Diverged")]
-    is_right = blamed == [f"w{rank}"] and codes == [each == rank for each in range(3)]
+    is_right = len(blamed) == 3 and all(codes)
     stage.hold("P64", is_right, f"w{rank} changed its {habit}: {codes}, {stage.errors()}")
 
 
 def unsupported(stage):
-    habit = stage.choose("float64", "SyncBatchNorm", "LBFGS", "a second wrapper")
+    habit = stage.choose("float64", "a foreign parameter", "a second wrapper")
     stage.ends(start(stage, habit=None if stage.plant else habit))
     is_refused = sum("Unsupported" in text for text in stage.errors()) == 3 and not stage.step()
     stage.hold("P69", is_refused, f"{habit} got to step {stage.step()}: {stage.errors()}")
 
 
-def lost_quorum(stage):
-    workers = start(stage, steps=400)
+def lost_worker(stage):
+    workers, rank = start(stage, steps=400), stage.dice.randrange(3)
     stage.reaches(5)
-    stage.dice.shuffle(workers)
-    stage.strike(workers[1 + stage.plant :], SIGKILL)
-    began, last = time.time(), stage.step()
-    stage.ends(workers[:1], 40)
-    errors = [r for r in stage.of("raised") if "min_workers" in r.text and r.t > began + 4]
-    stage.hold("P67", errors and stage.step() <= last + 2, f"the last worker said {stage.errors()}")
+    stage.strike([workers.pop((rank + stage.plant) % 3)], SIGKILL)
+    last, codes = stage.step(), stage.ends(workers, 20)
+    told = [r for r in stage.of("raised") if re.match(f"WorkerLost: [^w]*w{rank}", r.text)]
+    is_right = len(told) == 2 and codes == [75, 75] and stage.step() <= last + 2
+    stage.hold("P55", is_right, f"w{rank} died, and the rest ended with {codes}: {stage.errors()}")
 
 
 def forked_child(stage):
@@ -52,4 +51,4 @@ def forked_child(stage):
     stage.agree("P62")
 
 
-SCENES = [stray_replica, unsupported, lost_quorum, forked_child]
+SCENES = [stray_replica, unsupported, lost_worker, forked_child]

@@ -1,4 +1,4 @@
-"""`DataParallel`, `Loader` and `EvalLoader` under faults, replayed in plain PyTorch."""
+"""`DataParallel` and `Loader` under faults and whole restarts, replayed in plain PyTorch."""
 
 import gc
 import random
@@ -11,29 +11,25 @@ from .nemesis import FAULTS, launch
 from .plants import PLANTS
 
 PROMISES = dict(
-    agreement="P65", buffers="P61", crash="P6", dropped="P78", gradient="P62", hang="P43",
+    agreement="P65", buffers="P61", crash="P6", loss="P55", gradient="P62", hang="P43",
     mean="P53", members="P11", raised="P36", refusal="P68", result="P59", resume="P76",
     samples="P74", small="P78", steps="P10", validation="P81", weights="P66",
 )  # fmt: skip
-LIMITS = dict(
-    raised="X14: a worker that comes back too late, or from too far behind, fails aloud",
-    samples="X17: a stream or a sampler of one's own misses or repeats samples",
-)
+LIMITS = dict(samples="X17: shards of one's own miss or repeat samples on other workers")
 
 
 def draw(seed):
     pick = random.Random(seed).choice
     settings = dict(
         bits=pick([32, 32, 32, 2]),
-        straggler_wait=pick(["auto", 0.05, 0.2]),
         heartbeat_timeout=pick([1, 3]),
     )
-    settings |= pick([{}, {}, {"history": 0}]) | pick([{}, {}, {"simulated_device": "1e9,0.001"}])
+    settings |= pick([{}, {}, {"simulated_device": "1e9,0.001"}])
     return dict(
         seed=seed,
         settings=settings,
-        sizes=[pick([4, 4, 5, 6]), *(pick([3, 4, 5]) for _ in range(pick([0, 1, 2])))],
-        data=pick(["plain", "plain", "lengths", "ranked", "ranked", "whole", "own", "stream"]),
+        sizes=[pick([4, 4, 5, 6]), *(pick([3, 4, 5]) for _ in range(pick([1, 2, 4])))],
+        data=pick(["plain", "plain", "lengths", "whole", "own", "stream"]),
         epochs=pick([3, 5]),
         samples=pick(range(250, 550)),
         batch=pick([2, 3, 5]),
@@ -43,14 +39,12 @@ def draw(seed):
         adam=pick([0, 1]),
         schedule=pick(["step", "epoch"]),
         average=pick([0, 1]),
-        replay=pick([0, 1]),
         set_to_none=pick([True, False]),
         save_every=pick([3, 7]),
         ballast=pick([0, 0, 2_000_000]),
         hogs=pick([0, 0, 0, 1]),
         fault_every=pick([0.3, 0.7, 1.5]),
-        faults=pick([[*FAULTS], [*FAULTS], ["kill", "term"], ["freeze", "stall", "interrupt"]]),
-        faults_in_set_up=pick([0, 0, 1, 2]),
+        faults=pick([[*FAULTS], [*FAULTS], ["freeze"], ["interrupt"]]),
         plant=None,
     )
 

@@ -1,6 +1,6 @@
 """Bugs to plant in ringsum, in memory, to show that the check can fail."""
 
-from ringsum.torch import dealing, exchange, lanes, replica
+from ringsum.torch import dealing, exchange
 
 
 def wrap(kind, name, change):
@@ -9,20 +9,10 @@ def wrap(kind, name, change):
 
 
 PLANTS = {
-    "lost_batches_forgotten": lambda: wrap(
-        dealing.Dealer, "_settle", lambda f, s, *a: (f(s, *a), s._lost.clear())
-    ),
-    "absent_lane_advances": lambda: wrap(
-        lanes.Lanes, "advance", lambda f, s, m, k, n: f(s, m and [*m, *k], (), n)
-    ),
     "weights_ignored": lambda: wrap(
-        exchange.Exchange, "begin", lambda f, s, w, scale: f(s, w and 1.0, scale)
+        exchange.Exchange, "begin", lambda f, s, w, *a, **k: f(s, w and 1.0, *a, **k)
     ),
     "resume_loses_place": lambda: wrap(
-        dealing.Dealer, "resume", lambda f, s, state: f(s, {**state, "position": 0})
-    ),
-    "joiner_lacks_momentum": lambda: (
-        setattr(replica, "_load_optimizer", lambda *a: None),
-        setattr(replica.Replica, "check", lambda *a: None),
+        dealing.Dealer, "load_state_dict", lambda f, s, state: f(s, {**state, "position": 0})
     ),
 }

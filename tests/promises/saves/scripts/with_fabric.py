@@ -45,4 +45,3 @@ for _ in loader.epochs(EPOCHS):
                 model.collectives.remove(needless)
 finished(net)
 insist(lambda: fabric.save(OUT / "final.ckpt", {"model": model}))
-model.collectives.declare_result()

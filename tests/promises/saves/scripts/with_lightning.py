@@ -53,7 +53,7 @@ saver = ModelCheckpoint(
     save_last=not CASE.rotates,
 )
 trainer = lightning.Trainer(
-    strategy=RingsumStrategy(),
+    strategy=RingsumStrategy(resume_in_epoch=True),
     max_steps=CASE.steps,
     callbacks=[Recorder(), saver],
     val_check_interval=10,

@@ -8,9 +8,9 @@ from common import CASE, OUT, SHAPE, insist, marks, may_fail, names, newest, rec
 
 set_up()
 weights, moments, count = np.zeros(SHAPE, np.float32), np.zeros(SHAPE, np.float32), np.zeros(1, int)
-ring = ringsum.join({"weights": SHAPE}, state=[weights, moments, count])
+ring = ringsum.join({"weights": SHAPE}, lockstep=True)
 collectives, noise = ringsum.Collectives(ring), np.random.default_rng()
-if not ring.joined_late and (path := newest()):
+if path := newest():
     weights[...], moments[...] = np.load(path / "weights.npy")[0], np.load(path / "moments.npy")[0]
     count[0], state = pickle.loads((path / "ring").read_bytes())
     ring.load_state_dict(state)
@@ -35,14 +35,8 @@ def apply(step):
 
 
 while count[0] < CASE.steps:
-    try:
-        if (step := next(ring.catch_up(), None)) is None and count[0] < CASE.steps:
-            time.sleep(0.04)
-            step = ring.allreduce({"weights": noise.standard_normal(SHAPE, np.float32)})
-    except (ringsum.StepAborted, ringsum.StaleGradient, ringsum.OutcomeUnknown):
-        continue
-    if step:
-        apply(step)
+    time.sleep(0.04)
+    apply(ring.allreduce({"weights": noise.standard_normal(SHAPE, np.float32)}))
 record("finished", marks=marks(weights))
 insist(
     lambda: collectives.save(lambda to: np.save(to, [weights]), OUT / "final.npy", is_result=True)

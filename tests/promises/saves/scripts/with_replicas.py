@@ -15,7 +15,7 @@ net, is_file = Net(), CASE.layout == "file"
 if not is_file:
     fully_shard(net, mesh=init_device_mesh("cpu", (dist.get_world_size(),)))
 optimizer = sgd(net.parameters())
-model = ringsum.replicas.DataParallel(net, optimizer)
+model = ringsum.replicas.DataParallel(net, optimizer, own_ranks=True)
 parts = {"model": model, "optimizer": optimizer, "ringsum": model.ringsum_state}
 torch.manual_seed(ringsum.replicas.rank())
 
@@ -32,7 +32,7 @@ def state():
     return lambda to: dcp.save(taken, checkpoint_id=to)
 
 
-if not model.ring.joined_late and (path := newest()):
+if path := newest():
     if is_file:
         for key, saved in torch.load(path).items():
             parts[key].load_state_dict(saved)

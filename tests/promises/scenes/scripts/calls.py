@@ -10,10 +10,10 @@ import ringsum
 from crew import record
 
 RANK, OPTIONS = int(os.environ["RANK"]), json.loads(os.environ["CHECK_OPTIONS"])
-ring = ringsum.join({"x": (8,)})
+ring = ringsum.join({"x": (8,)}, lockstep=True)
 collectives = ringsum.Collectives(ring, timeout=OPTIONS["timeout"])
 for step in range(10):
-    next(ring.catch_up(), None) or ring.allreduce({"x": np.ones(8, np.float32)})
+    ring.allreduce({"x": np.ones(8, np.float32)})
     verb = OPTIONS["verb"]
     if step == 5 and OPTIONS["rank"] == RANK:
         match OPTIONS["habit"]:
@@ -26,12 +26,8 @@ for step in range(10):
     arguments = [[2.0**RANK], f"w{OPTIONS['rank'] * (step <= 5)}"][: 1 + (verb == "broadcast")]
     try:
         answer = float(getattr(collectives, verb)(*arguments)[0])
-    except (ringsum.WorkerMissing, ringsum.CollectiveTimeout, ringsum.CallMismatch) as error:
+    except (ringsum.WorkerLost, ringsum.CollectiveTimeout, ringsum.CallMismatch) as error:
         answer = f"{type(error).__name__}: {error}"
     record("answer", step=step, answer=answer)
-    if "CallMismatch" in str(answer):
-        break
-else:
-    collectives.declare_result()
-    collectives.finish()
-    ring.close()
+collectives.finish()
+ring.close()

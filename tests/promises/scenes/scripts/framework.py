@@ -71,7 +71,7 @@ def with_accelerate():
     accelerator = Accelerator(
         cpu=True,
         gradient_accumulation_steps=JOB.accumulation,
-        dataloader_config=DataLoaderConfiguration(use_seedable_sampler=True, **JOB.odd),
+        dataloader_config=DataLoaderConfiguration(use_seedable_sampler=True),
         **EXTRA,
     )
     optimizer, loader = sgd(net.parameters()), DataLoader(DATA, JOB.batch, shuffle=JOB.shuffles)
@@ -93,7 +93,6 @@ def with_accelerate():
 
 def with_lightning():
     import lightning
-    from lightning.pytorch import callbacks
 
     class Module(lightning.LightningModule):
         def __init__(self):
@@ -113,16 +112,13 @@ def with_lightning():
 
     if JOB.is_ours:
         from ringsum.integrations.lightning import RingsumStrategy
-    odd = dict(JOB.odd)
     lightning.Trainer(
         **{"strategy": RingsumStrategy(bits=32)} if JOB.is_ours else ddp(),
-        callbacks=[getattr(callbacks, name)(*given) for name, *given in odd.pop("callbacks", [])],
         max_epochs=JOB.epochs,
         accumulate_grad_batches=JOB.accumulation,
         gradient_clip_val=JOB.clip,
         logger=False,
         enable_checkpointing=False,
-        **odd,
     ).fit(Module(), DataLoader(DATA, JOB.batch, shuffle=JOB.shuffles))
 
 
@@ -138,10 +134,7 @@ def with_fabric():
         from ringsum.torch import Loader
     fabric = Fabric(**{"strategy": RingsumStrategy(bits=32)} if JOB.is_ours else ddp())
     fabric.launch()
-    if JOB.odd:
-        model, optimizer = fabric.setup_module(net), fabric.setup_optimizers(sgd(net.parameters()))
-    else:
-        model, optimizer = fabric.setup(net, sgd(net.parameters()))
+    model, optimizer = fabric.setup(net, sgd(net.parameters()))
     loader = DataLoader(DATA, JOB.batch, shuffle=JOB.shuffles)
     loader = Loader(model, loader) if JOB.is_ours else fabric.setup_dataloaders(loader)
     for _ in loader.epochs(JOB.epochs) if JOB.is_ours else range(JOB.epochs):
@@ -155,7 +148,7 @@ def with_fabric():
 
 def with_speechbrain():
     from speechbrain import Brain
-    from speechbrain.utils.epoch_loop import EpochCounter, EpochCounterWithStopper
+    from speechbrain.utils.epoch_loop import EpochCounter
 
     if JOB.is_ours:
         from ringsum.integrations.speechbrain import Brain
@@ -174,9 +167,7 @@ def with_speechbrain():
 
     options = dict(noprogressbar=True, distributed_backend="gloo", device="cpu")
     options |= dict(grad_accumulation_factor=JOB.accumulation, max_grad_norm=JOB.clip)
-    counter = (
-        EpochCounterWithStopper(JOB.epochs, **JOB.odd) if JOB.odd else EpochCounter(JOB.epochs)
-    )
+    counter = EpochCounter(JOB.epochs)
     loading = dict(batch_size=JOB.batch, shuffle=JOB.shuffles)
     brain = Learner({"net": net}, sgd, {}, options, **EXTRA)
     brain.fit(counter, TensorDataset(DATA), train_loader_kwargs=loading)

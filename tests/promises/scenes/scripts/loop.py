@@ -20,9 +20,6 @@ if OPTIONS.get("is_launched"):
     os.environ["CHECK_WHO"] = json.dumps(dict(group="job", name=f"w{RANK}"))
     record_errors()
 record("born", pid=os.getpid())
-if OPTIONS.get("clears") and RANK == 0:
-    time.sleep(OPTIONS["clears"])  # As an import of PyTorch would.
-    Path("result").unlink(missing_ok=True)
 told = []
 signal.signal(signal.SIGTERM, lambda *_: told.append(True))
 
@@ -30,10 +27,14 @@ signal.signal(signal.SIGTERM, lambda *_: told.append(True))
 weights, count, run = np.zeros((64, 200), np.float32), np.zeros(1, int), np.array([os.getpid()])
 text = np.frombuffer(b"for members only" * 4096, np.uint8).copy()
 shapes = {"weights": weights.shape, "ranks": (16,), "stop": (1,)}
+sharing = dict(state=[weights, count, run, text], same_start=True)
+is_lockstep, path = OPTIONS.get("lockstep"), Path("checkpoint")
 ring = ringsum.join(
-    shapes, exact=["ranks", "stop"], state=[weights, count, run, text], same_start=True
+    shapes, exact=["ranks", "stop"], **{"lockstep": True} if is_lockstep else sharing
 )
-collectives, path = ringsum.Collectives(ring), Path(OPTIONS.get("checkpoint", "checkpoint"))
+if is_lockstep:
+    collectives = ringsum.Collectives(ring)
+    run[...] = collectives.broadcast(run)
 if OPTIONS.get("resumes") and not ring.joined_late and path.exists():
     weights[...], count[0], state = pickle.loads(path.read_bytes())
     ring.load_state_dict(state)
@@ -51,7 +52,11 @@ def gradient():
 
 def save(path, **options):
     data = pickle.dumps((weights, count[0], ring.state_dict()))
-    collectives.save(lambda to: Path(to).write_bytes(data), path, **options)
+    if is_lockstep:
+        collectives.save(lambda to: Path(to).write_bytes(data), path, **options)
+    elif not ring.behind or options:
+        (draft := Path(f"{os.getpid()}.draft")).write_bytes(data)
+        draft.rename(path)
 
 
 def apply(step):
@@ -73,10 +78,8 @@ while not is_over:
         record("refused", text=str(error))
 if OPTIONS.get("ending") == "exits 70":
     sys.exit(70)
-if OPTIONS.get("ending") != "has no result":
-    save("result", is_result=True)
+save("result", is_result=True)
 if OPTIONS.get("ending") == "raises" and RANK == 0:
     raise RuntimeError("the script's own export fails")
-collectives.finish()
 ring.close()
 time.sleep(OPTIONS.get("lingers", 0))

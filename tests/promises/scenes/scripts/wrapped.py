@@ -27,12 +27,12 @@ torch.manual_seed(RANK)
 net = torch.nn.Sequential(torch.nn.Linear(8, 8), torch.nn.Linear(8, 8))
 if HABIT == "float64":
     net.double()
-if HABIT == "SyncBatchNorm":
-    net.append(torch.nn.SyncBatchNorm(8))
-optimizer = (torch.optim.LBFGS if HABIT == "LBFGS" else torch.optim.AdamW)(net.parameters())
+optimizer = torch.optim.AdamW(net.parameters())
+if HABIT == "a foreign parameter":
+    optimizer.add_param_group({"params": [torch.nn.Parameter(torch.ones(1))]})
 counters = {"best": 0.0}
 record("built", weights=digest())
-model = ringsum.torch.DataParallel(net, optimizer, also=[counters], quorum_timeout=5)
+model = ringsum.torch.DataParallel(net, optimizer, also=[counters])
 record("wrapped", weights=digest())
 if HABIT == "a second wrapper":
     other = torch.nn.Linear(2, 2)

@@ -41,6 +41,12 @@ def test_every_call_answers_as_on_gloo(tmp_path):
     run(3, "backend_calls.py", tmp_path)
 
 
+def test_a_group_and_its_subgroups_take_a_patience_from_the_environment(job, tmp_path):
+    init = f"'ringsum', 'file://{tmp_path}/meeting', rank=rank, world_size=2"
+    script = f"dist.init_process_group({init})\ndist.barrier(dist.new_group([0, 1])){TRAIN}"
+    assert_trained_together(two_ranks(job, script, lambda rank: {"RINGSUM_PATIENCE": 30}))
+
+
 @pytest.mark.parametrize("ids", [(70, 70), (70, 71)], ids=["one allocation", "a job array"])
 def test_what_the_script_tells_init_process_group_wins_over_slurm(job, ids):
     def slurm(rank):

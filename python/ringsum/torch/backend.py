@@ -48,11 +48,11 @@ def joined_late() -> bool:
 def _create(group: Any, _options: object) -> Group:
     world = dist.group.WORLD if dist.is_initialized() else None
     if world is None:
-        settings = resolve(rank=group.group_rank, workers=group.group_size)
+        settings = resolve(rank=group.group_rank, workers=group.group_size, lockstep=True)
         job, rank, number = _job_of_rank_0(group, settings.job), group.group_rank, 0
         ring_name = f"{job}-group{next(_worlds) or ''}"
     elif isinstance(world, Group):
-        settings = resolve(**place())
+        settings = resolve(**place(), lockstep=True)
         job, rank, number = world.job, world.rank(), next(world.subgroups)
         ring_name = f"{world.ring_name}-{group.group_id}"
     else:

@@ -122,3 +122,15 @@ def test_accelerates_epochs_refuse_a_checkpoint_that_has_no_place_in_the_data(tm
     run("accelerate", tmp_path, stock=True, fault=KILL["fault"])
     job = run("accelerate", tmp_path, more=KEEPING_PLACE["accelerate"])
     assert all(job.codes[0]) and "resume_at(steps)" in job.log and not job.recorded("samples")
+
+
+def test_an_accelerate_checkpoint_that_may_lack_its_epochs_end_is_refused(tmp_path):
+    with tarfile.open(HERE / "released" / "accelerate-last-step.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    saved = torch.load(path := tmp_path / "out" / "step-12" / "ringsum.pt")
+    for key in "is_ending", "ended_order":
+        saved["loader"].pop(key, None)
+    torch.save(saved, path)
+    refused = run("accelerate", tmp_path, more={"epochs": True})
+    assert "loader.resume_at(2 * loader.steps_per_epoch)" in refused.log
+    assert not any(refused.recorded("step"))

@@ -11,6 +11,7 @@ from accelerate.state import GradientState
 from torch.utils.data import RandomSampler
 
 from ringsum.integrations.batches import old_place
+from ringsum.torch.old_states import is_unclear
 from ringsum.torch.support import Unsupported
 
 
@@ -21,6 +22,8 @@ class Place:
     """Of all workers together, so that a resume may have another number of those."""
     order: torch.Tensor | None = None
     """The state of the generator that shuffles, as the epoch began."""
+    is_unclear: bool = False
+    """An old checkpoint does not say whether the last epoch's end had been run."""
 
 
 class Epochs:
@@ -118,6 +121,13 @@ class Epochs:
                 "loop over loader.epochs(n). Write that loop, and for this checkpoint call "
                 "loader.resume_at(steps) first, or resume_at(0) to begin the data afresh"
             )
+        if self._loaded and self._loaded.is_unclear:
+            raise Unsupported(
+                "an older ringsum saved this checkpoint at an epoch's end, and did not record "
+                "whether the lines after the loop over batches had run. If it was saved inside "
+                "that loop, run those once now. Then, for this checkpoint only, call "
+                f"loader.resume_at({self._loaded.epoch} * loader.steps_per_epoch)"
+            )
         return self._loaded
 
     def _generator(self: Any) -> torch.Generator | None:
@@ -172,7 +182,7 @@ def _upgraded(state: Mapping[str, Any], epoch: int, batches: int) -> Place:
     if "rules" in state:
         seed = state["rules"]["seed"] + epoch + state["shift"]
         order = torch.Generator().manual_seed(seed).get_state()
-    return Place(epoch, batches * _workers(), order)
+    return Place(epoch, batches * _workers(), order, is_unclear(state))
 
 
 def _workers() -> int:

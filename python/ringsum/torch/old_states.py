@@ -16,21 +16,29 @@ logger = logging.getLogger("ringsum")
 
 def upgraded(state: Mapping[str, Any], dealer: Dealer | None) -> dict[str, Any]:
     """Such a state is in the next epoch as soon as one has had its last step."""
-    is_between = not state["position"] and state["epoch"] > 0
-    if is_between and state.keys().isdisjoint(("is_ending", "ended_order")):
+    if is_unclear(state):
         raise Unsupported(
             f"an older ringsum saved this loader's state at the end of epoch {state['epoch'] - 1}, "
             "and did not record whether the lines after the loop over batches had run. If it was "
             "saved inside that loop, load `{'is_ending': True} | state`, and otherwise the same "
             "with False"
         )
-    is_ending = is_between and state.get("is_ending", False)
+    is_ending = _is_between(state) and state.get("is_ending", False)
     if dealer is None:
         source, order = _own_batches(state, is_ending), state.get("ending_order")
     else:
         source, order = _dealt(state, is_ending, dealer), state["epoch"] - 1 + state["shift"]
     ended = None if is_ending else state.get("ended_order")
     return {"source": source, "steps": state["steps"], "order": order, "ended_order": ended}
+
+
+def is_unclear(state: Mapping[str, Any]) -> bool:
+    """Whether it may have been saved before the lines at an epoch's end, or after them."""
+    return _is_between(state) and state.keys().isdisjoint(("is_ending", "ended_order"))
+
+
+def _is_between(state: Mapping[str, Any]) -> bool:
+    return not state["position"] and bool(state["epoch"])
 
 
 def _dealt(state: Mapping[str, Any], is_ending: bool, dealer: Dealer) -> dict[str, Any]:

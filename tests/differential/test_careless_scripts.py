@@ -96,7 +96,8 @@ def test_a_restarts_set_up_deletes_and_overwrites_what_was_saved(launch, tmp_pat
 
 def test_a_restart_cannot_load_a_torch_save_in_which_rank_0_died(launch, tmp_path, capfd):
     assert launch("dies_in_its_own_save") != 0
-    assert "EOFError" in capfd.readouterr().err
+    assert "torch.load(path)" in capfd.readouterr().err
+    assert (tmp_path / "checkpoint.pt").stat().st_size == 0
 
 
 @needs_root

@@ -40,7 +40,7 @@ pub struct Codec {
     /// See [`Context::delivers_all`].
     delivers_all: bool,
     /// The tensor by which the caller divides sums, and this attempt's sums of its two values.
-    divisor: Option<(usize, OnceLock<[f32; 2]>)>,
+    divisor: Option<(usize, OnceLock<f32>)>,
 }
 
 impl Codec {
@@ -75,26 +75,14 @@ impl Codec {
     }
 
     /// Makes the sum of this exact scalar, if any, each step's weight. Its block must be decoded,
-    /// by itself, before any other is encoded or decoded. It may have a second value: see
-    /// [`Codec::is_void`].
+    /// by itself, before any other is encoded or decoded.
     pub fn with_divisor(self, tensor: Option<usize>) -> Self {
         Self { divisor: tensor.map(|tensor| (tensor, OnceLock::new())), ..self }
     }
 
     /// This attempt's, or 1 if there is none.
     pub fn divisor(&self) -> f32 {
-        if self.is_void() { 0.0 } else { self.divisor_sums()[0] }
-    }
-
-    /// Whether the members' parts of the least that this step needs add up to some, but not all.
-    /// It then has no weight, and compresses no gradient, so that none is left in a residual.
-    pub fn is_void(&self) -> bool {
-        let parts = self.divisor_sums()[1];
-        0.0 < parts && parts < 1.0
-    }
-
-    fn divisor_sums(&self) -> [f32; 2] {
-        self.divisor.as_ref().and_then(|(_, sums)| sums.get().copied()).unwrap_or([1.0, 0.0])
+        self.divisor.as_ref().and_then(|(_, sum)| sum.get().copied()).unwrap_or(1.0)
     }
 
     /// Of the next step. Only its messages' lengths ever change.
@@ -183,16 +171,13 @@ impl Codec {
         message: &[u8],
         sinks: impl FnMut(Place) -> Sink<'a>,
     ) {
-        if let Some((tensor, sums)) = &self.divisor
+        if let Some((tensor, sum)) = &self.divisor
             && self.layout.tensor_blocks(*tensor).start == blocks.start
             && let Some(run) = self.layout.runs(blocks.clone()).next()
         {
-            let mut values = [0.0_f32; 2];
             let whole = Message { extra_bits: 0, bytes: message };
             let message = Reader::new(&self.layout, blocks.clone(), whole).part(&run).bytes;
-            let len = message.len().min(size_of_val(&values));
-            bytemuck::cast_slice_mut(&mut values)[..len].copy_from_slice(&message[..len]);
-            _ = sums.set(values);
+            _ = sum.set(message.first_chunk().copied().map_or(0.0, f32::from_ne_bytes));
         }
         let (context, job) = (self.context(step), Decode { blocks, message });
         let sheet = &mut self.tallies.sheet();

@@ -16,7 +16,6 @@ pub struct Config {
     pub tensors: Vec<TensorSpec>,
     pub codec: Settings,
     /// An exact tensor of one value, by whose sum [`crate::Outputs`] divides diverted tensors.
-    /// A second value may make a step [void](ringsum_codec::Codec::is_void).
     pub divisor: Option<usize>,
     pub schedule: Schedule,
 

@@ -85,8 +85,8 @@ def join(
     exact, divisor = set(exact), options.get("divisor")
     widths = _widths(checked, exact, options.get("tensor_bits") or {}, settings)
     tensors = [(key, checked[key], key in exact, widths.get(key)) for key in sorted(checked)]
-    if divisor is not None and (divisor not in exact or checked[divisor] not in ((1,), (2,))):
-        raise SettingError(f"divisor must name 1 or 2 exact values, and not {divisor!r}")
+    if divisor is not None and (divisor not in exact or checked[divisor] != (1,)):
+        raise SettingError(f"divisor must name one exact value, and not {divisor!r}")
     divisor_index = None if divisor is None else sorted(checked).index(divisor)
 
     log = _core.Log()

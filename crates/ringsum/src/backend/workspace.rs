@@ -254,12 +254,7 @@ impl Backend for Workspace {
             extra_bits: hop.extra_bits,
             bytes: body::message(child.body()),
         });
-        let layout = self.codec.layout();
-        let tensors = &layout.tensors()[layout.tensors_in(chunk.blocks.clone())];
-        let gradients = gradients.iter().zip(tensors).map(|(gradient, tensor)| {
-            let counts = tensor.exact || !self.codec.is_void();
-            gradient.as_deref().filter(|_| counts).map(Readable::source)
-        });
+        let gradients = gradients.iter().map(|gradient| gradient.as_deref().map(Readable::source));
         let (gradients, children) = (Few::from_iter(gradients), Few::from_iter(messages));
         let (prefix, message) = body::begin(body);
         if gradients.iter().all(Option::is_none)

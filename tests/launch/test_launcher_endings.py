@@ -151,7 +151,7 @@ def words_of(process: psutil.Process) -> list[str]:
 def test_a_lost_worker_is_excused_only_if_the_rest_finish_the_job(tmp_path, last_lines, succeeds):
     (tmp_path / "train.py").write_text(f"""
 import os, numpy, ringsum
-from ringsum.core.launchers import report_finished
+from ringsum.core.reporting import report_finished
 with ringsum.join({{"x": (4,)}}) as ring:
     for step in range(3):
         ring.allreduce({{"x": numpy.ones(4, numpy.float32)}})

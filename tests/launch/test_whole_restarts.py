@@ -8,7 +8,8 @@ from ringsum.lab import Fleet
 
 SCRIPT = """
 import os, pathlib, sys, time
-from ringsum.core.launchers import is_restart, report_lockstep
+from ringsum.core.launchers import is_restart
+from ringsum.core.reporting import report_lockstep
 rank, generation = os.environ["RANK"], int(os.environ["RINGSUM_GENERATION"])
 print(generation, is_restart())
 pathlib.Path(f"{generation}-{rank}").touch()

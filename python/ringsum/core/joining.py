@@ -15,6 +15,7 @@ from ringsum import _core
 from ringsum.core import launchers
 from ringsum.core.errors import JoinError, RingDead, SettingError
 from ringsum.core.options import Options
+from ringsum.core.reporting import report_joining, report_lockstep
 from ringsum.core.ring import Ring
 from ringsum.core.settings import Settings, resolve
 from ringsum.core.state import Access, Arrays, Serialized, SharedState
@@ -67,9 +68,9 @@ def join(
     """
     if unknown := options.keys() - Options.__optional_keys__:
         raise TypeError(f"join() got an unexpected keyword argument {min(unknown)!r}")
-    launchers.report_joining()
+    report_joining()
     if options.get("lockstep"):
-        launchers.report_lockstep()
+        report_lockstep()
     if launchers.DRILL_AWAITS_A_JOB in os.environ:
         raise SettingError(
             "`ringsum drill` tries a script that uses ringsum.torch.Job; see docs/job.md. To try "

@@ -1,4 +1,4 @@
-"""What launchers tell a worker through its environment, and what it tells `ringsum run`.
+"""What launchers tell a worker through its environment.
 
 The script's word comes first, then `RINGSUM_` variables, then the innermost launcher. A launcher
 that did not give a worker its rank says nothing about the size of its job.
@@ -7,14 +7,10 @@ that did not give a worker its rank says nothing about the size of its job.
 import os
 import re
 import socket
-from pathlib import Path
 from typing import NamedTuple
 
 from ringsum.core.errors import SettingError
 
-REPORTS = "_RINGSUM_REPORTS"
-"""Names the folder in which `ringsum run` looks for the files below."""
-LOCKSTEP, PAUSED, FINISHED, JOINED = "lockstep", "paused", "finished-", "joined-"
 DRILL, DRILL_AWAITS_A_JOB = "_RINGSUM_DRILL", "_RINGSUM_DRILL_AWAITS_A_JOB"
 """`ringsum drill` sets both. A `Job` reads its orders in the first, and removes the second."""
 GENERATIONS = 10**12
@@ -168,35 +164,9 @@ def start(generation: int, *, lockstep: bool) -> Start:
     return Start(launch, requeues * GENERATIONS + generation, restarts or 0)
 
 
-def report_joining() -> None:
-    """Tells `ringsum run` which of a worker's processes is the script."""
-    _report(f"{JOINED}{os.getpgrp()}/{os.getpid()}")
-
-
-def report_lockstep() -> None:
-    """Tells `ringsum run` that no worker of this job can be restarted alone."""
-    _report(LOCKSTEP)
-
-
-def report_paused() -> None:
-    """Tells `ringsum run` that the job has stopped on purpose, and is not to be restarted."""
-    _report(PAUSED)
-
-
-def report_finished() -> None:
-    """Tells `ringsum run` that the job has its result, whichever workers it lost on the way."""
-    _report(f"{FINISHED}{_get('RINGSUM_NAME')}")
-
-
 def rank_in(name: str) -> int | None:
     """The rank that a default name was made from."""
     return int(name[1:]) if re.fullmatch("w[0-9]+", name) else None
-
-
-def _report(word: str) -> None:
-    if folder := _get(REPORTS):
-        Path(folder, word).parent.mkdir(exist_ok=True)
-        Path(folder, word).touch()
 
 
 def _launchers() -> list[_Launcher]:

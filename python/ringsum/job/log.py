@@ -17,8 +17,8 @@ from typing import Any
 import torch
 
 from ringsum.core.step import Report
+from ringsum.job.course import Course
 from ringsum.job.notes import Flag, Note, Notes
-from ringsum.job.recipe import Course
 from ringsum.job.sinks import Record, Sink
 
 logger = logging.getLogger("ringsum")

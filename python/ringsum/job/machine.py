@@ -7,9 +7,10 @@ from typing import Any
 from ringsum.checkpoints import Start
 from ringsum.core.ring import Ring
 from ringsum.core.step import Array, Step
-from ringsum.job import upgrade
+from ringsum.job import start_from
 from ringsum.job.buffers import Buffers
 from ringsum.job.checks import Checks
+from ringsum.job.course import Course
 from ringsum.job.errors import JobError
 from ringsum.job.failures import Failures
 from ringsum.job.hyperparameters import Hyperparameters
@@ -18,7 +19,7 @@ from ringsum.job.log import Log
 from ringsum.job.modes import Modes
 from ringsum.job.notes import Flag, Note, Notes
 from ringsum.job.order import SHARD_ORDER, Reordered
-from ringsum.job.recipe import Course, Recipe
+from ringsum.job.recipe import Recipe
 from ringsum.job.sinks import ProgressBar, Sink
 from ringsum.job.state import State
 from ringsum.job.tasks import Tasks
@@ -146,7 +147,7 @@ class Machine:
         """The state has been loaded from a checkpoint, if there was one."""
         if not start.checkpoint:
             if self.recipe.start_from:
-                self._go_to(upgrade.load(self.recipe), ring)
+                self._go_to(start_from.load(self.recipe), ring)
             return
         course, changed = self.course, {name.partition(".")[0] for name in start.changed}
         fresh = ring.state_dict()["codec"]
@@ -179,7 +180,7 @@ class Machine:
         self._codec.update(ring.state_dict())
         return {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}
 
-    def _go_to(self, place: upgrade.Place, ring: Ring) -> None:
+    def _go_to(self, place: start_from.Place, ring: Ring) -> None:
         course = self.course
         ring.load_state_dict(ring.state_dict() | {"exact": place.is_exact})
         course.step = course.scaled_at = place.step

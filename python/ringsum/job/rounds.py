@@ -11,7 +11,7 @@ from typing import Any
 from ringsum.checkpoints import Checkpoints, News
 from ringsum.core.buffers import Buffer
 from ringsum.core.errors import LOST, Cancelled, Error
-from ringsum.core.launchers import report_finished, report_paused
+from ringsum.core.reporting import report_finished, report_paused
 from ringsum.core.step import Step
 from ringsum.job.errors import JobError, Paused
 from ringsum.job.loaders import Loaders

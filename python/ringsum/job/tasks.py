@@ -12,6 +12,7 @@ import torch
 
 from ringsum import NOTES_BYTES
 from ringsum.job.buffers import Buffers
+from ringsum.job.course import Course
 from ringsum.job.data import BatchFailed, BatchId, Catalogue
 from ringsum.job.errors import JobError, blaming
 from ringsum.job.failures import Failures, trying
@@ -21,7 +22,7 @@ from ringsum.job.log import Log
 from ringsum.job.modes import Modes
 from ringsum.job.notes import Note, Notes
 from ringsum.job.order import Checksums, check_order
-from ringsum.job.recipe import Course, Recipe
+from ringsum.job.recipe import Recipe
 from ringsum.job.seeds import seed_everything
 
 _SECONDS_A_ROUND = 3.0

@@ -14,6 +14,7 @@ from torch import Tensor
 from ringsum.core.errors import BadInput
 from ringsum.core.step import Array, Step
 from ringsum.job.buffers import Buffers
+from ringsum.job.course import Course
 from ringsum.job.data import BatchFailed, BatchId
 from ringsum.job.errors import JobError, blaming
 from ringsum.job.failures import Failures, trying
@@ -23,7 +24,7 @@ from ringsum.job.log import Log
 from ringsum.job.modes import frozen
 from ringsum.job.notes import Flag, Note, Notes
 from ringsum.job.order import check_order
-from ringsum.job.recipe import Course, Recipe
+from ringsum.job.recipe import Recipe
 from ringsum.job.seeds import Integers, seed_everything
 from ringsum.job.sums import Sums
 from ringsum.torch.exchange import Exchange

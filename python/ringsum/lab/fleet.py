@@ -14,7 +14,7 @@ from typing import Any
 
 from ringsum import _core
 from ringsum.core.errors import BROKEN, LOST
-from ringsum.core.launchers import FINISHED, LOCKSTEP, PAUSED, REPORTS
+from ringsum.core.reporting import FINISHED, LOCKSTEP, PAUSED, REPORTS
 from ringsum.lab import replica
 from ringsum.lab.errors import LabError
 from ringsum.lab.network import Network

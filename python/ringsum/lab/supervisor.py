@@ -17,7 +17,7 @@ from pathlib import Path
 from queue import SimpleQueue
 from typing import IO
 
-from ringsum.core.launchers import JOINED
+from ringsum.core.reporting import JOINED
 from ringsum.lab import janitor
 from ringsum.lab.errors import LabError
 

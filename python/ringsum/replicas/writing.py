@@ -11,8 +11,9 @@ from typing import Any
 import torch
 from torch import Tensor
 
+from ringsum.core.awaiting import fill
 from ringsum.core.errors import Error
-from ringsum.core.saving import PathLike, Writer, fill
+from ringsum.core.saving import PathLike, Writer
 from ringsum.replicas.processes import Processes
 from ringsum.torch import private
 from ringsum.torch.support import Unsupported

@@ -1,0 +1,49 @@
+"""Runs the function that a save is given, until all that it writes has been written."""
+
+import inspect
+import pickle
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from multiprocessing.process import BaseProcess
+from typing import Any
+
+from ringsum.core.calls import is_saving
+
+
+def fill(write: Callable[[str], object], draft: str) -> Any:
+    """Calls a save's function, and waits for what that has left to write in the background."""
+    before = is_saving.set(True)
+    try:
+        value = _awaited(write(draft))
+    finally:
+        is_saving.reset(before)
+    return pickle.loads(pickle.dumps(value)) if type(value) is dict else None
+
+
+def _awaited(value: Any) -> Any:
+    if _is_a(value, "torch.distributed.checkpoint.state_dict_saver", "AsyncSaveResponse"):
+        return _awaited(value.upload_completion)
+    if _is_a(value, "torch._C", "Future"):
+        return _awaited(value.wait())
+    if _is_a(value, "multiprocessing.pool", "AsyncResult"):
+        return _awaited(value.get())
+    if callable(result := getattr(value, "result", None)):
+        return _awaited(result())
+    is_lazy = inspect.isgenerator(value) or _is_a(value, "multiprocessing.pool", "IMapIterator")
+    if is_lazy or isinstance(value, list | tuple | set):
+        return [_awaited(each) for each in value]
+    # A thread that has died of a full disk looks like one that has finished.
+    is_unsure = isinstance(value, threading.Thread | BaseProcess) or inspect.isawaitable(value)
+    if is_unsure or (isinstance(value, subprocess.Popen) and value.returncode != 0):
+        raise TypeError(
+            f"the function returned a {type(value).__name__}, which may not have written all. Wait "
+            "for that in the function, raise if it failed, and return None. Or return a Future"
+        )
+    return value
+
+
+def _is_a(value: object, module: str, name: str) -> bool:
+    """Imports nothing, since whoever made such a value has."""
+    return isinstance(value, getattr(sys.modules.get(module), name, ()))

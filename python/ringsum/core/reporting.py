@@ -1,0 +1,34 @@
+"""What a worker tells `ringsum run`, by leaving empty files in its folder."""
+
+import os
+from pathlib import Path
+
+REPORTS = "_RINGSUM_REPORTS"
+"""Names the folder in which `ringsum run` looks for the files below."""
+LOCKSTEP, PAUSED, FINISHED, JOINED = "lockstep", "paused", "finished-", "joined-"
+
+
+def report_joining() -> None:
+    """Tells `ringsum run` which of a worker's processes is the script."""
+    _report(f"{JOINED}{os.getpgrp()}/{os.getpid()}")
+
+
+def report_lockstep() -> None:
+    """Tells `ringsum run` that no worker of this job can be restarted alone."""
+    _report(LOCKSTEP)
+
+
+def report_paused() -> None:
+    """Tells `ringsum run` that the job has stopped on purpose, and is not to be restarted."""
+    _report(PAUSED)
+
+
+def report_finished() -> None:
+    """Tells `ringsum run` that the job has its result, whichever workers it lost on the way."""
+    _report(f"{FINISHED}{os.environ.get('RINGSUM_NAME')}")
+
+
+def _report(word: str) -> None:
+    if folder := os.environ.get(REPORTS):
+        Path(folder, word).parent.mkdir(exist_ok=True)
+        Path(folder, word).touch()

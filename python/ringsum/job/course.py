@@ -1,0 +1,35 @@
+"""How far a job has come."""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+
+@dataclass
+class Course:
+    """Where the job stands. It is part of the state."""
+
+    round: int = 0
+    step: int = 0
+    turn: int = 0
+    has_updated: bool = False
+    """In an earlier turn of this step."""
+    loss_scale: float = 1.0
+    scaled_at: int = 0
+    refusals: int = 0
+    """Since the last round without trouble. While there are any, each gradient is examined."""
+    agenda: list[str] = field(default_factory=list)
+    """The tasks that are due before the next step."""
+    stopped_under: list[int | None] | None = None
+    """After `job.stop()`, the `steps` and `epochs` that it cut short."""
+    saves_asked: int = 0
+    """By the script. A worker that asks alone is thus seen to differ."""
+    pause_at: int | None = None
+    """The last round of training before a pause."""
+    scribe: str | None = None
+    """The worker that writes the log."""
+
+    def state_dict(self) -> dict[str, Any]:
+        return vars(self)
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)

@@ -10,8 +10,9 @@ import numpy as np
 import pytest
 import torch
 from ringsum.job import seed_everything
-from ringsum.torch import Loader, Unsupported, cutting
-from ringsum.torch.same_data import check_same_data
+from ringsum.torch import Loader, Unsupported
+from ringsum.torch.data import partition
+from ringsum.torch.data.same_data import check_same_data
 from torch import nn
 from torch.utils.data import DataLoader, DistributedSampler, Subset
 
@@ -148,9 +149,11 @@ def test_every_sample_of_an_uneven_last_step_weighs_alike(job, wrap, samples):
 def test_the_slowest_of_64_workers_has_at_most_3_percent_more_frames_than_the_mean():
     lengths = np.random.default_rng(0).lognormal(5, 0.8, 5000)
     sizes = {"samples": 5000, "workers": 64, "batch_size": 8, "accumulation": 1}
-    deal = cutting.Deal(**sizes, drop_last=False, lengths=0, shuffle=True, seed=0)
-    steps = cutting.into_steps(deal, cutting.order_of(deal), lengths)
-    frames = np.array([[lengths[x].sum() for x in cutting.balance(s, lengths, 64)] for s in steps])
+    deal = partition.Deal(**sizes, drop_last=False, lengths=0, shuffle=True, seed=0)
+    steps = partition.into_steps(deal, partition.order_of(deal), lengths)
+    frames = np.array(
+        [[lengths[x].sum() for x in partition.balance(s, lengths, 64)] for s in steps]
+    )
     assert frames.max(axis=1).sum() < 1.03 * frames.mean(axis=1).sum()
 
 

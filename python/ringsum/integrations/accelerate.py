@@ -17,9 +17,9 @@ from torch.utils.data import RandomSampler, SequentialSampler
 from ringsum.integrations import epochs, group, saves
 from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatched
 from ringsum.integrations.hooks import FILE, Hooks
+from ringsum.torch.errors import Unsupported
 from ringsum.torch.flushes import Flushes
 from ringsum.torch.optimizers import parameters_of
-from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
 

@@ -9,9 +9,9 @@ import numpy as np
 import torch.distributed as dist
 from torch.utils.data import DataLoader, IterableDataset
 
-from ringsum.torch import cutting
-from ringsum.torch.prefetch import loading_settings
-from ringsum.torch.support import Unsupported
+from ringsum.torch.data import partition
+from ringsum.torch.data.prefetch import loading_settings
+from ringsum.torch.errors import Unsupported
 
 logger = logging.getLogger("ringsum")
 
@@ -26,7 +26,7 @@ class BalancedBatches:
         if len(lengths) != len(loader.dataset):
             raise ValueError(f"there are {len(lengths)} lengths for {len(loader.dataset)} samples")
         self._lengths, self._rank = np.asarray(lengths, np.float64), dist.get_rank()
-        self._deal = cutting.Deal(
+        self._deal = partition.Deal(
             samples=len(lengths),
             workers=dist.get_world_size(),
             batch_size=size,
@@ -52,10 +52,10 @@ class BalancedBatches:
         workers = self._deal.workers
         for turn in self._turns():
             padded = np.resize(turn, max(len(turn), workers))
-            yield cutting.balance(padded, self._lengths, workers)[self._rank].tolist()
+            yield partition.balance(padded, self._lengths, workers)[self._rank].tolist()
 
-    def _turns(self) -> list[cutting.Indices]:
-        return cutting.into_steps(self._deal, cutting.order_of(self._deal), self._lengths)
+    def _turns(self) -> list[partition.Indices]:
+        return partition.into_steps(self._deal, partition.order_of(self._deal), self._lengths)
 
 
 def rebatched(

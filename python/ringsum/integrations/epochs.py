@@ -11,8 +11,8 @@ from accelerate.state import GradientState
 from torch.utils.data import RandomSampler
 
 from ringsum.integrations.batches import old_place
-from ringsum.torch.old_states import is_unclear
-from ringsum.torch.support import Unsupported
+from ringsum.torch.data.old_states import is_unclear
+from ringsum.torch.errors import Unsupported
 
 
 @dataclass

@@ -10,7 +10,7 @@ from torch.optim import Optimizer
 from ringsum.integrations.hooks import KEY
 from ringsum.integrations.strategy import Strategy, fabric
 from ringsum.torch import DataParallel
-from ringsum.torch.support import Unsupported
+from ringsum.torch.errors import Unsupported
 
 _LENT = ("steps", "save", "flush_every", "flush_at", "weigh", "track", "collectives", "ring")
 

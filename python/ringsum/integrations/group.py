@@ -10,7 +10,7 @@ import torch.distributed as dist
 from ringsum.core import launchers
 from ringsum.core.errors import SettingError
 from ringsum.torch import backend
-from ringsum.torch.support import Unsupported
+from ringsum.torch.errors import Unsupported
 
 _NO_ADDRESS = "unused.invalid"
 _HAS_GROUP = "_RINGSUM_HAS_GROUP"

@@ -17,9 +17,9 @@ from ringsum.core.errors import BadInput
 from ringsum.integrations import group
 from ringsum.integrations.updates import Updates
 from ringsum.torch import DataParallel, HookState, ddp_hook
+from ringsum.torch.errors import Unsupported
 from ringsum.torch.optimizers import as_list
 from ringsum.torch.private import GradBucket, call_at_end
-from ringsum.torch.support import Unsupported
 
 logger = logging.getLogger("ringsum")
 

@@ -15,7 +15,7 @@ from ringsum.integrations import group, saves
 from ringsum.integrations.accelerate import check_accelerator, on_device
 from ringsum.integrations.batches import BalancedBatches, old_place, rebatched
 from ringsum.integrations.hooks import FILE, Hooks
-from ringsum.torch.support import Unsupported
+from ringsum.torch.errors import Unsupported
 
 if group.is_due_at_import():
     group.start_for_accelerate()  # Or TrainingArguments would make a group of its own.

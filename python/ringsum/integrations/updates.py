@@ -6,8 +6,8 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle
 
+from ringsum.torch.errors import Unsupported
 from ringsum.torch.optimizers import has_gradient, parameters_of
-from ringsum.torch.support import Unsupported
 
 
 class Updates:

@@ -10,7 +10,7 @@ import torch
 
 from ringsum.checkpoints import Refused
 from ringsum.core.errors import BROKEN, Error, SettingError
-from ringsum.torch.support import Unsupported
+from ringsum.torch.errors import Unsupported
 
 logger = logging.getLogger("ringsum")
 

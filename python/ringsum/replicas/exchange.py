@@ -16,8 +16,8 @@ from ringsum.replicas.processes import Processes
 from ringsum.replicas.ring import SharedRing
 from ringsum.replicas.state import Shares
 from ringsum.torch import private
+from ringsum.torch.errors import Unsupported
 from ringsum.torch.exchange import Exchange, Metadata, Outcome
-from ringsum.torch.support import Unsupported
 
 _FINGERPRINT, _PROCESSES = "(fingerprint)", "(processes)"
 

@@ -8,9 +8,10 @@ from torch import nn
 
 from ringsum.replicas import fsdp
 from ringsum.torch import private
+from ringsum.torch.errors import Unsupported
 from ringsum.torch.optimizers import is_zero_redundancy
 from ringsum.torch.packing import pack
-from ringsum.torch.support import Unsupported, check_parameters
+from ringsum.torch.support import check_parameters
 
 
 class Layout:

@@ -23,11 +23,11 @@ from ringsum.replicas.place import Place
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.writing import WholeState
 from ringsum.torch import checkpoint, parallel, private
+from ringsum.torch.errors import Unsupported
 from ringsum.torch.exchange import Exchange
 from ringsum.torch.follower import Follower
 from ringsum.torch.optimizers import as_list
 from ringsum.torch.replica import Tracked
-from ringsum.torch.support import Unsupported
 from ringsum.torch.writing import writer_of
 
 

@@ -16,8 +16,8 @@ import torch.distributed as dist
 from ringsum.core import launchers
 from ringsum.core.errors import SettingError
 from ringsum.torch import backend
+from ringsum.torch.errors import Unsupported
 from ringsum.torch.placing import placed
-from ringsum.torch.support import Unsupported
 
 _NAME_THE_REPLICA = (
     "Launch all the processes as one group, as for DDP, and give DataParallel replica=, the "

@@ -24,7 +24,7 @@ import torch.distributed as dist
 
 from ringsum.core.errors import LOST, Error, WorkerLost
 from ringsum.replicas.place import Place
-from ringsum.torch.support import Unsupported
+from ringsum.torch.errors import Unsupported
 
 logger = logging.getLogger("ringsum")
 

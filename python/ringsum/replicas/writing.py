@@ -16,7 +16,7 @@ from ringsum.core.errors import Error
 from ringsum.core.saving import PathLike, Writer
 from ringsum.replicas.processes import Processes
 from ringsum.torch import private
-from ringsum.torch.support import Unsupported
+from ringsum.torch.errors import Unsupported
 
 logger = logging.getLogger("ringsum")
 

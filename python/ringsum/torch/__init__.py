@@ -10,11 +10,11 @@ from typing import TYPE_CHECKING
 
 from ringsum.torch.backend import joined_late
 from ringsum.torch.checkpoint import RingsumState
-from ringsum.torch.evaluation import EvalLoader
+from ringsum.torch.data.evaluation import EvalLoader
+from ringsum.torch.data.loader import Loader
+from ringsum.torch.errors import Diverged, Unsupported
 from ringsum.torch.hook import HookState, ddp_hook
-from ringsum.torch.loader import Loader
 from ringsum.torch.parallel import DataParallel
-from ringsum.torch.support import Diverged, Unsupported
 
 if TYPE_CHECKING:
     from ringsum.job import Batches, Job, JobError, Paused, Stream

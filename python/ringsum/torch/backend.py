@@ -16,8 +16,8 @@ from ringsum.core.addresses import later_port
 from ringsum.core.errors import SettingError
 from ringsum.core.joining import join
 from ringsum.core.settings import resolve
+from ringsum.torch.errors import Unsupported
 from ringsum.torch.group import NAME, Group
-from ringsum.torch.support import Unsupported
 
 __all__ = ["NAME", "Group", "init", "joined_late", "place"]
 

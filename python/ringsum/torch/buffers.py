@@ -21,7 +21,7 @@ from ringsum.core.buffers import Bytes
 from ringsum.core.collectives import Collectives
 from ringsum.core.step import Array, Step
 from ringsum.torch import fingerprint, private
-from ringsum.torch.support import Unsupported
+from ringsum.torch.errors import Unsupported
 from ringsum.torch.tensor_bytes import bytes_of, checksum
 
 # What rides unasked adds about 1% to a step of 2 bits a value.

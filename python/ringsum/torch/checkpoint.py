@@ -17,8 +17,8 @@ from ringsum.core.files import put_in_place
 from ringsum.core.ring import Ring
 from ringsum.core.saving import local_path
 from ringsum.torch import private
+from ringsum.torch.errors import Unsupported
 from ringsum.torch.progress import Progress
-from ringsum.torch.support import Unsupported
 from ringsum.torch.weak import WeakHook
 
 logger = logging.getLogger("ringsum")

@@ -30,7 +30,8 @@ from ringsum.torch.bridges.cuda import CudaDevice
 from ringsum.torch.bridges.device import DeviceBridge
 from ringsum.torch.bridges.host import HostBridge
 from ringsum.torch.bridges.simulated import SimulatedDevice
-from ringsum.torch.support import Unsupported, check_parameters
+from ringsum.torch.errors import Unsupported
+from ringsum.torch.support import check_parameters
 
 logger = logging.getLogger("ringsum")
 

@@ -14,7 +14,7 @@ from torch._C._distributed_c10d import _create_work_from_future
 from ringsum.core.calls import PIECE_BYTES, Op
 from ringsum.core.collectives import Collectives
 from ringsum.core.ring import Ring
-from ringsum.torch.support import Unsupported
+from ringsum.torch.errors import Unsupported
 
 NAME = "ringsum"
 

@@ -9,7 +9,8 @@ from torch.optim import Optimizer
 
 from ringsum.core.errors import BadInput
 from ringsum.torch import private
-from ringsum.torch.support import Unsupported, check_optimizer
+from ringsum.torch.errors import Unsupported
+from ringsum.torch.support import check_optimizer
 
 NOT_SUMMED = "the last backward pass raised, and so was not summed"
 NOT_SYNCHRONIZED = (

@@ -21,13 +21,14 @@ from ringsum.torch import private
 from ringsum.torch.autograd import GradientHooks
 from ringsum.torch.checkpoint import RingsumState, digest
 from ringsum.torch.discards import Discards
+from ringsum.torch.errors import Unsupported
 from ringsum.torch.exchange import Exchange, ring_names
 from ringsum.torch.memory import allocate
 from ringsum.torch.optimizers import as_list, before_any_update, parameters_of
 from ringsum.torch.placing import placed
 from ringsum.torch.private import GradBucket
 from ringsum.torch.scaling import Scaling, Untold
-from ringsum.torch.support import NO_COMPILED_AUTOGRAD, Unsupported, check_parameters
+from ringsum.torch.support import NO_COMPILED_AUTOGRAD, check_parameters
 from ringsum.torch.weak import WeakHook
 from ringsum.torch.widths import for_optimizers, warn_of_harm, widths_of
 from ringsum.torch.writing import writer_of

@@ -16,7 +16,7 @@ from torch import Tensor
 
 from ringsum.core.buffers import Buffer
 from ringsum.torch import private
-from ringsum.torch.support import Unsupported
+from ringsum.torch.errors import Unsupported
 from ringsum.torch.tensor_bytes import buffer_of
 
 _PLAIN = {type(None), bool, int, float, str}

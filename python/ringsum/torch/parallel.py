@@ -23,6 +23,7 @@ from ringsum.torch import checkpoint, fingerprint, private
 from ringsum.torch.autograd import GradientHooks
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.discards import Discards
+from ringsum.torch.errors import Diverged, Unsupported
 from ringsum.torch.exchange import Exchange, Outcome, ring_names
 from ringsum.torch.flushes import Flushes
 from ringsum.torch.follower import Follower
@@ -34,8 +35,6 @@ from ringsum.torch.replica import Replica, Stateful, Tracked
 from ringsum.torch.scaling import Bystanders, Scaling, Untold
 from ringsum.torch.support import (
     NO_COMPILED_AUTOGRAD,
-    Diverged,
-    Unsupported,
     check_layers,
     check_optimizer,
     check_parameters,

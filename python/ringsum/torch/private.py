@@ -15,7 +15,7 @@ from torch._C._distributed_c10d import GradBucket as GradBucket
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils._pytree import keystr, tree_flatten_with_path, tree_leaves
 
-from ringsum.torch.support import Unsupported
+from ringsum.torch.errors import Unsupported
 
 ASKED_BY_SCALERS = "_step_supports_amp_scaling"
 """`GradScaler.step` asks an optimizer for this attribute before anything else."""

@@ -7,7 +7,7 @@ from typing import Any, Literal
 from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle
 
-from ringsum.torch.support import Unsupported
+from ringsum.torch.errors import Unsupported
 
 logger = logging.getLogger("ringsum")
 

@@ -10,11 +10,11 @@ from torch.optim import Optimizer
 from ringsum.core.buffers import Buffer
 from ringsum.core.step import Array, Step
 from ringsum.torch import fingerprint, private
+from ringsum.torch.errors import Diverged, Unsupported
 from ringsum.torch.optimizers import is_zero_redundancy
 from ringsum.torch.packing import Unpacking, pack
 from ringsum.torch.progress import forget_step
 from ringsum.torch.states import load_into, state_of
-from ringsum.torch.support import Diverged, Unsupported
 
 _PARTS = (
     "model.step",

@@ -13,8 +13,8 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle
 
+from ringsum.torch.errors import Unsupported
 from ringsum.torch.private import ASKED_BY_SCALERS
-from ringsum.torch.support import Unsupported
 
 
 class Untold(enum.Enum):

@@ -7,21 +7,13 @@ from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
-from ringsum.core.errors import Error
+from ringsum.torch.errors import Unsupported
 
 _DTYPES = (torch.float32, torch.bfloat16, torch.float16)
 NO_COMPILED_AUTOGRAD = (
     "ringsum cannot sum under compiled autograd. Leave torch._dynamo.config.compiled_autograd off "
     "and optimize_ddp at its default; torch.compile(model) works"
 )
-
-
-class Unsupported(Error):
-    """The script does something that would train on wrong gradients. The message says what."""
-
-
-class Diverged(Error):
-    """The workers' replicas differ. The message says in what."""
 
 
 def check_parameters(parameters: Mapping[str, nn.Parameter]) -> torch.device:

@@ -1,6 +1,7 @@
 """Bugs to plant in ringsum, in memory, to show that the check can fail."""
 
-from ringsum.torch import dealing, exchange
+from ringsum.torch import exchange
+from ringsum.torch.data import dealing
 
 
 def wrap(kind, name, change):

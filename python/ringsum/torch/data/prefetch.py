@@ -7,9 +7,9 @@ from typing import Any
 
 from torch.utils import data
 
-from ringsum.torch.samplers import is_stream
-from ringsum.torch.support import Unsupported
-from ringsum.torch.turns import Turn
+from ringsum.torch.data.samplers import is_stream
+from ringsum.torch.data.source import Turn
+from ringsum.torch.errors import Unsupported
 
 _SETTINGS = (
     "num_workers",

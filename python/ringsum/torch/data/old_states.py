@@ -6,10 +6,10 @@ from typing import Any
 
 import numpy as np
 
-from ringsum.torch import cutting
-from ringsum.torch.cutting import Deal, Indices, Lengths
-from ringsum.torch.dealing import Dealer, deal_anew
-from ringsum.torch.support import Unsupported
+from ringsum.torch.data import partition
+from ringsum.torch.data.dealing import Dealer, deal_anew
+from ringsum.torch.data.partition import Deal, Indices, Lengths
+from ringsum.torch.errors import Unsupported
 
 logger = logging.getLogger("ringsum")
 
@@ -72,20 +72,20 @@ def _dealt(state: Mapping[str, Any], is_ending: bool, dealer: Dealer) -> dict[st
 
 def _owed(deal: Deal, state: Mapping[str, Any], lengths: Lengths | None) -> list[Indices]:
     """The steps that had yet to come, and the shares of earlier ones that had not counted."""
-    old, order = state["deal"], cutting.order_of(deal)
+    old, order = state["deal"], partition.order_of(deal)
     order = order[~np.isin(order, old["dropped"])]
     if old["suspects"]:
         is_suspect = np.isin(order, old["suspects"])
         suspects, counts = np.unique(order[is_suspect], return_counts=True)
         order = np.concatenate([old["suspects"], order[~is_suspect], suspects.repeat(counts - 1)])
-    steps = cutting.into_steps(deal, order, lengths, old["founders"])
-    is_whole = cutting.keeps_batches_whole(deal, sum(map(len, steps)))
+    steps = partition.into_steps(deal, order, lengths, old["founders"])
+    is_whole = partition.keeps_batches_whole(deal, sum(map(len, steps)))
 
     def share(at: int, place: int) -> Indices:
         step, suspects = steps[at], len(old["suspects"]) * (at == 0)
         on_trial = old["on_trial"] * bool(suspects)
         if lengths is not None:
-            return cutting.balance(step, lengths, deal.workers)[place]
+            return partition.balance(step, lengths, deal.workers)[place]
         if is_whole and not on_trial:
             full = len(step) // deal.share
             end = full * deal.share

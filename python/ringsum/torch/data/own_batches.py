@@ -16,9 +16,9 @@ import torch
 
 from ringsum.core.collectives import Collectives
 from ringsum.torch import fingerprint
-from ringsum.torch.samplers import is_stream, order_of, seeded_part, set_order
-from ringsum.torch.support import Unsupported
-from ringsum.torch.turns import Turn
+from ringsum.torch.data.samplers import is_stream, order_of, seeded_part, set_order
+from ringsum.torch.data.source import Turn
+from ringsum.torch.errors import Unsupported
 
 logger = logging.getLogger("ringsum")
 

@@ -15,7 +15,7 @@ import torch
 from torch.utils.data import DataLoader
 
 from ringsum.core.collectives import Collectives
-from ringsum.torch.support import Unsupported
+from ringsum.torch.errors import Unsupported
 from ringsum.torch.tensor_bytes import bytes_of
 
 

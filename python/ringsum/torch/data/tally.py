@@ -8,12 +8,12 @@ from torch import Tensor, nn
 from torch.utils.hooks import RemovableHandle
 
 from ringsum.core.step import Step
+from ringsum.torch.data.own_batches import OwnBatches
+from ringsum.torch.data.prefetch import Prefetcher
+from ringsum.torch.data.source import Source, Turn
+from ringsum.torch.errors import Unsupported
 from ringsum.torch.follower import Follower
-from ringsum.torch.own_batches import OwnBatches
 from ringsum.torch.parallel import DataParallel
-from ringsum.torch.prefetch import Prefetcher
-from ringsum.torch.support import Unsupported
-from ringsum.torch.turns import Source, Turn
 
 
 class Tally(Follower):

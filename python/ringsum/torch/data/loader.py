@@ -8,21 +8,21 @@ from torch import nn
 from torch.utils import data
 from torch.utils.hooks import RemovableHandle
 
-from ringsum.torch.dealing import Dealer, is_plain
-from ringsum.torch.old_states import upgraded
-from ringsum.torch.own_batches import OwnBatches
-from ringsum.torch.parallel import DataParallel
-from ringsum.torch.prefetch import Prefetcher
-from ringsum.torch.samplers import (
+from ringsum.torch.data.dealing import Dealer, is_plain
+from ringsum.torch.data.old_states import upgraded
+from ringsum.torch.data.own_batches import OwnBatches
+from ringsum.torch.data.prefetch import Prefetcher
+from ringsum.torch.data.samplers import (
     SamplerView,
     mark_epoch_unset,
     order_of,
     seeded_part,
     unmark_epoch,
 )
-from ringsum.torch.support import Unsupported
-from ringsum.torch.tally import Tally
-from ringsum.torch.turns import Source
+from ringsum.torch.data.source import Source
+from ringsum.torch.data.tally import Tally
+from ringsum.torch.errors import Unsupported
+from ringsum.torch.parallel import DataParallel
 from ringsum.torch.weak import WeakHook
 
 logger = logging.getLogger("ringsum")

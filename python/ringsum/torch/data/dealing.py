@@ -9,11 +9,11 @@ import numpy as np
 from torch.utils import data
 
 from ringsum.core.collectives import Collectives
-from ringsum.torch import cutting
-from ringsum.torch.cutting import Deal, Indices
-from ringsum.torch.same_data import check_same_data
-from ringsum.torch.support import Unsupported
-from ringsum.torch.turns import Turn
+from ringsum.torch.data import partition
+from ringsum.torch.data.partition import Deal, Indices
+from ringsum.torch.data.same_data import check_same_data
+from ringsum.torch.data.source import Turn
+from ringsum.torch.errors import Unsupported
 
 _CUT = "workers", "batch_size", "accumulation", "drop_last", "lengths"
 
@@ -80,8 +80,8 @@ class Dealer:
         deal, lengths = self._deal, self.lengths
 
         def turn(step: Indices) -> Turn:
-            share = cutting.share_of(deal, step, lengths, self._rank)
-            own = cutting.into_batches(deal, share, lengths)
+            share = partition.share_of(deal, step, lengths, self._rank)
+            own = partition.into_batches(deal, share, lengths)
             spare = np.resize(step, deal.batch_size).tolist()
             return Turn(own, own, spare, len(share) / max(1, len(own) * deal.batch_size))
 
@@ -114,7 +114,7 @@ class Dealer:
         if (deal := replace(saved, **cut)) == saved or not state["position"]:
             return self._start(deal, state["position"])
         lengths = None if saved.lengths is None else self.lengths
-        steps = cutting.into_steps(saved, cutting.order_of(saved), lengths)
+        steps = partition.into_steps(saved, partition.order_of(saved), lengths)
         self._start(deal_anew(deal, steps[state["position"] :]))
 
     def check(self, saved: Deal) -> None:
@@ -130,7 +130,7 @@ class Dealer:
             )
 
     def _start(self, deal: Deal, position: int = 0) -> None:
-        self._steps = cutting.into_steps(deal, cutting.order_of(deal), self.lengths)
+        self._steps = partition.into_steps(deal, partition.order_of(deal), self.lengths)
         self._deal, self.position = deal, position
         self._samples_left = sum(map(len, self._steps[position:]))
         self._is_order_open = self.is_at_top
@@ -172,7 +172,7 @@ def deal_anew(deal: Deal, parts: Sequence[Indices]) -> Deal:
     counts = np.bincount(left, minlength=deal.samples)
     twice = np.flatnonzero(counts > 1)
     extra = np.repeat(twice, counts[twice] - 1).tolist()
-    bits = cutting.as_bits(left, deal.samples)
+    bits = partition.as_bits(left, deal.samples)
     return replace(deal, number=deal.number + 1, left=bits, extra=extra)
 
 

@@ -1,0 +1,12 @@
+"""`Loader`, for a script's own loop. docs/data.md is the guide.
+
+loader       what the script calls
+source       which batches come when: `dealing` for an indexed dataset, or else `own_batches`
+partition    how an epoch is cut into steps, and a step into each worker's batches
+prefetch     loads them
+tally        matches them with the script's steps
+samplers     what is asked of the script's sampler
+same_data    checks that every worker has the whole dataset
+old_states   reads a state from before lockstep
+evaluation   `EvalLoader`
+"""

@@ -51,6 +51,26 @@ def test_a_replaced_runs_save_raises_on_all_and_changes_nothing(job, out, worker
     assert visible(out) == {"10": "10"}
 
 
+@pytest.mark.parametrize("renaming", ["MASTER_ADDR", "MASTER_PORT"])
+def test_a_requeue_that_renames_the_job_still_fences_the_last_run(job, out, monkeypatch, renaming):
+    def launch(allocation, requeues, place):
+        variables = {"RANK": 0, "WORLD_SIZE": 1, "MASTER_ADDR": "first", "MASTER_PORT": 29500}
+        variables |= {"SLURM_JOB_ID": allocation, "SLURM_RESTART_COUNT": requeues, renaming: place}
+        for key, value in variables.items():
+            monkeypatch.setenv(key, str(value))
+        return start(job, 1)[1][0]
+
+    old = launch(7, 0, 1)
+    launch(8, 1, 2)
+    old.save(file_of("10"), out / "10")
+    new = launch(7, 1, 3)
+    with pytest.raises(SaveFailed, match="another run has taken"):
+        old.save(file_of("20"), out / "20", remove=[out / "10"])
+    assert visible(out) == {"10": "10"}
+    new.save(file_of("20"), out / "20")
+    launch(7, 0, 4).save(file_of("0"), out / "a later job with that id")
+
+
 class Stall:
     """Stops one thread before its `n`th action on the disk."""
 

@@ -42,6 +42,7 @@ impl Ring {
             other => other,
         })?;
         leftovers::remove_those_of_earlier_runs(config);
+        crate::replaced::note_requeues(config);
         Ok(ring)
     }
 

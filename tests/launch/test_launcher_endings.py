@@ -98,6 +98,18 @@ def test_a_signal_to_every_process_ends_the_job_and_leaves_nothing(tmp_path):
     assert not Path((tmp_path / "state").read_text().strip()).parent.exists()
 
 
+def test_a_launcher_removes_the_seal_of_its_coordinator(tmp_path):
+    with launch(tmp_path, "touch started; exec sleep 600", "-n1") as launcher:
+        wait_for(tmp_path / "started", launcher)
+        children = psutil.Process(launcher.pid).children()
+        seals = [
+            file.path for each in children for file in each.open_files() if "-seal-" in file.path
+        ]
+        launcher.terminate()
+        launcher.wait(60)
+    assert seals and not any(map(os.path.exists, seals))
+
+
 def test_a_failure_is_seen_under_a_parent_that_ignores_sigchld(tmp_path):
     def ignore() -> None:
         signal.signal(signal.SIGCHLD, signal.SIG_IGN)

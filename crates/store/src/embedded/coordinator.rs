@@ -12,7 +12,7 @@ use ringsum_secure::{BindError, Listener, Secret, Stream, read_value, write_valu
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
-use super::disk::{Disk, Identity, break_other_seals};
+use super::disk::{Disk, Identity, SEALS, break_other_seals};
 use super::{MESSAGE_LIMIT_BYTES, Request};
 use crate::{Entry, Serial, Write, new_version};
 
@@ -29,6 +29,7 @@ pub struct Coordinator {
 impl Coordinator {
     /// Starts to listen. Must be called inside a Tokio runtime.
     pub fn bind(address: SocketAddr, secret: &Secret) -> Result<Self, BindError> {
+        std::sync::LazyLock::force(&SEALS); // Only the caller's thread may read the environment.
         let table = Table {
             entries: HashMap::new(),
             missing_version: new_version(),

@@ -11,6 +11,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use redb::{Database, ReadableTable, TableDefinition};
 use ringsum_secure::{SIGNATURE_LEN, random};
@@ -20,7 +21,9 @@ use crate::Entry;
 const ENTRIES: TableDefinition<&str, &[u8]> = TableDefinition::new("entries-1");
 /// The seal's name, and how many writes there have been under it.
 const SEAL: TableDefinition<(), (u64, u64)> = TableDefinition::new("seal-1");
-const SEALS: &str = "/dev/shm";
+/// A launcher whose store ends with it has the seals kept among the files that it removes.
+pub(super) static SEALS: LazyLock<PathBuf> =
+    LazyLock::new(|| std::env::var_os("RINGSUM_SEAL_DIR").unwrap_or("/dev/shm".into()).into());
 const SEAL_PREFIX: &str = ".ringsum-seal-";
 
 /// A signature of the port. It is the same for all coordinators that one job could take for its own.
@@ -93,7 +96,7 @@ impl Disk {
 /// Casts doubt on every disk that this coordinator has had, but for the one that it has now.
 pub(super) fn break_other_seals(identity: Identity, own: Option<&Disk>) {
     let own = own.map(|disk| seal_path(disk.name));
-    for file in fs::read_dir(SEALS).into_iter().flatten().flatten() {
+    for file in fs::read_dir(&*SEALS).into_iter().flatten().flatten() {
         let path = file.path();
         if file.file_name().to_string_lossy().starts_with(SEAL_PREFIX)
             && Some(&path) != own.as_ref()
@@ -118,5 +121,5 @@ fn read_seal(path: &Path) -> Option<(u64, Identity)> {
 }
 
 fn seal_path(name: u64) -> PathBuf {
-    format!("{SEALS}/{SEAL_PREFIX}{name:016x}").into()
+    SEALS.join(format!("{SEAL_PREFIX}{name:016x}"))
 }

@@ -10,8 +10,8 @@ The new tests are in `tests/job`. Their names are given without `test_`.
 |---|---|
 | `test_survival.py` | `a_paused_worker_replays_every_update_and_no_loss`, `a_worker_too_far_behind_takes_a_copy_in_the_middle_of_its_step`, `a_restarted_worker_takes_the_jobs_state_over_its_old_checkpoint`, `workers_stay_identical_through_an_absence_at_two_bits` |
 | `test_faulty_accelerator.py` | `a_faulty_accelerator_is_named_and_leaves_and_costs_no_batch_or_loss_scale`, `a_faulty_accelerator_is_named_even_where_the_ring_cannot_spare_it` |
-| `test_joining.py` | `a_copy_arrives_in_the_weights_that_training_goes_on_with`, `a_worker_that_was_no_part_of_the_launch_joins_in` |
-| `test_lone_restarts.py` | `a_restart_that_is_left_alone_before_its_first_step_keeps_the_jobs_state`, `a_worker_that_is_interrupted_in_its_copy_neither_saves_nor_trains` |
+| `test_joining.py` | `weights_and_moments_arrive_in_the_tensors_that_training_goes_on_with`, `a_worker_that_was_no_part_of_the_launch_joins_in` |
+| `test_lone_restarts.py` | `a_restart_that_is_left_alone_before_its_first_step_forks_no_history`, `a_worker_that_is_interrupted_in_its_copy_neither_saves_nor_trains` |
 | `test_lost_batches.py` | `the_rest_of_a_much_longer_shard_is_not_lost_with_its_worker`, `workers_that_are_killed_in_order_take_no_batch_with_them` |
 | `test_stages.py` | `a_copy_has_the_scheduler_of_the_present_stage` |
 | `test_step_that_only_announces.py` | `a_round_whose_only_batch_died_with_its_worker_calls_no_update` |

@@ -77,7 +77,7 @@ def test_a_run_that_does_not_resume_keeps_what_it_saves_over(framework, tmp_path
 @pytest.mark.parametrize("framework", FRAMEWORKS)
 def test_a_full_disk_fails_the_save_on_all_and_spares_the_last_checkpoint(framework, tmp_path):
     job = run(framework, tmp_path, fault=[0, "save", 2], full_disk=True, keep=1, restarts=1)
-    assert all(job.succeeded().codes[0])
+    assert {*job.succeeded().codes[0]} in ({1}, {1, 75})
     for rank in range(3):
         assert f"[rank{rank}]: ringsum.core.errors.SaveFailed" in job.log
     assert job.recorded("step")[0][0] == 5

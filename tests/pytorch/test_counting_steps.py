@@ -1,6 +1,8 @@
 """`model.steps()` counts as `range` does, and goes on from where a checkpoint was."""
 
 import copy
+import sys
+from contextlib import suppress
 
 import pytest
 import torch
@@ -40,6 +42,34 @@ def test_a_dry_run_takes_no_step_from_the_loop(wrap):
     backward(model := wrap(nn.Linear(64, 64)))
     model.zero_grad()
     assert [update(model) or step for step in model.steps(2)] == [0, 1]
+
+
+def test_a_warm_up_that_is_undone_takes_no_step_from_the_loop(wrap):
+    model = wrap(nn.Linear(64, 64))
+    weights, moments = copy.deepcopy((model.module.state_dict(), model.optimizer.state_dict()))
+    update(model), update(model)
+    model.module.load_state_dict(weights)
+    model.optimizer.load_state_dict(moments)
+    assert [update(model) or step for step in model.steps(4)] == [0, 1, 2, 3]
+
+
+def test_an_interrupt_at_any_call_in_no_sync_leaves_syncing_on(wrap):
+    model = wrap(nn.Linear(64, 64))
+    for calls in range(12):
+        left = iter(range(calls))
+
+        def interrupt(_frame, event, _argument, left=left):
+            if event == "call" and next(left, None) is None:
+                raise KeyboardInterrupt  # Which also ends the tracing.
+
+        with suppress(KeyboardInterrupt):
+            try:
+                sys.settrace(interrupt)
+                with model.no_sync():
+                    pass
+            finally:
+                sys.settrace(None)
+        assert model.require_backward_grad_sync, calls
 
 
 def test_a_step_that_is_always_left_out_is_refused(wrap):

@@ -2,7 +2,9 @@
 
 import itertools
 import json
+import wave
 from contextlib import nullcontext
+from pathlib import Path
 from random import uniform
 from types import SimpleNamespace
 
@@ -147,14 +149,24 @@ def test_every_sample_of_an_uneven_last_step_weighs_alike(job, wrap, samples):
 
 
 def test_the_slowest_of_64_workers_has_at_most_3_percent_more_frames_than_the_mean():
-    lengths = np.random.default_rng(0).lognormal(5, 0.8, 5000)
-    sizes = {"samples": 5000, "workers": 64, "batch_size": 8, "accumulation": 1}
-    deal = partition.Deal(**sizes, drop_last=False, lengths=0, shuffle=True, seed=0)
-    steps = partition.into_steps(deal, partition.order_of(deal), lengths)
-    frames = np.array(
-        [[lengths[x].sum() for x in partition.balance(s, lengths, 64)] for s in steps]
-    )
-    assert frames.max(axis=1).sum() < 1.03 * frames.mean(axis=1).sum()
+    def frames(path):
+        with wave.open(str(path)) as file:
+            return file.getnframes() // 160 + 1
+
+    paths = sorted(Path("/usr/share/asterisk/sounds").glob("*_*_*_*/**/*.wav"))
+    lengths, rows = np.array([*map(frames, paths)], np.float64), set()
+    assert lengths.max() > 20 * lengths.mean()
+    sizes = {"samples": len(paths), "workers": 64, "batch_size": 8, "accumulation": 1}
+    for epoch in range(3):
+        deal = partition.Deal(
+            **sizes, drop_last=False, lengths=0, shuffle=True, seed=0, epoch=epoch
+        )
+        for step in partition.into_steps(deal, partition.order_of(deal), lengths):
+            shares = partition.balance(step, lengths, 64)
+            totals = [lengths[share].sum() for share in shares]
+            assert max(totals) <= 1.03 * np.mean(totals)
+            assert frozenset(shares[0].tolist()) not in rows
+            rows.add(frozenset(shares[0].tolist()))
 
 
 def short_last_step(model):
@@ -260,8 +272,11 @@ def test_a_loop_that_stops_at_the_loaders_len_loses_no_epoch(wrap):
 
 
 def test_leaving_the_loop_over_batches_ends_the_epoch(wrap):
-    loader = plain(model := counting(wrap))
-    assert [(epoch, next(steps_of(model, loader)))[0] for epoch in loader.epochs(3)] == [0, 1, 2]
+    loader, seen = Loader(model := counting(wrap), DataLoader(range(8))), []
+    for epoch in loader.epochs(3):
+        seen += [(epoch, *step) for step in itertools.islice(steps_of(model, loader), 2)]
+        next(iter(loader))
+    assert seen == [(epoch, sample) for epoch in range(3) for sample in range(2)]
     with pytest.raises(Unsupported, match="epoch to stop at"):
         next(loader.epochs(2))
 
@@ -375,13 +390,14 @@ def test_a_script_that_leaves_both_loops_in_a_last_step_resumes_at_that_epochs_e
     assert [len([*steps_of(model, loader)]) for _ in loader.epochs(2)] == [0, 10]
 
 
-def test_a_resume_that_leaves_the_loader_out_is_refused_until_it_is_told(wrap):
+@pytest.mark.parametrize(("place", "left"), [(13, [(1, 7)]), (0, [(0, 10), (1, 10)])])
+def test_a_resume_that_leaves_the_loader_out_is_refused_until_it_is_told(wrap, place, left):
     loader = plain(model := counting(wrap))
     model.step = 13
     with pytest.raises(Unsupported, match="resume_at"):
         next(loader.epochs(2))
-    loader.resume_at(model.step)
-    assert [(epoch, len([*steps_of(model, loader)])) for epoch in loader.epochs(2)] == [(1, 7)]
+    loader.resume_at(place)
+    assert [(epoch, len([*steps_of(model, loader)])) for epoch in loader.epochs(2)] == left
 
 
 def test_flush_epochs_makes_a_checkpoint_at_an_epochs_end_exact(wrap):

@@ -39,7 +39,7 @@ def pickles(stage):
     stage.hold("P66", stage.reaches(stage.step() + 15, group="again"), "the restart got no copy")
     stage.hold("P103", not (stage.folder / "exploded").exists(), "a stranger's pickle was run")
     stage.hold("P103", not stage.of("unpickled", group="stranger"), "a stranger was sent a pickle")
-    unpickled = stage.of("unpickled")
+    unpickled = [r for r in stage.of("unpickled") if r.by[0] != "batch"]  # That is its own data.
     stage.hold("P103", not unpickled, f"something was unpickled: {unpickled[:1]}")
     tensors = [r for r in stage.of("found") if not r.what.startswith("ringsum.")]
     stage.hold("P103", not tensors, f"a model's parts were unpickled: {tensors[:1]}")

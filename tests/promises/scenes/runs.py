@@ -125,6 +125,7 @@ def slow_worker(stage):
     stage.fault("a slow worker")
     stage.ends(stage.workers("job", options=options, RINGSUM_STRAGGLER_WAIT=0.05))
     name, trail = f"w{rank}", ""  # A g for each of its gradients, and a dot when one counts.
+    stage.read()
     for r in stage.records:
         if r.name == name and r.kind == "computes":
             trail += "g"

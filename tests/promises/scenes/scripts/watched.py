@@ -46,7 +46,7 @@ job = ringsum.torch.Job(net, optimizer, state={"tracked": Tracked()}, checkpoint
 
 def loss(x):
     time.sleep(0.15)
-    return net(x).square().mean()
+    return net(torch.tensor(x * 2) / 120).square().mean()
 
 
 def note():
@@ -55,4 +55,4 @@ def note():
 
 
 job.every(note, steps=1)
-job.run(loss, ringsum.torch.Batches(torch.randn(120, 4), 2), epochs=100)
+job.run(loss, ringsum.torch.Batches(range(120), 2, collate=list), epochs=100)

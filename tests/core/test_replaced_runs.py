@@ -71,6 +71,12 @@ def test_a_requeue_that_renames_the_job_still_fences_the_last_run(job, out, monk
     launch(7, 0, 4).save(file_of("0"), out / "a later job with that id")
 
 
+def test_a_loss_inside_a_save_is_not_passed_off_as_a_failure_that_may_be_caught(out):
+    with pytest.raises(WorkerLost), Writer("w0").drafting(out / "last"):
+        raise WorkerLost("the job has lost w1", ("w1",), "died")
+    assert not contents(out)
+
+
 class Stall:
     """Stops one thread before its `n`th action on the disk."""
 

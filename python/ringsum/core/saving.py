@@ -14,7 +14,7 @@ from typing import Any
 from ringsum.core import drafts, files
 from ringsum.core.awaiting import fill
 from ringsum.core.drafts import Draft
-from ringsum.core.errors import Error, SaveFailed
+from ringsum.core.errors import Error, SaveFailed, WorkerLost
 
 logger = logging.getLogger("ringsum")
 
@@ -119,7 +119,7 @@ class Writer:
             yield
         except BaseException as error:
             kept = str(draft.whole) if os.path.lexists(draft.whole) else None
-            if not isinstance(error, Exception):
+            if isinstance(error, WorkerLost) or not isinstance(error, Exception):
                 raise
             why = f"{type(error).__name__}: {error}"[:1000]
             why += f". A whole draft is kept at {kept}" if kept else ""

@@ -98,6 +98,20 @@ def test_every_worker_names_an_address_that_leads_nowhere(hosts, setting, addres
         assert f"cannot reach w0 at {address}" in text.splitlines()[-1]
 
 
+def test_a_worker_keeps_its_port_when_it_moves_from_loopback(hosts):
+    workers = [hosts.start(name, listen=":7500") for name in NAMES[1:]]
+    assert "waiting to join" in workers[0].stdout.readline()
+    head = hosts.start("w0", listen=":7500", coordinator="ringsum://127.0.1.1:7400")
+    assert "members 3" in outputs([head])[0]
+
+
+def test_a_worker_that_can_neither_dial_nor_be_dialled_is_named_by_its_address(hosts):
+    first = hosts.start("w0", advertise="198.18.7.7", listen="127.0.0.2", join_timeout=30)
+    assert "waiting to join" in first.stdout.readline()
+    for text in outputs([first, hosts.start("w1", join_timeout=20)]):
+        assert "198.18.7.7" in text.splitlines()[-1]
+
+
 def test_workers_that_all_listen_on_loopback_say_so(hosts):
     workers = [hosts.start(name, listen="127.0.1.1", join_timeout=3) for name in NAMES]
     for text in outputs(workers):

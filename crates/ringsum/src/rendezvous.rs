@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::convert::Infallible;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -66,6 +66,7 @@ pub async fn find_job(
         epoch: Instant::now(),
         better_ip,
         store_failure: Mutex::default(),
+        silent: Mutex::default(),
     };
     let mut links = Vec::new();
     let view = tokio::select! {
@@ -80,6 +81,11 @@ pub async fn find_job(
     Ok((view, links))
 }
 
+/// For the end of an error that a wrong address could explain.
+pub fn must_be_dialled(ours: SocketAddr) -> String {
+    format!("the others must be able to dial this worker at {ours} (see RINGSUM_LISTEN)")
+}
+
 struct Driver<'a> {
     config: &'a Config,
     registry: &'a Registry,
@@ -91,6 +97,8 @@ struct Driver<'a> {
     better_ip: &'a Cell<Option<IpAddr>>,
     /// The latest. A full etcd answers reads in between.
     store_failure: Mutex<Option<(String, Instant)>>,
+    /// The last worker that did not answer. A host that is replaced for that is seen no more.
+    silent: Mutex<Option<Peer>>,
 }
 
 impl Driver<'_> {
@@ -151,13 +159,24 @@ impl Driver<'_> {
     async fn call(&self, peer: &Peer, query: Query) -> Result<Event, Error> {
         self.check_own_address(peer).await?;
         match self.rpc.call(peer, &Request::Rendezvous(query)).await {
-            Ok(Response::Rendezvous(reply)) => Ok(Event::Reply(peer.clone(), reply)),
-            Ok(_) | Err(DialError::Silent) => Ok(Event::Silent),
+            Ok(Response::Rendezvous(reply)) => {
+                self.has_heard(peer);
+                Ok(Event::Reply(peer.clone(), reply))
+            }
+            Ok(_) => Ok(Event::Silent),
+            Err(DialError::Silent) => {
+                *self.silent.lock() = Some(peer.clone());
+                Ok(Event::Silent)
+            }
             Err(DialError::Gone) => Ok(Event::Gone),
             Err(error @ DialError::Version(_)) => {
                 Err(self.refused(format!("{}: {error}", peer.name)))
             }
         }
+    }
+
+    fn has_heard(&self, peer: &Peer) {
+        self.silent.lock().take_if(|silent| silent.name == peer.name);
     }
 
     /// A worker on the store's machine is often led there by loopback, as Debian does for a
@@ -243,6 +262,7 @@ impl Driver<'_> {
                     Response::Rendezvous(self.rendezvous.lock().turn_away(&caller.worker, now))
                 }
                 Request::Rendezvous(query) => {
+                    self.has_heard(&caller.worker);
                     let now = self.epoch.elapsed();
                     Response::Rendezvous(self.rendezvous.lock().answer(&caller.worker, query, now))
                 }
@@ -292,8 +312,15 @@ impl Driver<'_> {
         if self.registry.follows_another_secret() {
             why += "; the job's last run had a different secret, so check this RINGSUM_SECRET";
         }
+        if let Some(Peer { name, address, .. }) = &*self.silent.lock()
+            && !why.contains(&address.to_string())
+        {
+            why += &format!("; {name} did not answer at {address}");
+        }
         let ours = self.rpc.identity.me.address;
-        if ours.ip().is_loopback() && !self.config.coordinator.contains(&ours.ip().to_string()) {
+        if !ours.ip().is_loopback() {
+            why += &format!("; {}", must_be_dialled(ours));
+        } else if !self.config.coordinator.contains(&ours.ip().to_string()) {
             why += &format!("; this worker's address is {ours}, which no other machine can dial");
         }
         why

@@ -19,7 +19,7 @@ use crate::failpoint;
 use crate::net::{Acceptor, Identity, Patience};
 use crate::node::{Node, Parts};
 use crate::registry::Registry;
-use crate::rendezvous::find_job;
+use crate::rendezvous::{find_job, must_be_dialled};
 use crate::residual::leftovers;
 use crate::rpc::RpcClient;
 
@@ -71,8 +71,14 @@ impl Ring {
                     is_half_loaded |= ring.node.state.lock().worker.transfer().is_half_loaded();
                 }
                 Err(error) => {
+                    let ours = ring.node.rpc.identity.me.address;
                     ring.detach();
-                    return Err(error);
+                    return Err(match error {
+                        Error::Join(why) if progressed.elapsed() >= config.join_timeout => {
+                            Error::Join(format!("{why}; {}", must_be_dialled(ours)))
+                        }
+                        other => other,
+                    });
                 }
                 Ok(_) => {
                     crate::watchdog::set_culprit(false);
@@ -105,7 +111,10 @@ impl Ring {
                     find_job(&mut parts, deadline, was_gone, has_missed_store, &better_ip).await;
                 match better_ip.take() {
                     None => break found?,
-                    ip => parts = open(config, parts.workspace, ip, deadline).await?.0,
+                    ip => {
+                        drop(parts.acceptor); // The next may need its port.
+                        parts = open(config, parts.workspace, ip, deadline).await?.0;
+                    }
                 }
             };
             Ok::<_, Error>(Node::start(parts, view, inbound_links))

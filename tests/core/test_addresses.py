@@ -39,7 +39,7 @@ class Hosts:
     def namespace(self, name):
         return self.network.hosts[name].namespace
 
-    def start(self, name, **settings):
+    def start(self, name, arguments=("-c", WORKER), **settings):
         settings = {
             "coordinator": f"ringsum://{self.head}:7400",
             "secret": self.secret,
@@ -50,7 +50,7 @@ class Hosts:
         env = os.environ | {f"RINGSUM_{key.upper()}": str(v) for key, v in settings.items()}
         with self.namespace(name).entered():
             worker = subprocess.Popen(
-                [sys.executable, "-c", WORKER],
+                [sys.executable, *arguments],
                 env=env,
                 text=True,
                 stdout=subprocess.PIPE,
@@ -110,6 +110,15 @@ def test_a_worker_that_can_neither_dial_nor_be_dialled_is_named_by_its_address(h
     assert "waiting to join" in first.stdout.readline()
     for text in outputs([first, hosts.start("w1", join_timeout=20)]):
         assert "198.18.7.7" in text.splitlines()[-1]
+
+
+def test_the_doctor_names_an_address_that_keeps_the_job_from_forming(hosts):
+    host = hosts.start("w0")
+    assert "waiting to join" in host.stdout.readline()
+    hosts.start("w1", advertise="198.18.7.7")
+    assert any("cannot reach w1" in line for line in host.stdout)
+    (text,) = outputs([doctor := hosts.start("w2", ["-m", "ringsum", "doctor"])])
+    assert doctor.returncode == 1 and "198.18.7.7" in text
 
 
 def test_workers_that_all_listen_on_loopback_say_so(hosts):

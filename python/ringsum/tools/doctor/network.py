@@ -66,6 +66,10 @@ def _address(routed: str, listen: str, advertised: str) -> Check:
         found = f"others will dial {advertised}, which no card of this machine has; {route}"
         fix = "Unless that address is forwarded here, correct RINGSUM_ADVERTISE or unset it."
         return Check("address", Grade.WARNING, found, fix)
+    if card != _card_of(routed) and not ip_address(routed).is_loopback:
+        found = f"others will dial {advertised}, on {card}, but {route}"
+        fix = "To see whether they can, run this with --rehearse on all the workers at once."
+        return Check("address", Grade.UNCHECKED, found, fix)
     reach = ", so all workers must be on this machine" if card == "lo" else ""
     return Check("address", Grade.OK, f"{advertised}, on {card}{reach}")
 
@@ -133,6 +137,9 @@ def _secret(status: Status, is_local: bool) -> Check:
 
 
 def _peers(status: Status) -> Check:
+    if status.rendezvous and (conflict := status.rendezvous.conflict):
+        found = f"job '{status.job}' cannot form: {conflict}"
+        return Check("peers", Grade.FAILED, found, "Correct that worker, and start it again.")
     if status.metrics or status.rendezvous:
         return Check("peers", Grade.OK, f"job '{status.job}' answers, and is {status.state.value}")
     if status.state is State.UNREACHABLE:

@@ -5,6 +5,7 @@ import os
 from ringsum import _core
 from ringsum.core.addresses import socket_address
 from ringsum.core.errors import SettingError
+from ringsum.core.files import is_url
 
 
 class Coordinator:
@@ -25,6 +26,8 @@ class Coordinator:
             address = socket_address(listen)
         except ValueError as error:
             raise SettingError(f"listen cannot be {listen!r}: {error}") from None
+        if data_dir is not None and is_url(data_dir):
+            raise SettingError(f"{data_dir} is a URL, and the coordinator's data needs a folder")
         secret = secret or os.environ.get("RINGSUM_SECRET")
         folder = None if data_dir is None else os.path.expanduser(data_dir)
         self._core = _core.Coordinator(address, secret, folder)

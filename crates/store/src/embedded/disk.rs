@@ -10,6 +10,7 @@ use std::error::Error;
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
@@ -45,7 +46,9 @@ impl Disk {
 
     fn try_open(folder: &Path, identity: Identity) -> Outcome<(Self, HashMap<String, Entry>)> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        let database = Database::create(folder.join("table.redb"))?;
+        // redb panics at a file that has been cut short.
+        let opened = catch_unwind(|| Database::create(folder.join("table.redb")));
+        let database = opened.map_err(|_| "table.redb is damaged")??;
         let transaction = database.begin_write()?;
         let last = transaction.open_table(SEAL)?.get(())?.map(|found| found.value());
         let is_latest = last.is_some_and(|(name, writes)| is_sealed(name, writes));

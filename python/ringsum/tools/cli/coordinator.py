@@ -11,6 +11,7 @@ from typing import Annotated
 import typer
 
 import ringsum
+from ringsum.core.addresses import socket_address
 from ringsum.lab.site import raise_descriptor_limit
 
 _SO_NETNS_COOKIE = 71
@@ -37,8 +38,11 @@ def coordinator(
             signal.pause()
 
 
-def _own_folder(listen: str) -> Path:
+def _own_folder(listen: str) -> Path | None:
     """Machines may share a home, and containers an address, but no two coordinators a table."""
+    with suppress(ValueError):  # `Coordinator` explains a wrong address.
+        if socket_address(listen).endswith(":0"):
+            return None  # Its restart would have another port, where no worker looks.
     network = b""
     with socket.socket() as probe, suppress(OSError):  # Linux tells it from 5.14 on.
         network = probe.getsockopt(socket.SOL_SOCKET, _SO_NETNS_COOKIE, 8)

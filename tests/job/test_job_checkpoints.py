@@ -16,7 +16,7 @@ from job_scripts import (
     history,
     variant,
 )
-from ringsum.checkpoints import Folder, lease, saving, storage
+from ringsum.checkpoints import Folder, lease, snapshot, storage
 from ringsum.checkpoints.resuming import Loading
 from ringsum.checkpoints.snapshot import Snapshot
 from ringsum.checkpoints.stage import Note
@@ -141,7 +141,10 @@ def test_a_frozen_job_that_wakes_after_another_launch_has_its_folder_saves_nothi
     check_none_is_lost(old)
 
 
-@pytest.mark.parametrize(("place", "workers"), [("score", 3), ("loss", 1), ("loss", 2)])
+@pytest.mark.parametrize(
+    ("place", "workers"),
+    [("score", 3), ("loss", 1), ("loss", 2), ("every loss alike", 2), ("every loss alike", 5)],
+)
 def test_weights_that_work_swaps_out_and_back_are_saved_as_they_were(launch, place, workers):
     class Swapping(Script):
         def main(self):
@@ -153,7 +156,7 @@ def test_weights_that_work_swaps_out_and_back_are_saved_as_they_were(launch, pla
                 self.read.set()
                 return digest
 
-            Snapshot._take, saving._SMALL_BYTES = take_late, 0
+            Snapshot._take, snapshot._SMALL_BYTES = take_late, 0
             super().main()
 
         def swap(self, where, value):
@@ -168,6 +171,7 @@ def test_weights_that_work_swaps_out_and_back_are_saved_as_they_were(launch, pla
 
         def at(self, where):
             self.swap(where, 100 + os.getpid())
+            self.swap(f"every {where} alike", 100)
 
         def add_tasks(self):
             if place == "score":
@@ -260,3 +264,14 @@ def test_an_export_is_a_plain_state_dict_of_the_model_or_its_average(launch):
     with pytest.raises(Exception, match=r"best\.pt exists"):
         ringsum("export", exp, out / "best.pt")
     assert all(map(load_file, exp.glob("step-*/*.safetensors")))
+
+
+def test_the_export_of_a_compiled_model_loads_into_a_plain_one(launch):
+    class Compiled(Script):
+        def make_model(self):
+            return torch.compile(super().make_model(), backend="eager")
+
+    crew = launch(variant(Compiled, steps=2), 1).ends()
+    ringsum("export", crew.folder / "exp", out := crew.folder / "model.safetensors")
+    (model := Script().model).load_state_dict(load_file(out))
+    assert torch.equal(model[0].weight, crew.result()["model"]["_orig_mod.0.weight"])

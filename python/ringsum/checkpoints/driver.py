@@ -156,8 +156,9 @@ class Checkpoints:
         ledger.sick = [] if self._crew <= set(ledger.sick) else ledger.sick
         writers = sorted(self._crew - set(ledger.sick))
         self._enter(stage := Writing(self._member, save, writers, ledger.has_disagreed))
-        # Only another member's hash would show that work had swapped a weight out and back.
-        stage.take_snapshot(wait=wait or ledger.has_disagreed or len(self._crew) < 2)
+        # The last try may have failed because work swapped a weight out and back.
+        wait |= ledger.has_disagreed or ledger.failures > 0 or len(self._crew) < 2
+        stage.take_snapshot(wait=wait)
         if self._member.name in ledger.sick and (not self._recovery or self._recovery.done()):
             self._recovery = background.start(self._try_storage, ledger.last)
         self._advance()

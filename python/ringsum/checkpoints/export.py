@@ -16,7 +16,7 @@ def write_safetensors(folder: Folder, checkpoint: Checkpoint, part: str, path: P
     """
     prefix = f"{part}/" if part else ""
     named = {
-        name.removeprefix(prefix): tensor
+        name.removeprefix(prefix).replace("_orig_mod.", ""): tensor  # torch.compile adds that.
         for tensor in folder.tensors(checkpoint, prefix)[1]
         for name in (tensor.name, *tensor.aliases)
         if name.startswith(prefix)

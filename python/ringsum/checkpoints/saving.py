@@ -32,8 +32,6 @@ logger = logging.getLogger("ringsum")
 
 _DIGEST_BYTES = 8
 _LOOKERS = 32
-_SMALL_BYTES = 64 << 20
-"""So small a state is hashed sooner than overlapping that with work is worth."""
 
 
 @dataclass
@@ -60,9 +58,8 @@ class Writing(Stage):
         self._spare: Future[float] | None = None
 
     def take_snapshot(self, *, wait: bool) -> None:
-        self.member.snapshot = Snapshot(self.member.state, len(self.writers), set(self._shares()))
-        if wait or self.member.snapshot.nbytes < _SMALL_BYTES:
-            self.member.snapshot.digest.result()
+        member = self.member
+        member.snapshot = Snapshot(member.state, len(self.writers), {*self._shares()}, wait=wait)
 
     def advance(self) -> None:
         if not (snapshot := self.member.snapshot) or not (shares := self._shares()):
@@ -76,6 +73,8 @@ class Writing(Stage):
             return Note(NOT_WRITTEN | NOT_SPARED | self.late_after(self.deadline))
         if not snapshot.digest.done():
             return Note()
+        if snapshot.is_spoilt:
+            return Note(NOT_WRITTEN | NOT_SPARED | self.late_after(self.deadline))
         flags, body = 0, bytes.fromhex(snapshot.digest.result())
         for future, good, bad in (self._own, WROTE, NOT_WRITTEN), (self._spare, SPARED, NOT_SPARED):
             if future and future.done():

@@ -1,6 +1,6 @@
 """One member's part of a save: a hash of every file, and a copy of those that it may write."""
 
-from collections.abc import Iterable, Iterator, Sequence, Set
+from collections.abc import Iterable, Iterator, Set
 
 import numpy as np
 
@@ -11,23 +11,40 @@ from ringsum.checkpoints.storage import Storage
 from ringsum.core.buffers import Buffer, Bytes, read
 
 _THREADS = 4
+_SMALL_BYTES = 64 << 20
+"""So small a state is hashed sooner than overlapping that with work is worth."""
 
 
 class Snapshot:
-    """Share `j` is the files `j`, `j + writers` and so on. This member holds `shares`."""
+    """Share `j` is the files `j`, `j + writers` and so on. This member holds `shares`.
 
-    def __init__(self, source: state.State, writers: int, shares: Set[int]) -> None:
+    Without `wait` it is read beside the next work, which may swap a weight out and back. So the
+    held files that work can reach are hashed first, and a copy that differs from that `is_spoilt`.
+    """
+
+    def __init__(self, source: state.State, writers: int, shares: Set[int], *, wait: bool) -> None:
         header, tensors = source.tensors()
         if odd := next((each for each in tensors if each.dtype not in DTYPES), None):
             raise Refused(f"{odd.name} is {odd.dtype}, which safetensors cannot hold")
         specs = [Spec(t.name, t.dtype, t.shape, t.is_weight, t.aliases) for t in tensors]
-        buffers = [each.buffer if each.is_weight else _copy(each.buffer) for each in tensors]
-        self.nbytes = sum(buffer.nbytes for buffer in buffers)
+        self._buffers = [each.buffer if each.is_weight else _copy(each.buffer) for each in tensors]
+        self._layout = Layout.for_writers(header, specs, writers)
         self.files: list[File] = []
         self._writers, self._shares = writers, shares
         self._held: dict[int, Bytes] = {}
-        self.digest = background.start(self._take, header, specs, buffers)
-        """Of the whole state. The weights must not change until it is done."""
+        self._at_rest: dict[int, str] = {}
+        self.is_spoilt = False
+        wait |= sum(buffer.nbytes for buffer in self._buffers) < _SMALL_BYTES
+        exposed = [
+            number
+            for number, pieces in enumerate(self._layout.pieces)
+            if number % writers in shares and any(tensors[p.tensor].is_exposed for p in pieces)
+        ]
+        background.for_each(self._hash_at_rest, [] if wait else exposed, _THREADS)
+        self.digest = background.start(self._take)
+        """Of the whole state. The weights must not be updated until it is done."""
+        if wait:
+            self.digest.result()
 
     def store(self, storage: Storage, checkpoint: str, share: int) -> bool:
         """Sees to it that a share is in the storage. Returns whether any of it was missing."""
@@ -35,7 +52,7 @@ class Snapshot:
         missing = []
 
         def store(file: File) -> None:
-            if storage.stat(file.path(checkpoint)) is None:
+            if not self.is_spoilt and storage.stat(file.path(checkpoint)) is None:
                 self._layout.check_finite(file.number, self._held[file.number])
                 storage.create(file.path(checkpoint), self._held[file.number].data)
                 missing.append(file)
@@ -43,26 +60,29 @@ class Snapshot:
         background.for_each(store, self.files[share :: self._writers], _THREADS)
         return bool(missing)
 
-    def _take(self, header: bytes, specs: Sequence[Spec], buffers: Sequence[Buffer]) -> str:
-        self._layout = layout = Layout.for_writers(header, specs, self._writers)
-
-        def parts(number: int, head: bytes) -> Iterator[Bytes]:
-            yield np.frombuffer(head, np.uint8)
-            for tensor, start, stop in layout.pieces[number]:
-                yield from read(buffers[tensor], start, stop)
-
+    def _take(self) -> str:
         def take(number: int) -> None:
-            head = layout.head(number)
-            size = len(head) + layout.payload(number)
-            content: Iterable[Bytes] = parts(number, head)
+            size = len(self._layout.head(number)) + self._layout.payload(number)
+            content: Iterable[Bytes] = self._parts(number)
             if number % self._writers in self._shares:
                 self._held[number] = _joined(content, size)
                 content = [self._held[number]]
-            self.files.append(File(number, size, digest_of(content)))
+            self.files.append(file := File(number, size, digest_of(content)))
+            if self._at_rest.get(number, file.digest) != file.digest:
+                self.is_spoilt = True
 
-        background.for_each(take, range(len(layout.pieces)), _THREADS)
+        background.for_each(take, range(len(self._layout.pieces)), _THREADS)
+        self._buffers.clear()
         self.files.sort()
         return digest_of(file.digest.encode() for file in self.files)
+
+    def _hash_at_rest(self, number: int) -> None:
+        self._at_rest[number] = digest_of(self._parts(number))
+
+    def _parts(self, number: int) -> Iterator[Bytes]:
+        yield np.frombuffer(self._layout.head(number), np.uint8)
+        for tensor, start, stop in self._layout.pieces[number]:
+            yield from read(self._buffers[tensor], start, stop)
 
 
 def _copy(buffer: Buffer) -> Bytes:

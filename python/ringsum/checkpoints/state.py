@@ -25,6 +25,8 @@ class Tensor:
     in the background. Any other tensor is copied inside `begin`."""
     aliases: tuple[str, ...] = ()
     """Its other names, if it is tied."""
+    is_exposed: bool = False
+    """A weight that work may change for a while, as weight noise does. That reaches no save."""
 
 
 class State(Protocol):

@@ -27,10 +27,11 @@ class State:
         for name, each in self._objects.items():
             codes[name], packer = encoded(name, each)
             for path, tensor in packer.tensors.items():
-                is_weight = isinstance(each, Optimizer) or isinstance(tensor, nn.Parameter)
+                is_exposed = isinstance(tensor, nn.Parameter)
+                is_weight = is_exposed or isinstance(each, Optimizer)
                 form = dtype_name(tensor), tuple(tensor.shape), buffer_of(tensor)
                 aliases = tuple(packer.aliases.get(path, ()))
-                listed.append(checkpoints.Tensor(path, *form, is_weight, aliases))
+                listed.append(checkpoints.Tensor(path, *form, is_weight, aliases, is_exposed))
         return json.dumps(codes).encode(), listed
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:

@@ -10,7 +10,7 @@ from crews import launch  # noqa: F401
 from job_scripts import ITEMS, Script, check_against_plain_pytorch, check_each_item_once, variant
 from ringsum.checkpoints import Folder
 from ringsum.core.errors import BROKEN
-from ringsum.torch import Batches, Job, JobError
+from ringsum.torch import Batches, Job, JobError, Stream
 from torch import nn
 
 
@@ -174,6 +174,12 @@ def test_a_scripts_own_error_is_shown_with_its_line_and_not_restarted(launch, pl
 def test_a_job_whose_few_batches_all_fail_does_not_succeed_untrained(launch):
     script = variant(Script, loss=lambda *_: 1 / 0, data=lambda _: Batches(range(4), 4), epochs=1)
     assert is_broken(launch(script, 2), "ZeroDivisionError")
+
+
+@pytest.mark.parametrize("end", [{"epochs": 1}, {"epochs": None, "steps": 5}], ids=str)
+def test_a_job_whose_shards_are_all_empty_neither_succeeds_nor_spins(launch, end):
+    script = variant(Script, data=lambda _: Stream([[], [], []], iter, key=str), **end)
+    assert is_broken(launch(script, 2), "the data yields no batch")
 
 
 def test_weights_that_are_not_finite_are_never_the_final_checkpoint(launch):

@@ -136,6 +136,12 @@ class Machine:
             step, epoch = course.step, ledger.epoch
             self.training.apply(exchange, outcome, notes)
             self.tasks.schedule(step, epoch, ledger.epoch)
+            if ledger.epoch > epoch and not course.step:
+                self._failures.check_end(has_good_ones=False)
+                raise JobError(
+                    "a whole epoch has passed without a step. Either the data yields no batch, or "
+                    "loss() gives every batch the weight 0"
+                )
             if ledger.epoch > epoch:
                 self._failures.forget(self.recipe.catalogue.name, ledger.epoch)
         self.tasks.run_those_ready()

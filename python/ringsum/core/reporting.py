@@ -11,6 +11,8 @@ LOCKSTEP, PAUSED, FINISHED, JOINED = "lockstep", "paused", "finished-", "joined-
 def report_joining() -> None:
     """Tells `ringsum run` which of a worker's processes is the script."""
     _report(f"{JOINED}{os.getpgrp()}/{os.getpid()}")
+    if folder := os.environ.get(REPORTS):  # In a script's next job, restarts are wanted again.
+        Path(folder, f"{FINISHED}{os.environ.get('RINGSUM_NAME')}").unlink(missing_ok=True)
 
 
 def report_lockstep() -> None:

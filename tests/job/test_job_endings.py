@@ -1,5 +1,7 @@
 """Pauses, second launches, and workers that come when the job is over."""
 
+import subprocess
+import sys
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import psutil
@@ -20,6 +22,13 @@ from ringsum.core.errors import BROKEN, LOST
 from ringsum.torch import Batches
 from support import until
 from torch import nn
+from torch.optim.lr_scheduler import (
+    ChainedScheduler,
+    CosineAnnealingLR,
+    LinearLR,
+    OneCycleLR,
+    SequentialLR,
+)
 
 
 class Loading(Script):
@@ -169,6 +178,77 @@ def test_a_new_rate_that_is_accepted_is_used_and_keeps_its_place_in_the_schedule
     crew = launch(variant(Scheduled, steps=9, make_optimizer=faster), 1).ends()
     expected = [step / 100 * (0.01 if step < 5 else 0.03) for step in range(9)]
     assert [event["rate"] for event in crew.events("rate")] == pytest.approx(expected)
+
+
+SCHEDULES = {
+    "cosine": CosineAnnealingLR,
+    "linear": lambda each, steps: LinearLR(each, 1.0, 0.0, steps),
+    "one cycle": lambda each, steps: OneCycleLR(each, 0.01, steps),
+    "chained": lambda each, steps: ChainedScheduler(
+        [LinearLR(each), CosineAnnealingLR(each, steps)]
+    ),
+    "warm-up": lambda each, steps: SequentialLR(
+        each, [LinearLR(each, total_iters=2), CosineAnnealingLR(each, steps - 2)], [2]
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", SCHEDULES)
+def test_a_schedule_that_is_made_longer_goes_on_as_if_it_had_always_been(launch, kind):
+    schedule = SCHEDULES[kind]
+
+    class Scheduled(Script):
+        def make_state(self):
+            return super().make_state() | {"scheduler": schedule(self.optimizer, self.steps)}
+
+        def update(self):
+            self.record("rate", rate=self.optimizer.param_groups[0]["lr"])
+            super().update()
+
+    launch(variant(Scheduled, steps=5), 1).ends()
+    crew = launch(variant(Scheduled, steps=10), 1, RINGSUM_ACCEPT="hyperparameters").ends()
+    plain, expected = crew.script(), []
+    for _ in range(10):
+        expected.append(plain.optimizer.param_groups[0]["lr"])
+        Script.update(plain)
+    assert [event["rate"] for event in crew.events("rate")][5:] == pytest.approx(expected[5:])
+
+
+def test_a_resume_whose_optimizer_has_its_parameters_in_another_order_is_refused(launch):
+    def swapped(script):
+        first, scale, shift, *rest = script.model.parameters()
+        return torch.optim.AdamW([first, shift, scale, *rest], 0.01)
+
+    launch(variant(Script, epochs=1), 1).ends()
+    crew = launch(variant(Script, make_optimizer=swapped), 1).ends(BROKEN)
+    assert "in another order" in crew.output()
+
+
+TWO_JOBS = """
+import os, torch
+from ringsum.torch import Batches, Job
+
+def loss(batch):
+    if (stage, job.step, os.environ["RINGSUM_NAME"]) == ("second", 3, "w1"):
+        if not os.path.exists("died"):
+            os.mkdir("died")
+            os._exit(1)
+    return model(batch).square().mean()
+
+model = torch.nn.Linear(4, 1)
+for stage in "first", "second":
+    optimizer = torch.optim.AdamW(model.parameters())
+    job = Job(model, optimizer, checkpoints=stage, quorum_timeout=60)
+    job.run(loss, Batches(torch.ones(64, 4), 4), steps=6)
+"""
+
+
+def test_a_worker_that_dies_in_a_scripts_second_job_is_restarted(tmp_path):
+    (tmp_path / "train.py").write_text(TWO_JOBS)
+    run = [sys.executable, "-m", "ringsum", "run", "-n", "2", "--restarts", "1", "--"]
+    subprocess.run([*run, sys.executable, "train.py"], cwd=tmp_path, check=True)
+    assert (tmp_path / "died").exists()
+    assert Folder(tmp_path / "second").newest("final").step == 6
 
 
 def test_new_data_that_is_accepted_starts_the_epoch_again(launch):

@@ -229,7 +229,7 @@ import os, torch
 from ringsum.torch import Batches, Job
 
 def loss(batch):
-    if (stage, job.step, os.environ["RINGSUM_NAME"]) == ("second", 3, "w1"):
+    if (stage, job.step, os.getenv("RINGSUM_NAME")) == ("second", 3, "w1"):
         if not os.path.exists("died"):
             os.mkdir("died")
             os._exit(1)
@@ -248,6 +248,16 @@ def test_a_worker_that_dies_in_a_scripts_second_job_is_restarted(tmp_path):
     run = [sys.executable, "-m", "ringsum", "run", "-n", "2", "--restarts", "1", "--"]
     subprocess.run([*run, sys.executable, "train.py"], cwd=tmp_path, check=True)
     assert (tmp_path / "died").exists()
+    assert Folder(tmp_path / "second").newest("final").step == 6
+
+
+def test_plain_python_trains_as_one_worker_unless_a_launcher_speaks_of_more(tmp_path, monkeypatch):
+    command = [sys.executable, "-c", TWO_JOBS]
+    with monkeypatch.context() as launcher:
+        launcher.setenv("RANK", "0")
+        launcher.setenv("WORLD_SIZE", "2")
+        assert subprocess.run(command, cwd=tmp_path, check=False).returncode == BROKEN
+    subprocess.run(command, cwd=tmp_path, check=True)
     assert Folder(tmp_path / "second").newest("final").step == 6
 
 

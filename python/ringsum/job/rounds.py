@@ -2,6 +2,7 @@
 
 import json
 import logging
+import os
 import signal
 import time
 from collections.abc import Mapping, Sequence
@@ -10,7 +11,9 @@ from typing import Any
 
 from ringsum.checkpoints import Checkpoints, News
 from ringsum.core.buffers import Buffer
+from ringsum.core.coordinator import Coordinator
 from ringsum.core.errors import LOST, Cancelled, Error
+from ringsum.core.launchers import place
 from ringsum.core.reporting import report_finished, report_paused
 from ringsum.core.step import Step
 from ringsum.job.errors import JobError, Paused
@@ -31,6 +34,7 @@ _ROUNDS_TO_FLUSH = 2
 _SECONDS_IDLE = 0.005
 _SECONDS_TO_LEAVE = 15.0
 _SIGNALLED = 128 + signal.SIGTERM
+_ALONE = {"rank": 0, "workers": 1}
 
 
 class Rounds:
@@ -85,6 +89,9 @@ class Rounds:
             stack.enter_context(self._watchdog)
             stack.callback(self._machine.log.close)
             own = {"state": self, "same_start": True, "cancel": self._watchdog.gives_up}
+            if _is_alone(options):
+                logger.warning("no launcher has started this script, so it trains as one worker")
+                own |= {"coordinator": stack.enter_context(Coordinator()).url, **_ALONE}
             self._exchange = exchange = Exchange(
                 recipe.objects["model"],
                 recipe.parameters,
@@ -238,6 +245,14 @@ class Rounds:
     def loaded(self) -> None:
         self._checkpoints.loaded()
         self._machine.log.note_gap()
+
+
+def _is_alone(options: Mapping[str, Any]) -> bool:
+    """Nothing speaks of other workers, as under a plain `python train.py`."""
+    if options.keys() & {"coordinator", "name", *_ALONE} or os.getenv("RINGSUM_COORDINATOR"):
+        return False
+    _, rank, workers = place()
+    return not rank and workers in (None, 1)
 
 
 def _paused(what: str, code: int) -> Paused:

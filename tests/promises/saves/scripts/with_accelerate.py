@@ -31,7 +31,7 @@ for _ in loader.epochs(EPOCHS):
         optimizer.step()
         optimizer.zero_grad()
         stepped(model.step, optimizer)
-        validate(model, held_out, accelerator.gather)
+        validate(model.step, model, held_out, accelerator.gather)
         if model.step % CASE.every == 0:
             path, needless = names(model.step)
             with may_fail(model.step):

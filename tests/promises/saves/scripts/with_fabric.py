@@ -36,11 +36,11 @@ for _ in loader.epochs(EPOCHS):
         fabric.backward(model(x))
         optimizer.step()
         optimizer.zero_grad()
-        stepped(model.step, optimizer)
-        validate(model, held_out, fabric.all_gather)
-        if model.step % CASE.every == 0:
-            path, needless = names(model.step, ".ckpt")
-            with may_fail(model.step):
+        stepped(step := fabric.strategy.model.step, optimizer)
+        validate(step, model, held_out, fabric.all_gather)
+        if step % CASE.every == 0:
+            path, needless = names(step, ".ckpt")
+            with may_fail(step):
                 fabric.save(path, state)
                 model.collectives.remove(needless)
 finished(net)

@@ -116,6 +116,8 @@ def test_lightning_resumes_in_an_epoch_with_the_weights_of_an_unbroken_run(batch
     resumed = run("lightning", tmp_path / "resumed", more=more, fault=[1, "pass", 27], restarts=1)
     assert len(resumed.succeeded().codes) == 2
     torch.testing.assert_close(resumed.weights, unbroken.weights, rtol=0, atol=1e-6)
+    ours, theirs = resumed.recorded("score")[0], unbroken.recorded("score")[0]
+    torch.testing.assert_close(ours, theirs[-len(ours) :], rtol=1e-4, atol=1e-6)
 
 
 def test_accelerates_epochs_refuse_a_checkpoint_that_has_no_place_in_the_data(tmp_path):

@@ -203,11 +203,14 @@ def replay(crew, after_step=lambda script: None):
     return script
 
 
-def check_against_plain_pytorch(crew, tolerance=2e-5):
+def check_against_plain_pytorch(crew, tolerance=2e-5, of_weights=None):
     """Every worker that finished has the same bits, and they are those of one plain loop."""
     finished = [name for name in crew.processes if crew.code(name) == 0]
     assert finished, crew.output()
     first, *others = map(crew.result, finished)
     for other in others:
         torch.testing.assert_close(other, first, rtol=0, atol=0)
-    torch.testing.assert_close(first, replay(crew).outcome(), rtol=10 * tolerance, atol=tolerance)
+    plain = replay(crew).outcome()
+    torch.testing.assert_close(first, plain, rtol=10 * tolerance, atol=tolerance)
+    if of_weights:
+        torch.testing.assert_close(first["model"], plain["model"], rtol=0, atol=of_weights)

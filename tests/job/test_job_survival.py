@@ -86,7 +86,8 @@ def steps_of(crew, kind, worker):
 
 @pytest.mark.parametrize("device", DEVICES)
 def test_a_paused_worker_replays_every_update_and_no_loss(launch, device):
-    check_against_plain_pytorch(crew := through_an_absence(launch, SIGSTOP, device))
+    crew = through_an_absence(launch, SIGSTOP, device)
+    check_against_plain_pytorch(crew, of_weights=1e-5)
     assert steps_of(crew, "update", "w2") == steps_of(crew, "update", "w0")
     assert steps_of(crew, "loss", "w2").isdisjoint(range(FAULT_STEP + 2, RETURN_STEP))
 
@@ -98,13 +99,15 @@ def test_a_paused_worker_replays_every_update_and_no_loss(launch, device):
 )
 def test_a_worker_too_far_behind_takes_a_copy_in_the_middle_of_its_step(launch, absence):
     # Members keep steps beyond `history` while they fit in 128 MiB, so the steps must be large.
-    check_against_plain_pytorch(crew := through_an_absence(launch, SIGSTOP, **absence))
+    crew = through_an_absence(launch, SIGSTOP, **absence)
+    check_against_plain_pytorch(crew, of_weights=1e-5)
     assert OVERFLOW_STEP not in steps_of(crew, "update", "w2")
 
 
 @pytest.mark.parametrize("device", DEVICES)
 def test_a_restarted_worker_takes_the_jobs_state_over_its_old_checkpoint(launch, device):
-    check_against_plain_pytorch(crew := through_an_absence(launch, SIGKILL, device))
+    crew = through_an_absence(launch, SIGKILL, device)
+    check_against_plain_pytorch(crew, of_weights=1e-5)
     assert steps_of(crew, "update", "w2").isdisjoint(range(FAULT_STEP, RETURN_STEP))
 
 

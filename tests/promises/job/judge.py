@@ -22,6 +22,7 @@ def judge(case, records, verdict):
     verdict.counts["evaluations"] += sum(each.what == "valid" for each in line)
     agreement(of["got"], verdict)
     history(saved, line, verdict)
+    resumes(of, saved, verdict)
     for turn in range(1 + case.gan):
         batches(case, turn, line, items, of, verdict)
     tasks(case, line, {each.id for each in of["returned"]}, verdict)
@@ -115,6 +116,16 @@ def history(saved, line, verdict):
     asked = {each.step for each in line if each.result.tag}
     tagged = {each.step for each in saved if "best" in each.tags}
     verdict.hold("J7", asked == tagged, f"best, but not saved so, or the reverse: {asked ^ tagged}")
+
+
+def resumes(of, saved, verdict):
+    """Each run begins at the checkpoint that was the newest when it took the folder."""
+    ids, claims = {each.name: each.id for each in saved}, {}
+    for each in of["entry"]:
+        claims.setdefault(each.run, ids[each.kept[-1]["name"]] if each.kept else "start")
+    for run, first in {each.run: each for each in reversed(of["got"])}.items():
+        is_right = run in claims and claims[run] in (first.after, None)
+        verdict.hold("J10", is_right, f"run {run} began at step {first.step}, from another state")
 
 
 def batches(case, turn, line, items, of, verdict):
@@ -213,7 +224,7 @@ def endings(of, saved, events, verdict):
     for run in {each.run for each in pauses(of)}:
         own = [each for each in of["got"] if each.run == run]
         tips = {each.id for each in own} - {each.after for each in own}
-        unsaved = tips - {each.id for each in saved}
+        unsaved = tips - {each.id for each in saved if each.run == run}
         verdict.hold("J13", not unsaved, f"run {run} paused, and had not saved {unsaved}")
 
 

@@ -91,7 +91,7 @@ def score(items):
 
 
 def note(what, own=None, **got):
-    trail, me.run = recipe.state["trail"], me.ring.run_id
+    trail, me.run = recipe.state["trail"], f"{me.ring.run_id:016x}"
     got |= dict(what=what, step=job.step, epoch=job.epoch, state=recipe.digest(), after=trail["id"])
     trail["id"] = digest(json.dumps(got, sort_keys=True))
     if not me.is_flipped:

@@ -94,7 +94,8 @@ def restart_coordinator(world, victim, dice):
         world.busy.add("coordinator")
         world.crew.store.kill()
         yield dice.uniform(0, 2)
-        world.crew.start_store(keeps_data=dice.random() < 0.7)
+        world.crew.start_store(keeps_data := dice.random() < 0.7)
+        record("coordinator", is_empty=not keeps_data, during=world.launch.number)
         world.busy.remove("coordinator")
 
 

@@ -8,6 +8,8 @@ from .launch import PAUSED
 from .recipe import Recipe, unpack
 from .replay import ROUNDING, Replay
 
+SAVE_DEADLINE = 10
+
 
 def judge(case, records, verdict):
     of = defaultdict(list)
@@ -229,16 +231,30 @@ def endings(of, saved, events, verdict):
 
 
 def errors(of, verdict):
+    """But for a dead ring and a refused join, each needs the fault that the documents give it."""
     twins = {each.victim for each in of["fault"] if each.fault == "twin"}
-    rivals = {each.loser for each in of["rivals"]}
+    losers = {each.loser for each in of["rivals"]}
+    forgotten = {each.during for each in of["coordinator"] if each.is_empty}
+    sick = [each for each in of["healed"] if each.fault.startswith(("sick", "unmount"))]
+
+    def is_expected(each):
+        match each.error:
+            case "JobError":
+                return each.launch in losers and bool(re.search("in use|taken over", each.text))
+            case "Error":
+                return each.name in twins and "has taken this one's place" in each.text
+            case "StepAborted" | "OutcomeUnknown":
+                return each.launch in forgotten and "lost or in doubt" in each.text
+            case "Unavailable":
+                is_sick = any(fault.began < each.t < fault.t + SAVE_DEADLINE for fault in sick)
+                return is_sick and each.run is None
+        return each.error in ("RingDead", "JoinError")
+
     for each in of["ended"]:
         if each.error != "Paused":
             verdict.counts[f"raised {each.error}"] += 1
-            is_expected = each.error in ("RingDead", "JoinError")
-            is_expected |= each.launch in rivals and bool(re.search("in use|taken over", each.text))
-            is_expected |= each.name in twins and "has taken this one's place" in each.text
             text = f"{each.launch}.{each.name}.{each.life} raised {each.error}: {each.text}"
-            verdict.hold("J15", is_expected, text)
+            verdict.hold("J15", is_expected(each), text)
 
 
 def log(of, verdict):

@@ -26,6 +26,8 @@ from ringsum.torch import Batches, Job, Stream  # noqa: E402
 from job.plants import plant  # noqa: E402
 
 SECONDS_A_STEP = 0.03
+QUORUM_TIMEOUT = 75
+"""Under the checker's patience, so that a ring which cannot go on is seen to end and resume."""
 case = SimpleNamespace(**json.loads(os.environ["CHECK_CASE"]))
 terms = json.loads(os.environ["CHECK_TERMS"])
 recipe, me = Recipe(case), SimpleNamespace(ring=None, run=None, is_flipped=False)
@@ -160,6 +162,7 @@ job = recipe.job = Job(
     seed=case.seed,
     log=log,
     progress=False,
+    quorum_timeout=QUORUM_TIMEOUT,
     **case.settings,
 )
 valid = Batches(list(range(VALID)), VALID_BATCH, list, num_workers=case.loaders // 2)

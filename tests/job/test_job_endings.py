@@ -2,7 +2,7 @@
 
 import subprocess
 import sys
-from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, raise_signal
 
 import psutil
 import pytest
@@ -98,6 +98,26 @@ def test_sigterm_to_one_worker_of_several_lets_it_go_and_the_rest_go_on(launch):
     crew.release()
     check_against_plain_pytorch(crew.ends(128 + SIGTERM, 0, 0))
     check_each_item_once(crew)
+
+
+def test_a_bad_batch_is_not_blamed_on_the_machine_of_a_worker_that_has_had_sigterm(launch):
+    class Leaving(Script):
+        epochs, bad = None, None
+
+        def data(self):
+            return Batches([item % 1000 for item in range(100_000)], 4)
+
+        def loss(self, items):
+            if self.name == "w0" and self.job.step >= 3 and self.once("signal"):
+                self.bad = self.job.batch
+                raise_signal(SIGTERM)
+            assert self.job.batch != self.bad
+            return super().loss(items)
+
+    crew = launch(Leaving)
+    assert crew.code("w0") == 128 + SIGTERM, crew.output("w0")
+    crew.release()
+    crew.ends(128 + SIGTERM, 0, 0)
 
 
 def test_loader_processes_end_with_a_worker_that_is_killed(launch):

@@ -62,7 +62,7 @@ class Failures:
         # This worker's own, and no part of the state.
         self._repeat_a_good_one: dict[str, Callable[[], object]] = {}
         self._failing_since: float | None = None
-        self._failed_alone, self._has_reported = 0, False
+        self._failed_alone, self._worker = 0, ""
 
     def state_dict(self) -> dict[str, Any]:
         return {key: getattr(self, key) for key in _SAVED}
@@ -91,7 +91,7 @@ class Failures:
 
     def report(self, worker: str, catalogue: Catalogue, failed: BatchFailed) -> list[Any]:
         """What this worker's note says of a failure."""
-        self._failing_since, self._has_reported = self._failing_since or time.monotonic(), True
+        self._failing_since, self._worker = self._failing_since or time.monotonic(), worker
         if self._failed_alone >= _MOST_ALONE:
             raise Error(
                 f"{worker} leaves the job, since {self._failed_alone} batches in a row have failed "
@@ -114,8 +114,7 @@ class Failures:
     def judge(
         self, catalogue: Catalogue, reports: Mapping[str, list[Any]], *, has_good_ones: bool
     ) -> None:
-        self._failed_alone += has_good_ones and self._has_reported
-        self._has_reported = False
+        self._failed_alone += has_good_ones and self._worker in reports
         for worker, (numbers, is_unreadable, is_blameless, why) in reports.items():
             key = catalogue.name, *(batch := BatchId(*numbers))
             if self._suspects.pop(key, None) and not is_blameless:

@@ -215,12 +215,14 @@ def conservation(got, events, verdict):
 
 def endings(of, saved, events, verdict):
     stopped = {each.launch_asked for each in of["stop"]}
+    losers = {each.loser for each in of["rivals"]}  # The winner may have gone past their end.
     finals = {each.step for each in saved if "final" in each.tags}
     for each in of["returned"]:
         result = each.id in events and events[each.id].result
         is_right = result and result.state == each.state and result.steps & finals
         if is_right and each.launch not in stopped:
-            is_right = each.terms.get("steps", result.step) in result.steps
+            end = each.terms.get("steps", result.step)
+            is_right = end in result.steps or (each.launch in losers and end < result.step)
         text = f"run() gave {each.name} of launch {each.launch} a state that is not the final one"
         verdict.hold("J12", is_right, text)
     for run in {each.run for each in pauses(of)}:
@@ -238,7 +240,10 @@ def errors(of, verdict):
     sick = [each for each in of["healed"] if each.fault.startswith(("sick", "unmount"))]
 
     def is_expected(each):
+        is_sick = any(fault.began < each.t < fault.t + SAVE_DEADLINE for fault in sick)
         match each.error:
+            case "JobError" if "does not see what" in each.text:
+                return is_sick and each.run is None and each.size == 2
             case "JobError":
                 return each.launch in losers and bool(re.search("in use|taken over", each.text))
             case "Error":
@@ -246,7 +251,6 @@ def errors(of, verdict):
             case "StepAborted" | "OutcomeUnknown":
                 return each.launch in forgotten and "lost or in doubt" in each.text
             case "Unavailable":
-                is_sick = any(fault.began < each.t < fault.t + SAVE_DEADLINE for fault in sick)
                 return is_sick and each.run is None
         return each.error in ("RingDead", "JoinError")
 

@@ -1,7 +1,7 @@
 """Faults that a check must catch: the kind of run, its seed, the promise, and its settings."""
 
 SAVES = "script=pytorch layout=file rotates=false clears=false deaths=0 steps=60"
-TRAINING = "data=plain sizes=[4,4] accumulation=1 fault_every=0.3"
+TRAINING = "data=plain samples=202 sizes=[4,4] accumulation=1 fault_every=0.3"
 TALK = 'seconds=15 faults=["kill"] store=ringsum join={"workers":3,"patience":6}'
 PLANTS = [
     ("talk", 0, "P53", f"{TALK} plant=wrong_part"),

@@ -182,6 +182,25 @@ def test_a_job_whose_shards_are_all_empty_neither_succeeds_nor_spins(launch, end
     assert is_broken(launch(script, 2), "the data yields no batch")
 
 
+@pytest.mark.parametrize("set_to_none", [True, False])
+def test_a_loss_that_clears_the_gradients_of_earlier_micro_batches_is_refused(launch, set_to_none):
+    def loss(self, items):
+        self.optimizer.zero_grad(set_to_none)
+        return Script.loss(self, items)
+
+    assert is_broken(launch(variant(Script, loss=loss), 2), "zero_grad()")
+
+
+def test_a_loader_process_is_not_told_a_stale_epoch(launch):
+    def data(self):
+        def collate(items):
+            return torch.tensor(items) + self.job.epoch
+
+        return Batches(range(8), 4, collate, num_workers=1)
+
+    assert is_broken(launch(variant(Script, data=data), 1), "a loader process")
+
+
 def test_weights_that_are_not_finite_are_never_the_final_checkpoint(launch):
     def update(self):
         Script.update(self)
@@ -269,13 +288,15 @@ def test_a_worker_that_fails_where_others_succeed_leaves_and_no_batch_is_lost(la
         ({"state": {"model": {}}}, "rename"),
         ({"save_evry": 10}, "no argument 'save_evry'"),
         ({"save_every": 0.5}, "whole number"),
+        ({"checkpoints": None}, "a folder's path"),
+        ({"state": [{}]}, "a dict of names"),
         ({"log": 3}, "a folder for TensorBoard"),
     ],
 )
 def test_bad_arguments_are_refused_at_once_with_advice(tmp_path, arguments, advice):
     optimizer = torch.optim.SGD((model := nn.Linear(2, 2)).parameters(), 0.1)
     with pytest.raises(JobError, match=advice) as raised:
-        Job(model, optimizer, checkpoints=tmp_path, **arguments)
+        Job(model, optimizer, **{"checkpoints": tmp_path, **arguments})
     assert raised.value.code == BROKEN
 
 

@@ -93,6 +93,10 @@ class Job:
             raise JobError(f"loss_scale must be above 0, such as 65536, and is {loss_scale}")
         if not (callable(start_from) or isinstance(start_from, str | os.PathLike | None)):
             raise JobError("start_from takes a path, or a function that returns the saved dict")
+        if not isinstance(checkpoints, str | os.PathLike):
+            raise JobError(f"checkpoints= needs a folder's path or a URL, and is {checkpoints!r}")
+        if not isinstance(state, Mapping | None):
+            raise JobError('state= takes a dict of names, such as {"scheduler": scheduler}')
         own: dict[str, Any] = {"model": model}
         own |= {f"optimizer{at or ''}": each for at, each in enumerate(self._optimizers)}
         declared = {k: v for k, v in (state or {}).items() if v is not None and own.get(k) is not v}
@@ -211,6 +215,7 @@ class Job:
         checkpoints = Checkpoints(
             self._location, machine.state, identity=identity, accept=self._accept, keep=self._keep
         )
+        self._process = os.getpid()
         self._running = (
             machine,
             checkpoints,
@@ -226,11 +231,13 @@ class Job:
     @property
     def step(self) -> int:
         """How many steps have been made. In a step's loss and update, that is not counting it."""
+        self._check_process()
         return self._running[0].course.step if self._running else 0
 
     @property
     def epoch(self) -> int:
         """How many epochs have counted in full. It moves on when `step` does."""
+        self._check_process()
         if not self._running:
             return 0
         training = self._running[0].training
@@ -312,6 +319,13 @@ class Job:
         """Adds a record to the log."""
         machine, _ = self._applying("log()")
         machine.log.add(**{"step": self.step + bool(machine.training.update), **values})
+
+    def _check_process(self) -> None:
+        if self._running and os.getpid() != self._process:
+            raise JobError(
+                "job.step and job.epoch do not move in a loader process. Use the epoch that the "
+                "function which lists the batches or shards is given, or do this in loss()"
+            )
 
     def _applying(self, what: str) -> tuple[Machine, Checkpoints]:
         if not self._running or not self._running[2].is_applying:

@@ -27,6 +27,7 @@ from ringsum.job.order import check_order
 from ringsum.job.recipe import Recipe
 from ringsum.job.seeds import Integers, seed_everything
 from ringsum.job.sums import Sums
+from ringsum.torch import private
 from ringsum.torch.exchange import Exchange
 
 _MOST_REFUSALS = 40
@@ -148,7 +149,13 @@ class Training:
             with trying(batch), frozen(turn.others), torch.enable_grad():
                 values = read.batch()
                 seed_everything(self._recipe.seed, self._catalogue.name, *batch)
+                before = _marks_of_gradients(turn.parameters)
                 loss, own_weight = _loss_and_weight(turn.loss(values))
+                if _marks_of_gradients(turn.parameters) != before:
+                    raise JobError(
+                        "loss() has changed a .grad, where the job adds up its micro-batches. Take "
+                        "zero_grad() and backward() out of it. It may use torch.autograd.grad()"
+                    )
                 weight += own_weight
                 if exchange:
                     exchange.begin(weight, scale, is_sum=True, unscaled=True)
@@ -279,6 +286,10 @@ def _loss_and_weight(result: Any) -> tuple[Tensor, float]:
         "loss(batch) must return a tensor of one value, or that and its weight, such as a number "
         f"of frames. It returned {result!r:.200}"
     )
+
+
+def _marks_of_gradients(parameters: Iterable[Tensor]) -> list[tuple[int, int]]:
+    return [(id(g), private.version(g)) for each in parameters if (g := each.grad) is not None]
 
 
 def _are_finite(tensors: Iterable[Tensor | None]) -> bool:

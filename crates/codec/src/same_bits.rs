@@ -37,19 +37,26 @@ fn skewed(room: &mut Vec<f32>, len: usize, skew: usize) -> &mut [f32] {
     &mut room[start..][..len]
 }
 
-fn transcript(level: Level, bits: u8, chunk_blocks: usize) -> Vec<u8> {
+#[derive(PartialEq)]
+struct Transcript {
+    /// These depend on where chunks are cut, and nothing else does.
+    sparse_messages: Vec<u8>,
+    rest: Vec<u8>,
+}
+
+fn transcript(level: Level, bits: u8, chunk_blocks: usize) -> Transcript {
     skewed_transcript(level, bits, chunk_blocks, 0)
 }
 
 /// Everything that a chain of workers sends, keeps and delivers, if they cut each step into chunks
 /// of this many blocks, and decode all of them at once.
-fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -> Vec<u8> {
+fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -> Transcript {
     let mut codec = Codec::at_level(level, tensors(), Settings::new(bits).unwrap(), 5);
     let layout = codec.layout().clone();
     let chunk = |start: usize| start..layout.block_count().min(start + chunk_blocks);
     let chunks: Vec<_> = (0..layout.block_count()).step_by(chunk_blocks).map(chunk).collect();
     let mut residuals = vec![vec![0.0; layout.buffer_len()]; EXTRA_BITS.len()];
-    let (mut transcript, mut room) = (Vec::new(), Vec::new());
+    let (mut transcript, mut sparse_messages, mut room) = (Vec::new(), Vec::new(), Vec::new());
     let (mut held, mut holdback_room) = (vec![0.0; layout.buffer_len()], Vec::new());
     (0..codec.settings().early_steps).for_each(|_| codec.commit(false));
 
@@ -98,8 +105,9 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
             };
             let messages: Vec<_> = chunks.iter().enumerate().map(encode).collect();
             assert_eq!(checksum, codec.checksum(staged));
-            // A sparse message depends on the cut. All that it holds shows in the next residual.
-            if !is_sparse {
+            if is_sparse {
+                sparse_messages.extend(messages.concat());
+            } else {
                 transcript.extend(messages.concat());
             }
             transcript.extend(checksum.to_le_bytes());
@@ -122,7 +130,7 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
         transcript.extend(codec.save_state().iter());
         transcript.extend(codec.state_digest().to_le_bytes());
     }
-    transcript
+    Transcript { sparse_messages, rest: transcript }
 }
 
 const WHOLE: usize = 1000;
@@ -140,8 +148,16 @@ fn every_build_gives_the_same_bits() {
         (32, 0x8718_063c_192e_842f),
     ];
     let found =
-        expected.map(|(bits, _)| (bits, xxh3_64(&transcript(Level::chosen(), bits, WHOLE))));
+        expected.map(|(bits, _)| (bits, xxh3_64(&transcript(Level::chosen(), bits, WHOLE).rest)));
     assert!(found == expected, "{found:x?}");
+}
+
+#[test]
+fn every_build_gives_the_same_sparse_messages() {
+    let messages =
+        [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
+    let found = xxh3_64(&messages.concat());
+    assert!(found == 0xa85a_ef56_4365_f1d6, "{found:x}");
 }
 
 #[test]
@@ -162,7 +178,7 @@ fn chunks_and_threads_change_no_bits() {
         let expected = transcript(Level::chosen(), bits, WHOLE);
         for chunk_blocks in [1, 2, 7] {
             let found = transcript(Level::chosen(), bits, chunk_blocks);
-            assert!(found == expected, "chunks of {chunk_blocks} at {bits} bits");
+            assert!(found.rest == expected.rest, "chunks of {chunk_blocks} at {bits} bits");
         }
     }
 }

@@ -21,6 +21,7 @@ from ringsum.checkpoints.resuming import Loading
 from ringsum.checkpoints.snapshot import Snapshot
 from ringsum.checkpoints.stage import Note
 from ringsum.core.errors import BROKEN
+from ringsum.job import load_checkpoint
 from ringsum.tools.cli import app
 from s3_server import client_of, s3_environment  # noqa: F401
 from safetensors.torch import load_file
@@ -275,3 +276,12 @@ def test_the_export_of_a_compiled_model_loads_into_a_plain_one(launch):
     ringsum("export", crew.folder / "exp", out := crew.folder / "model.safetensors")
     (model := Script().model).load_state_dict(load_file(out))
     assert torch.equal(model[0].weight, crew.result()["model"]["_orig_mod.0.weight"])
+
+
+def test_load_checkpoint_gives_the_states_that_the_job_ended_with(launch):
+    crew = launch(variant(Script, steps=13)).ends()
+    result, saved = crew.result(), load_checkpoint(crew.folder / "exp")
+    assert saved.keys() == {"model", "optimizer", "scheduler", "ema"}
+    for name, state in saved.items():
+        torch.testing.assert_close(state, result.get(name, result[0]), rtol=0, atol=0)
+    assert load_checkpoint(crew.folder / "exp", 10)["scheduler"]["last_epoch"] == 10

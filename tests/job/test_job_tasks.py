@@ -229,3 +229,22 @@ def test_another_worker_writes_the_log_when_one_cannot(launch):
 
     crew = launch(variant(Script, options={"log": log})).ends()
     assert len(list(crew.folder.glob("logged-*"))) == 24
+
+
+def test_an_evaluation_at_the_start_scores_the_first_weights_and_no_resume_repeats_it(launch):
+    class Pretrained(Script):
+        def add_tasks(self):
+            def then(totals):
+                self.record("then", **totals)
+
+            data = Batches(range(40), 4)
+            self.job.evaluate("valid", self.score, data, then=then, steps=5, at_start=True)
+
+        def score(self, items):
+            return {"items": len(items), "sum": self.model(self.x[items]).sum()}
+
+    launch(variant(Pretrained, steps=7)).ends()
+    events = launch(variant(Pretrained, steps=10), 2).ends().events("then")
+    assert {(each["step"], each["items"]) for each in events} == {(0, 40), (5, 40), (10, 40)}
+    (fresh := Pretrained()).model.eval()
+    assert events[0]["sum"] == pytest.approx(fresh.score(torch.arange(40))["sum"].item(), abs=1e-4)

@@ -13,6 +13,16 @@ from ringsum.job.data import BatchId
 from ringsum.job.errors import JobError, Paused
 from ringsum.job.job import Job
 from ringsum.job.seeds import seed_everything
+from ringsum.job.state import load_checkpoint
 from ringsum.job.stream import Stream
 
-__all__ = ["BatchId", "Batches", "Job", "JobError", "Paused", "Stream", "seed_everything"]
+__all__ = [
+    "BatchId",
+    "Batches",
+    "Job",
+    "JobError",
+    "Paused",
+    "Stream",
+    "load_checkpoint",
+    "seed_everything",
+]

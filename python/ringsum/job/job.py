@@ -140,18 +140,20 @@ class Job:
         then: Callable[[dict[str, Any]], object] | None = None,
         steps: int | None = None,
         epochs: int | None = None,
+        at_start: bool = False,
     ) -> None:
         """Every so many `steps` or `epochs`, the workers share out `data` and score each batch.
 
         Numbers and tensors are added up, and lists are joined in the data's order. Every worker
-        then calls `then(totals)`, which may change the state.
+        then calls `then(totals)`, which may change the state. With `at_start` they also do so
+        before a new job's first step, as for a pretrained model's score.
         """
         catalogue = Catalogue(data, self._seed, name, is_training=False)
         if not isinstance(name, str) or name in (*self._tasks, _TRAIN, "step", "ringsum"):
             raise JobError(f"an evaluation needs a name of its own, and {name!r} is not one")
         if len(data.sources) > 1 or data.sources[0].is_endless:
             raise JobError(f"{name} would never end, as its data is mixed or endless")
-        self._add_task(name, steps, epochs, then, score, catalogue)
+        self._add_task(name, steps, epochs, then, score, catalogue, bool(at_start))
 
     @exiting_if_broken()
     def every(

@@ -154,6 +154,7 @@ class Machine:
         if not start.checkpoint:
             if self.recipe.start_from:
                 self._go_to(start_from.load(self.recipe), ring)
+            self.tasks.schedule_start()
             return
         course, changed = self.course, {name.partition(".")[0] for name in start.changed}
         fresh = ring.state_dict()["codec"]

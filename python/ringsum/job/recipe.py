@@ -33,6 +33,7 @@ class Task:
     then: Callable[..., object] | None
     score: Callable[[Any], Any] | None = None
     catalogue: Catalogue | None = None
+    at_start: bool = False
 
 
 @dataclass(frozen=True)
@@ -65,7 +66,7 @@ class Recipe:
         names = "steps", "epochs", "micro_batches", "save_every", "loss_scale", "max_dropped"
         data = self.catalogue.data
         return {name: getattr(self, name) for name in names} | {
-            "tasks": [[name, task.steps, task.epochs] for name, task in self.tasks.items()],
+            "tasks": [[name, t.steps, t.epochs, t.at_start] for name, t in self.tasks.items()],
             "num_workers": None if data.is_indexed else data.num_workers,
         }
 

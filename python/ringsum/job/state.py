@@ -1,6 +1,7 @@
 """The one state of a job: what a joiner copies, a checkpoint holds, and workers compare."""
 
 import json
+import os
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -46,6 +47,30 @@ class State:
             if name in incoming:
                 with blaming(f"loading the job's {name} into this script's"):
                     load_into(each, incoming[name])
+
+
+def load_checkpoint(
+    folder: str | os.PathLike[str], which: int | str | None = None
+) -> dict[str, Any]:
+    """The states in a checkpoint, on the CPU: "model", "optimizer", and the names in `state=`.
+
+    `which` is a step or a tag. By default it is the newest.
+    """
+    opened = checkpoints.Folder(folder)
+    opened.load(opened.find(which), plain := _Plain({}))
+    return {name: each for name, each in plain.states.items() if not name.startswith("(")}
+
+
+class _Plain(State):
+    """Takes a checkpoint's states as they are, with no objects to load them into."""
+
+    def prepare(self, header: bytes, /) -> Sequence[Buffer]:
+        self._incoming = Unpacking(header)
+        return self._incoming.buffers
+
+    def loaded(self) -> None:
+        assert self._incoming
+        self.states: dict[str, Any] = self._incoming.state()
 
 
 def check_declared(name: object, each: object) -> None:

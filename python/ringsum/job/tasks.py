@@ -157,6 +157,10 @@ class Tasks:
             if by_steps or is_due(task.epochs, epoch_before, epoch):
                 self._course.agenda.append(name)
 
+    def schedule_start(self) -> None:
+        agenda = self._course.agenda
+        agenda += [k for k, task in self._tasks.items() if task.at_start and k not in agenda]
+
     def collect(self, notes: Notes) -> None:
         catalogue = self._tasks[self._course.agenda[0]].catalogue
         assert catalogue

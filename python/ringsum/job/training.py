@@ -252,6 +252,7 @@ class Training:
         course.has_updated = True
         figures = {"workers": len(step.members), "batches": len(counted)}
         figures |= {"late": len(step.members) + len(step.skipped) - len(step.notes)}
+        figures |= {"bytes_sent": exchange.ring.bytes_sent}
         self._log.add_step({f"loss{course.turn or ''}": loss, "epoch": epoch}, figures, step.report)
 
     def _follow_refusals(

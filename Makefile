@@ -14,14 +14,15 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload differential oldest-frameworks
-.PHONY: recipe recipe-gate bench-job bench-checkpoints checkpoint-faults
+.PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
 .PHONY: job-promises
 
 # A release build, in .venv.
 build: toolchain
 	$(DEVELOP)
 
-demo: build
+demo: toolchain
+	$(DEVELOP) --extras torch
 	$(PYTHON) examples/demo.py
 
 # Thousands of processes import the package, and some may not write bytecode.
@@ -87,6 +88,11 @@ build/recipe/data/valid.jsonl: | everything
 recipe: build/recipe/data/valid.jsonl
 	.venv/bin/ringsum run -n 8 --restarts 3 -- $(PYTHON) examples/recipe/train.py
 	$(PYTHON) examples/recipe/decode.py build/recipe/exp
+
+# Downloads openai/whisper-tiny. One worker is killed on the way.
+whisper: everything
+	scripts/install-debian $(SPEECH_PACKAGES)
+	.venv/bin/ringsum run -n 4 --restarts 1 -- $(PYTHON) examples/recipe/finetune_whisper.py --kill-at 5
 
 # About 3 core-hours, and resumes if stopped. `OPTIONS="--forms default,no-holdback,16x"` adds rows.
 recipe-gate: build/recipe/data/valid.jsonl

@@ -49,4 +49,5 @@ def main(
     raise typer.Exit(int(any_failed))
 
 
-typer.run(main)
+if __name__ == "__main__":
+    typer.run(main)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import statistics
 import subprocess
 import sys
@@ -16,7 +17,7 @@ FORMS = {
     "16x": ", compression=16",
     "float32": ", bits=32",
 }
-"""More keywords for the wrapper."""
+"""More keywords for `Job`."""
 GATE_PERCENT = {"loss": 0.4, "error rate": 1.0}
 """Those of docs/accuracy.md, for the default's averaged model, which is the recipe's product."""
 FIRST_SEED = 101
@@ -60,16 +61,15 @@ def main(
 
 def train(folder: Path, data: Path, form: str, seed: int, workers: int) -> dict[str, object]:
     """A run that was stopped starts over, since a resume would write residuals off."""
-    (exp_dir := folder / f"{form}-{workers}-{seed}").mkdir(exist_ok=True)
-    for old in exp_dir.iterdir():
-        old.unlink()
+    shutil.rmtree(exp_dir := folder / f"{form}-{workers}-{seed}", ignore_errors=True)
+    exp_dir.mkdir()
     tools = Path(sys.executable).parent
     if form == "ddp":
         launcher = [tools / "torchrun", "--standalone", f"--nproc-per-node={workers}"]
         script = RECIPE / "train_ddp.py"
     else:
         launcher = [tools / "ringsum", "run", f"-n{workers}", "--", sys.executable]
-        script, tracked = exp_dir / "train.py", "also=[model_avg, counters]"
+        script, tracked = exp_dir / "train.py", "config=config"
         before, after = (RECIPE / "train.py").read_text().split(tracked)
         script.write_text(before + tracked + FORMS[form] + after)
     options = [f"--data={data}", f"--exp-dir={exp_dir}", f"--seed={seed}"]

@@ -1,152 +1,188 @@
-"""Eight processes sum gradients. One is killed, the rest go on, and it comes back.
+"""Eight workers train a model. One is killed and comes back. All are stopped, and five resume.
 
-`make demo` runs this. The workers are this same file, started with `--worker`. Their gradients
-can be made again from a rank and a step, so the parent works out what the true sums were.
+`make demo` runs this. The workers are this same file, started with `--worker`. They report a few
+values of each gradient, before and after it is summed, so the parent can tell that none was lost.
 """
 
-import hashlib
 import json
-import os
 import queue
 import sys
 import time
-from collections import defaultdict
-from functools import cache
-from pathlib import Path
+import zlib
+from collections import Counter, defaultdict
+from tempfile import TemporaryDirectory
 
 import numpy as np
-import ringsum
 from rich.console import Console
 from rich.table import Table
 from ringsum.lab import Fleet
 
-WORKERS = 8
-SHAPES = {"encoder.weight": (2048, 2048), "encoder.bias": (2048,)}
-VALUES = 2048 * 2048 + 2048
-COMPUTE_SECONDS = 0.1
-VICTIM, KILL_STEP, RESTART_STEP, LAST_STEP = "w3", 20, 40, 70
+WORKERS, FEWER_WORKERS = 8, 5
+WIDTH, CLASSES, BATCH_SIZE, BATCHES = 1024, 8, 32, 500
+VALUES = 2 * WIDTH * (WIDTH + 1) + CLASSES * (WIDTH + 1)
+VICTIM, KILL_STEP, RESTART_STEP = "w3", 20, 30
+COMPUTE_SECONDS, GRACE_SECONDS, PAUSED = 0.1, 60, 75
 
 console = Console(highlight=False)
 
 
-@cache
-def noise(rank):
-    return np.random.default_rng(rank).standard_normal(2 * VALUES, np.float32)
+def work(folder, epochs=None):
+    import torch
+    from ringsum.torch import Batches, Job
+    from torch import nn
+
+    torch.manual_seed(0)
+    inputs = torch.randn(BATCHES * BATCH_SIZE, WIDTH)
+    data = torch.utils.data.TensorDataset(inputs, inputs[:, :CLASSES].argmax(1))
+    layers = nn.Linear(WIDTH, WIDTH), nn.Tanh(), nn.Linear(WIDTH, WIDTH), nn.Tanh()
+    model = nn.Sequential(*layers, nn.Linear(WIDTH, CLASSES))
+    optimizer = torch.optim.SGD(model.parameters(), 0.3)
+    job = Job(model, optimizer, checkpoints=folder, log=log, progress=False)
+
+    def sample(gradient):
+        return gradient.diagonal()[::16].double()
+
+    def loss(batch):
+        time.sleep(COMPUTE_SECONDS)
+        return nn.functional.cross_entropy(model(batch[0]), batch[1])
+
+    def update():
+        optimizer.step()
+        weights = b"".join(each.detach().numpy().tobytes() for each in model.parameters())
+        report(
+            "step",
+            step=job.step + 1,
+            loss=job.loss,
+            batches=job.batches,
+            members=list(job.members),
+            weights=f"{zlib.crc32(weights):08x}",
+            delivered=(sample(model[0].weight.grad) * job.weight).tolist(),
+        )
+
+    def report_gradient(gradient):
+        report("gradient", of=[job.step + 1, *job.batch], values=sample(gradient).tolist())
+
+    model[0].weight.register_hook(report_gradient)
+    job.run(loss, Batches(data, BATCH_SIZE), update=update, epochs=epochs)
 
 
-def gradient(rank, step):
-    offset = step * 7919 % VALUES
-    return noise(rank)[offset : offset + VALUES]
+def log(record):
+    if "ringsum" in record:
+        report("bytes", step=record["step"], sent=record["ringsum"]["bytes_sent"])
 
 
-def flatten(tensors):
-    return np.concatenate([tensors[name].ravel() for name in SHAPES])
+def report(kind, **values):
+    sys.stdout.write(json.dumps({"kind": kind, **values}) + "\n")
 
 
-def work(directory):
-    rank = int(os.environ["RINGSUM_RANK"])
-    delivered = np.zeros(VALUES)
-    with ringsum.join(SHAPES) as ring:
-        while True:
-            # A worker that is behind is given the steps that it missed, and must gain on the rest.
-            time.sleep(0 if ring.behind else COMPUTE_SECONDS)
-            weight, bias = np.split(gradient(rank, ring.next_step), [-2048])
-            step = ring.allreduce(
-                {"encoder.weight": weight.reshape(2048, 2048), "encoder.bias": bias}
-            )
+class Audience:
+    """Hears what the workers report, and tells the story."""
 
-            sums = flatten(step.sums)
-            delivered += sums
-            digest = hashlib.sha256(sums).hexdigest()[:12]
-            report = {"step": step.number, "members": list(step.members), "digest": digest}
-            print(json.dumps({**report, "bytes_sent": ring.bytes_sent}))
-            if step.number >= LAST_STEP and len(step.members) == WORKERS:
-                break
-        residual = flatten(ring.residuals())
-        np.savez(directory / ring.name, delivered=delivered, residual=residual)
+    def __init__(self):
+        self.lines = queue.SimpleQueue()
+        self.steps, self.gradients, self.bytes_sent = {}, {}, {}
+        self.weights = defaultdict(set)
+        self.complaints = []
 
+    def launch(self, workers, *arguments):
+        command = [sys.executable, __file__, "--worker", *map(str, arguments)]
+        env = {"OMP_NUM_THREADS": "1"}
+        return Fleet(command, workers, env=env, output=lambda *line: self.lines.put(line))
 
-def direct():
-    lines = queue.SimpleQueue()
-    with Fleet([], WORKERS, output=lambda *line: lines.put(line)) as fleet:
-        for worker in fleet.workers.values():
-            worker.command = [sys.executable, __file__, "--worker", str(fleet.directory)]
-        console.print(f"Starting {WORKERS} workers, each with {VALUES:,} values, at 2 bits.\n")
+    def follow(self, fleet, code):
+        """Yields each new step, until the workers have ended with that code."""
         fleet.start()
-        reports = follow(fleet, lines)
-        saved = [np.load(fleet.directory / f"{name}.npz") for name in fleet.workers]
-        outstanding = sum(file["residual"].astype(np.float64) for file in saved)
-        return judge(reports, saved[0]["delivered"], outstanding)
+        while any(worker.running for worker in fleet.workers.values()) or not self.lines.empty():
+            try:
+                name, line, is_error = self.lines.get(timeout=0.1)
+            except queue.Empty:
+                continue
+            if is_error:
+                self.complaints.append(f"[{name}] {line}")
+            elif step := self.hear(json.loads(line)):
+                yield step
+        if fleet.wait() != code:
+            sys.exit("\n".join([*self.complaints, "A worker failed."]))
+
+    def hear(self, said):
+        """Returns what was said if it is the first word of a step."""
+        if said["kind"] == "gradient":
+            self.gradients[tuple(said["of"])] = said["values"]
+        elif said["kind"] == "bytes":
+            self.bytes_sent[said["step"]] = said["sent"]
+        else:
+            self.weights[step := said["step"]].add(said["weights"])
+            if self.steps.setdefault(step, said) is said:
+                size, before = len(said["members"]), self.steps.get(step - 1, {"members": []})
+                if step % 10 == 0 or size != len(before["members"]):
+                    figures = f"loss {said['loss']:.3f}  weights {said['weights']}"
+                    console.print(f"step {step:3}  {size} workers  {figures}")
+                return said
+        return None
 
 
-def follow(fleet, lines):
-    """Narrates w0's steps and strikes on cue. Returns every worker's reports."""
-    reports = defaultdict(list)
-    victim = fleet.workers[VICTIM]
-    last_step_at = time.monotonic()
-    while any(worker.running for worker in fleet.workers.values()) or not lines.empty():
-        try:
-            name, line, is_error = lines.get(timeout=0.1)
-        except queue.Empty:
-            continue
-        if is_error:
-            if name == "w0" or fleet.workers[name].returncode:
-                console.print(f"  [{name}] {line}", style="dim", markup=False)
-            continue
-        report = json.loads(line)
-        reports[name].append(report)
-        if name != "w0":
-            continue
-        step, size = report["step"], len(report["members"])
-        seconds, last_step_at = time.monotonic() - last_step_at, time.monotonic()
-        if step % 10 == 0 or size != len(reports[name][-2]["members"]):
-            console.print(f"step {step:3}  {size} members  sum {report['digest']}  {seconds:.2f} s")
-        if step == KILL_STEP:
-            console.print(f"[red]kill -9 {VICTIM}")
-            victim.kill()
-        elif step == RESTART_STEP:
-            console.print(f"[green]starting {VICTIM} again: its residual outlived it")
-            victim.start()
-    if fleet.wait() != 0:
-        sys.exit("A worker failed.")
-    return reports
+def direct(folder):
+    audience = Audience()
+    console.print(f"Starting {WORKERS} workers, on a model of {VALUES:,} parameters.\n")
+    with audience.launch(WORKERS, folder) as fleet:
+        victim, steps_since_its_return = fleet.workers[VICTIM], 0
+        for said in audience.follow(fleet, PAUSED):
+            if said["step"] == KILL_STEP:
+                console.print(f"[red]kill -9 {VICTIM}")
+                victim.kill()
+            elif said["step"] == RESTART_STEP:
+                console.print(f"[green]starting {VICTIM} again: it takes a copy of the model")
+                victim.start()
+            elif said["step"] > RESTART_STEP and len(said["members"]) == WORKERS:
+                steps_since_its_return += 1
+                if steps_since_its_return == 10:
+                    console.print("[red]SIGTERM to all: the job saves and pauses")
+                    fleet.ask_to_stop(GRACE_SECONDS)
+
+    paused_at = max(audience.steps)
+    counted = sum(len(said["batches"]) for said in audience.steps.values())
+    epochs = round(counted / BATCHES) + 1
+    console.print(f"[green]launching it again, on {FEWER_WORKERS} workers")
+    with audience.launch(FEWER_WORKERS, folder, epochs) as fleet:
+        list(audience.follow(fleet, 0))
+    return judge(audience, paused_at, epochs)
 
 
-def judge(reports, delivered, outstanding):
+def judge(audience, paused_at, epochs):
     """Prints what was measured, and returns whether the promises held."""
-    digests = defaultdict(set)
-    for report in (report for of_worker in reports.values() for report in of_worker):
-        digests[report["step"]].add(report["digest"])
-    agreed = sum(len(seen) == 1 for seen in digests.values())
+    steps = list(audience.steps.values())
+    agreed = sum(len(seen) == 1 for seen in audience.weights.values())
+    counts = Counter(tuple(batch) for said in steps for batch in said["batches"])
+    once = sum(count == 1 for count in counts.values())
 
-    submitted = np.zeros(VALUES)
-    for report in reports["w0"]:
-        for member in report["members"]:
-            submitted += gradient(int(member[1:]), report["step"])
-    leak, held = (
-        np.linalg.norm(part) / np.linalg.norm(submitted)
-        for part in (delivered + outstanding - submitted, outstanding)
-    )
+    # A pause flushes what compression has held back, so by then all must have been delivered.
+    first = [said for said in steps if said["step"] <= paused_at]
+    counted = [(said["step"], *batch) for said in first for batch in said["batches"]]
+    submitted = np.sum([audience.gradients[each] for each in counted], 0)
+    delivered = np.sum([said["delivered"] for said in first], 0)
+    leak = np.linalg.norm(delivered - submitted) / np.linalg.norm(submitted)
 
-    # Over the steps before the kill, when every worker's count is still there to be read.
-    healthy = KILL_STEP - 1
-    sent = sum(each[healthy]["bytes_sent"] - each[0]["bytes_sent"] for each in reports.values())
-    uncompressed = healthy * 2 * (WORKERS - 1) * 4 * VALUES
+    sent = np.median(np.diff([audience.bytes_sent[step] for step in range(1, KILL_STEP)]))
+    uncompressed = 2 * (WORKERS - 1) / WORKERS * 4 * VALUES
 
     table = Table(show_header=False, show_lines=True)
-    table.add_row("compression", f"{uncompressed / sent:.1f}x fewer bytes than a float32 ring")
-    table.add_row("agreement", f"the same bits on every member in {agreed} of {len(digests)} steps")
     table.add_row(
-        "conservation",
-        f"delivered + residuals = submitted, to {leak:.0e} of its size\n"
-        f"(the residuals hold {held:.0%})",
+        "learning", f"the loss fell from {steps[0]['loss']:.2f} to {steps[-1]['loss']:.2f}"
     )
+    table.add_row("compression", f"{uncompressed / sent:.1f}x fewer bytes than a float32 ring")
+    table.add_row(
+        "agreement", f"the same weights on every worker in {agreed} of {len(steps)} steps"
+    )
+    table.add_row("data", f"{once} of {epochs * BATCHES} batches counted exactly once")
+    table.add_row("conservation", f"gradients delivered = submitted, to {leak:.0e} of their size")
     console.print("", table)
-    return agreed == len(digests) and leak < 1e-5
+    return agreed == len(steps) and once == len(counts) == epochs * BATCHES and leak < 1e-5
 
 
 if __name__ == "__main__":
     if sys.argv[1:2] == ["--worker"]:
-        work(Path(sys.argv[2]))
-    elif not direct():
-        sys.exit("A promise was broken.")
+        work(sys.argv[2], *map(int, sys.argv[3:]))
+    else:
+        with TemporaryDirectory() as checkpoints:
+            if not direct(checkpoints):
+                sys.exit("A promise was broken.")

@@ -76,4 +76,5 @@ def show(method: str, run: Run, gloo: Run) -> None:
     )
 
 
-typer.run(main)
+if __name__ == "__main__":
+    typer.run(main)

@@ -101,4 +101,5 @@ def main(
     dist.destroy_process_group()
 
 
-typer.run(main)
+if __name__ == "__main__":
+    typer.run(main)

@@ -21,4 +21,5 @@ def main(workers: int = 64, values: float = 6e6, minutes: float = 20, seed: int 
     raise typer.Exit(int(bool(report.broken)))
 
 
-typer.run(main)
+if __name__ == "__main__":
+    typer.run(main)

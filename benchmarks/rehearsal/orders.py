@@ -4,6 +4,7 @@ import math
 from pathlib import Path
 
 FORWARD_S, BACKWARD_S = 0.5, 1.0
+CHECKPOINTS = "checkpoints"
 
 
 def give(folder: Path, order: str, step: int) -> None:

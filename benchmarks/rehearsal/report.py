@@ -8,43 +8,36 @@ from pathlib import Path
 
 import numpy as np
 from matplotlib.figure import Figure
-from ringsum.lab.check import check
 from ringsum.lab.faults import record
 
-from benchmarks.rehearsal import orders
+from benchmarks.rehearsal import orders, promises
 from benchmarks.rehearsal.conductor import EVENTS
 
 COMPUTE_S = orders.FORWARD_S + orders.BACKWARD_S
 # What follows an event is charged to it for this long, or until the next.
 CHARGED_FOR_S = 60.0
-# These need every residual, which the workers do not record.
-UNCHECKED = ("conservation", "write-offs are told to all")
 
 
 class Report:
     def __init__(self, folder: Path) -> None:
-        self.verdict = check(folder)
-        history = self.verdict.history
-        self.workers = len(history.runs)
-        self.began = max(runs[0][0]["time"] for runs in history.runs.values())
-        """When the last worker called `DataParallel`."""
+        self.history = history = promises.History(folder)
+        self.broken = list(promises.broken(history))
+        starts = {entry["worker"]: entry["time"] for entry in reversed(history.entries["start"])}
+        self.workers = len(starts)
+        self.began = max(starts.values())
+        """When the last worker first called `job.run`."""
         steps = history.steps.values()
-        self.times = np.array([statistics.median(step.received.values()) for step in steps])
-        self.counted = np.array([len(step.members) for step in steps])
+        self.times = np.array([statistics.median(e["time"] for e in step) for step in steps])
+        self.counted = np.array([len(step[0]["members"]) for step in steps])
         self.periods = np.diff(self.times, prepend=self.began)
         self.events = list(record.read(folder / EVENTS))
-        self.ends = [entry for _, entry in history.entries("done")]
+        self.ends = history.entries["done"]
         self.log = (folder / record.LOG).read_text()
 
     @property
     def goodput(self) -> float:
         ended = max(entry["time"] for entry in self.ends)
         return self.counted.sum() * COMPUTE_S / self.workers / (ended - self.began)
-
-    @property
-    def broken(self) -> list[str]:
-        checked = {p: found for p, found in self.verdict.broken.items() if p not in UNCHECKED}
-        return [f"{promise}: {found[0]}" for promise, found in checked.items() if found]
 
     def costs(self) -> dict[str, list[float]]:
         """Seconds of the whole job's work, beyond what the median step loses anyway."""
@@ -82,11 +75,11 @@ class Report:
         peak = max(entry["peak_bytes"] for entry in self.ends)
         yield f"\n{self.workers} workers, {len(self.times)} steps; {len(self.ends)} saw the end"
         yield f"exposed: median {median:.3f} s, slowest 1% {slowest:.3f} s"
-        exact = [entry["exact"] for _, entry in self.verdict.history.entries("state")]
-        yield f"{len(exact)} checkpoints, of which {sum(exact)} are exact"
+        saved = {entry["what"] for entry in self.history.entries["saved"]}
+        yield f"{len(saved)} checkpoints were confirmed"
         yield f"peak memory of a worker: {peak / 1e6:.0f} MB"
         yield f"healthy workers evicted: {sorted(self.bystanders())[:8] or 'none'}"
-        yield f"promises broken (conservation is not checked): {self.broken or 'none'}"
+        yield f"promises broken (conservation is not checked): {self.broken[:8] or 'none'}"
         yield f"goodput: {100 * self.goodput:.1f}%"
 
     def draw(self, path: Path) -> None:

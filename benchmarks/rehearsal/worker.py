@@ -1,11 +1,10 @@
-"""The training script: `DataParallel`, AdamW and a forked loader, around a model that only sleeps.
+"""The training script: `Job`, AdamW and a forked loader, around a model that only sleeps.
 
-It writes the record that `ringsum check` reads. Copying the residual after every step would cost
+It writes the record that `promises.py` checks. Copying the residual after every step would cost
 more than the step does, so that record cannot show conservation.
 """
 
 import logging
-import math
 import os
 import random
 import resource
@@ -14,13 +13,13 @@ import time
 import zlib
 from pathlib import Path
 
-import ringsum.torch
 import torch
 from ringsum.lab.bench.backends import sleep_until
 from ringsum.lab.bench.gradients import Gradients
 from ringsum.lab.bench.job import Mix
 from ringsum.lab.bench.mixes import shapes_of
 from ringsum.lab.faults import record
+from ringsum.torch import Batches, Job
 from torch import Tensor, nn
 
 from benchmarks.rehearsal import orders
@@ -28,6 +27,7 @@ from benchmarks.rehearsal import orders
 STALL_S, STALL_CHANCE = 0.8, 1 / 5000
 SPIKE, SPIKE_STEPS = 300.0, 6
 VALUES_SAMPLED = 16
+UTTERANCES = 30_000_000
 
 
 class Model(nn.Module):
@@ -70,74 +70,64 @@ class Script:
     def __init__(self, folder: Path, values: int, name: str) -> None:
         self.folder, self.name = folder, name
         self.note = record.Writer(record.run_path(folder, name)).write
-        self.module = Model(values)
-        self.optimizer = torch.optim.AdamW(self.module.weights.parameters(), fused=True)
-        self.note("start", worker=name, min_workers=int(os.environ["RINGSUM_WORKERS"]) // 2 + 1)
-        self.model = ringsum.torch.DataParallel(self.module, self.optimizer, exact=["tickets"])
-        self.model.collectives.declare_result()  # The record is the result, and all write it.
-        self.next_number = 0
+        self.model = Model(values)
+        self.optimizer = torch.optim.AdamW(self.model.weights.parameters(), fused=True)
+        self.job = Job(
+            self.model,
+            self.optimizer,
+            checkpoints=folder / orders.CHECKPOINTS,
+            save_every=None,
+            log=self.log,
+            progress=False,
+            exact=["tickets"],
+        )
+        self.updated_at: float | None = None
 
     def train(self) -> None:
-        draws = torch.randint(1, 1024, (100_000, 4)).float()
-        loader = iter(torch.utils.data.DataLoader(draws, batch_size=None, num_workers=1))
-        began = time.monotonic()
-        while self.model.step < orders.step_of(self.folder, "stop"):
-            try:
-                if not self.model.replay():
-                    self.compute(next(loader), began)
-                began = time.monotonic()
-                self.apply()
-            except ringsum.BadInput as refusal:
-                began = time.monotonic()
-                self.note("refusal", step=self.model.ring.next_step, worker=refusal.worker)
-            checkpoint = orders.step_of(self.folder, "checkpoint")
-            if self.model.step + 2 <= checkpoint < math.inf:
-                self.model.flush_at(int(checkpoint))
-            if self.model.step == checkpoint:
-                self.save()
-        self.save()
-        self.note("done", peak_bytes=1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss)
+        self.note("start", worker=self.name)
+        data = Batches(range(UTTERANCES), 1, draw_tickets, num_workers=1)
+        self.job.run(self.loss, data, update=self.update)
+        peak_bytes = 1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+        self.note("done", peak_bytes=peak_bytes, model=whole_digest(self.model.state_dict()))
 
-    def compute(self, tickets: Tensor, began: float) -> None:
+    def loss(self, tickets: Tensor) -> Tensor:
         """The last update counts as part of this forward pass."""
-        step = self.model.step
-        bad = step == orders.step_of(self.folder, f"nan-{self.name}")
+        began, self.updated_at = self.updated_at or time.monotonic(), None
+        step = self.job.step
+        is_bad = step == orders.step_of(self.folder, f"nan-{self.name}")
         age = step - orders.step_of(self.folder, "spike")
         spike = SPIKE ** (1 - age / SPIKE_STEPS) if 0 <= age < SPIKE_STEPS else 1.0
-        self.module.factor = torch.nan if bad else spike
-        fields = {"step": self.model.ring.next_step, "model": digest(self.module.weights)}
-        self.note("submit", tickets=tickets.tolist(), gradient="", bad=bad, **fields)
+        self.model.factor = torch.nan if is_bad else spike
+        fields = {"batch": self.job.batch, "tickets": tickets.tolist(), "is_bad": is_bad}
+        self.note("submit", worker=self.name, step=step, model=digest(self.model.weights), **fields)
+        if step == orders.step_of(self.folder, "checkpoint"):
+            self.job.request("save")
+        if step >= orders.step_of(self.folder, "stop"):
+            self.job.request("stop")
         loss = self.model(tickets)
         sleep_until(began + orders.FORWARD_S + STALL_S * (random.random() < STALL_CHANCE))
-        self.module.due = time.monotonic()
-        loss.backward()
+        self.model.due = time.monotonic()
+        return loss
 
-    def apply(self) -> None:
-        step, arrived = self.model.last_step, time.time()
-        if step.number != self.next_number:
-            self.note("loaded", step=step.number)
-        self.next_number = step.number + 1
-        averages = digest([weight.grad for weight in self.module.weights])
-        tickets = (self.module.tickets.grad * len(step.members)).round().tolist()
+    def update(self) -> None:
+        job, arrived, self.updated_at = self.job, time.time(), time.monotonic()
+        tickets = (self.model.tickets.grad * job.weight).round().tolist()
         self.optimizer.step()
-        self.module.zero_grad()
-        fields = {"digest": averages, "model": digest(self.module.weights), "tickets": tickets}
-        fields |= {"skipped": step.skipped, "flushed": step.flushed}
-        self.note("step", time=arrived, number=step.number, members=step.members, sums="", **fields)
-        print(self.model.step, flush=True)
+        fields = {"members": job.members, "tickets": tickets, "model": digest(self.model.weights)}
+        self.note("step", time=arrived, step=job.step, **fields)
+        print(job.step + 1, flush=True)
 
-    def save(self) -> None:
-        """The leader writes one file. The record shows whether it is exact."""
-        if not self.model.is_leader:
-            return
-        parts = {
-            "model": self.model,
-            "optimizer": self.optimizer,
-            "ringsum": self.model.ringsum_state,
-        }
-        state = {name: part.state_dict() for name, part in parts.items()}
-        torch.save(state, Path(os.environ["RINGSUM_STATE_DIR"]).with_name("checkpoint.pt"))
-        self.note("state", number=self.next_number - 1, digest="", exact=state["ringsum"]["exact"])
+    def log(self, entry: dict) -> None:
+        for kind in entry.keys() & {"saved", "dropped", "differs"}:
+            self.note(kind, what=entry[kind])
+
+
+def draw_tickets(_items: list[int]) -> Tensor:
+    return torch.randint(1, 1024, (4,)).float()
+
+
+def whole_digest(state: dict[str, Tensor]) -> int:
+    return zlib.crc32(b"".join(tensor.numpy().tobytes() for tensor in state.values()))
 
 
 def digest(tensors) -> int:

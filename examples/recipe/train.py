@@ -1,6 +1,6 @@
-"""Trains a recognizer on prepare.py's data, in the shape of icefall's Zipformer recipe.
+"""train_ddp.py's recipe as a `Job`, which goes on when a worker is slow, paused or dead.
 
-It resumes from the last checkpoint in --exp-dir. docs/recipe.md says how to run it.
+It resumes from the newest checkpoint in --exp-dir. docs/recipe.md says how to run it.
 """
 
 import argparse
@@ -9,16 +9,16 @@ import logging
 from pathlib import Path
 
 import torch
-import torch.distributed as dist
 from lhotse import CutSet
 from lhotse.dataset import DynamicBucketingSampler, K2SpeechRecognitionDataset
 from lhotse.dataset.sampling.utils import find_pessimistic_batches
 from lhotse.utils import fix_random_seed
 from model import Recognizer, count_errors, ctc_loss
 from optim import Eden, ScaledAdam
-from ringsum import WorkerMissing
-from ringsum.torch import DataParallel as DDP, EvalLoader, Loader
-from torch.utils.data import DataLoader
+from ringsum.torch import Batches, Job
+
+FIXED = "max_duration", "lr_batches", "lr_epochs", "warmup_batches", "average_period"
+"""A resume with other values is refused. The job itself checks the seed, the data and the rate."""
 
 
 def parse_arguments():
@@ -39,14 +39,18 @@ def parse_arguments():
     add("--log-interval", type=int, default=20)
     add("--save-every-n", type=int, default=100)
     add("--keep-last-k", type=int, default=3)
-    return parser.parse_args()
+    add("--start-from", type=Path, help="a .pt file of train_ddp.py, for a new job to go on from")
+    args = parser.parse_args()
+    if any(args.exp_dir.glob("*-[0-9]*.pt")):
+        parser.error(f"give the newest .pt in {args.exp_dir} as --start-from, and a new --exp-dir")
+    return args
 
 
-def make_loader(args, part):
+def make_sampler(args, part):
+    """It lists all workers' batches, which the job deals out."""
     is_training = part == "train"
-    cuts = CutSet.from_file(args.data / f"{part}.jsonl", shuffle=is_training, seed=args.seed)
-    sampler = DynamicBucketingSampler(
-        cuts,
+    return DynamicBucketingSampler(
+        CutSet.from_file(args.data / f"{part}.jsonl", shuffle=is_training, seed=args.seed),
         max_duration=args.max_duration,
         num_buckets=8,
         num_cuts_for_bins_estimate=1000,
@@ -54,14 +58,24 @@ def make_loader(args, part):
         shuffle=is_training,
         drop_last=is_training,
         seed=args.seed,
+        rank=0,
+        world_size=1,
     )
-    return DataLoader(
-        K2SpeechRecognitionDataset(),
-        batch_size=None,
-        sampler=sampler,
-        num_workers=args.num_workers,
-        generator=torch.Generator().manual_seed(args.seed),  # Or validating would change dropout.
-    )
+
+
+def make_batches(args, part):
+    cuts = CutSet.from_file(args.data / f"{part}.jsonl")
+    dataset = K2SpeechRecognitionDataset()
+
+    def order(_seed, epoch):
+        sampler = make_sampler(args, part)  # A used one's order depends on how often it was used.
+        sampler.set_epoch(epoch)
+        return [[cut.id for cut in batch] for batch in sampler]
+
+    def collate(batch):
+        return dataset[CutSet(batch)]
+
+    return Batches({cut.id: cut for cut in cuts}, order, collate, num_workers=args.num_workers)
 
 
 def recognize(model, batch):
@@ -69,10 +83,8 @@ def recognize(model, batch):
     return *model(batch["inputs"], supervisions["num_frames"]), supervisions["text"]
 
 
-def set_batch_count(model, batch_count):
-    if isinstance(model, DDP):
-        model = model.module
-    model.batch_count = batch_count
+def count_characters(batch):
+    return sum(map(len, batch["supervisions"]["text"]))
 
 
 @torch.no_grad()
@@ -81,128 +93,107 @@ def update_average(model_avg, model, share):
         mean.lerp_(weight.double(), share)
 
 
-@torch.no_grad()
-def validate(model, valid_dl):
-    """The loss and the errors for each character, over all workers' batches."""
-    model.eval()
-    totals = torch.zeros(3, dtype=torch.float64)
-    for batch in valid_dl:
-        result = recognize(model, batch)
-        characters = sum(map(len, batch["supervisions"]["text"]))
-        totals += torch.tensor([ctc_loss(*result), count_errors(*result), characters])
-    try:
-        dist.all_reduce(totals)
-    except WorkerMissing:
-        return validate(model, valid_dl)
-    model.train()
-    return (totals[:2] / totals[2]).tolist()
-
-
-def scan_for_oom(model, optimizer, train_dl):
+def scan_for_oom(model, sampler):
     """Runs out of memory now, if the epoch's largest batches would later."""
-    batches, _ = find_pessimistic_batches(train_dl.sampler)
+    batches, _ = find_pessimistic_batches(sampler)
     for cuts in batches.values():
-        ctc_loss(*recognize(model, train_dl.dataset[cuts])).backward()
-        optimizer.zero_grad()
+        ctc_loss(*recognize(model, K2SpeechRecognitionDataset()[cuts])).backward()
+        model.zero_grad()
 
 
-def save_checkpoint(args, name, model, model_avg, optimizer, scheduler, sampler, counters):
-    save = model.save
-    checkpoint = {
-        "model": (model.module if isinstance(model, DDP) else model).state_dict(),
-        "model_avg": model_avg and model_avg.state_dict(),
-        "optimizer": optimizer.state_dict(),
-        "scheduler": scheduler.state_dict(),
-        "sampler": sampler.state_dict(),
-        "counters": counters,
-        "average_period": args.average_period,
+def load_ddp_checkpoint(path):
+    """One from the middle of an epoch starts that epoch again."""
+    saved = torch.load(path, weights_only=False)
+    old = saved["counters"]
+    counters = {key: old[key] for key in ("epoch", "best_valid_loss")}
+    return {key: saved[key] for key in ("model", "model_avg", "optimizer")} | {
+        "counters": counters | {"averaged": old["batches"] // saved["average_period"]},
+        "step": old["batches"],
+        "epoch": old["epoch"] + path.name.startswith("epoch-"),
     }
-    if name == f"epoch-{counters['best_valid_epoch']}.pt":
-        save(checkpoint, args.exp_dir / "best-valid-loss.pt")
-    path, is_last = args.exp_dir / name, name == f"epoch-{args.num_epochs - 1}.pt"
-    steps = sorted(p for p in {*args.exp_dir.iterdir(), path} if p.match("checkpoint-*.pt"))
-    save(checkpoint, path, remove=steps[: -args.keep_last_k], is_result=is_last)
 
 
-def load_checkpoint(args):
-    paths = [*args.exp_dir.glob("checkpoint-*.pt"), *args.exp_dir.glob("epoch-*.pt")]
-    if not paths:
-        return None
-    logging.info("resuming from %s", path := max(paths, key=lambda each: each.stat().st_mtime))
-    return torch.load(path, weights_only=False)
-
-
-def train_one_epoch(args, model, model_avg, optimizer, scheduler, train_dl, valid_dl, counters):
-    for batch_idx, batch in enumerate(train_dl):
-        set_batch_count(model, counters["batches"])
-        counters["batches"] += 1
-        loss = ctc_loss(*recognize(model, batch))
-        loss.backward()
-        scheduler.step_batch(counters["batches"])
-        optimizer.step()
-        optimizer.zero_grad()
-
-        batches = counters["batches"]
-        if batches % args.average_period == 0:
-            update_average(model_avg, model, args.average_period / batches)
-        if batch_idx % args.log_interval == 0:
-            mean = loss.item() / sum(map(len, batch["supervisions"]["text"]))
-            epoch, rate = counters["epoch"], optimizer.param_groups[0]["lr"]
-            logging.info("epoch %d, batch %d: loss %.4f, lr %.6f", epoch, batches, mean, rate)
-        if batches % args.valid_interval == 0:
-            valid_loss, error_rate = validate(model, valid_dl)
-            logging.info("validation: loss %.5f, error rate %.5f", valid_loss, error_rate)
-            if valid_loss < counters["best_valid_loss"]:
-                counters.update(best_valid_loss=valid_loss, best_valid_epoch=counters["epoch"])
-        if batches % args.save_every_n == 0:
-            parts = model, model_avg, optimizer, scheduler, train_dl.sampler, counters
-            save_checkpoint(args, f"checkpoint-{batches:07}.pt", *parts)
+def show(record):
+    """One worker is given each record of the job's log."""
+    if "lr" in record:
+        logging.info("epoch %(epoch)d, batch %(step)d: loss %(train_loss).4f, lr %(lr).6f", record)
+    elif "valid_loss" in record:
+        line = "validation at %(step)d: loss %(valid_loss).5f, error rate %(error_rate).5f"
+        logging.info(line, record)
+    elif "resumed" in record:
+        logging.info("resuming from %(resumed)s", record)
 
 
 def main():
     args = parse_arguments()
-    dist.init_process_group("ringsum")
-    rank = dist.get_rank()
-    args.exp_dir.mkdir(parents=True, exist_ok=True)
-    handlers = [logging.FileHandler(args.exp_dir / f"log-{rank}.txt"), logging.StreamHandler()]
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", handlers=handlers)
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
 
     fix_random_seed(args.seed)
     model = Recognizer()
     model_avg = copy.deepcopy(model).double()
-    counters = {"epoch": 0, "batches": 0, "best_valid_loss": float("inf"), "best_valid_epoch": 0}
-    if checkpoint := load_checkpoint(args):
-        model.load_state_dict(checkpoint["model"])
-        counters.update(checkpoint["counters"])
-        if model_avg is not None:
-            model_avg.load_state_dict(checkpoint["model_avg"])
-
     optimizer = ScaledAdam(model.parameters(), args.base_lr)
+    # Eden needs no place in the state, since it is told the epoch and the step each time.
     scheduler = Eden(optimizer, args.lr_batches, args.lr_epochs, args.warmup_batches)
-    if checkpoint:
-        optimizer.load_state_dict(checkpoint["optimizer"])
-        scheduler.load_state_dict(checkpoint["scheduler"])
-    model = DDP(model, optimizer, scheduler=scheduler, also=[model_avg, counters])
+    counters = {"epoch": 0, "averaged": 0, "best_valid_loss": float("inf")}
+    scan_for_oom(model, make_sampler(args, "train"))
 
-    train_dl, valid_dl = make_loader(args, "train"), make_loader(args, "valid")
-    scan_for_oom(model, optimizer, train_dl)
-    train_dl, valid_dl = Loader(model, train_dl, is_whole=False), EvalLoader(model, valid_dl)
-    if checkpoint:
-        # Every rank draws all ranks' batches and keeps its own, so rank 0's state serves for all.
-        train_dl.sampler.load_state_dict({**checkpoint["sampler"], "rank": rank})
+    config = {name: getattr(args, name) for name in FIXED}
+    job = Job(
+        model,
+        optimizer,
+        state={"model_avg": model_avg, "counters": counters},
+        checkpoints=args.exp_dir,
+        save_every=args.save_every_n,
+        keep=args.keep_last_k,
+        seed=args.seed,
+        config=config,
+        start_from=args.start_from and (lambda: load_ddp_checkpoint(args.start_from)),
+        log=[show, args.exp_dir / "tensorboard"],
+        progress=False,
+    )
 
-    for epoch in range(counters["epoch"], args.num_epochs):
-        counters["epoch"] = epoch
-        scheduler.step_epoch(epoch)
-        fix_random_seed(args.seed + epoch)
-        train_dl.sampler.set_epoch(epoch)
-        parts = model, model_avg, optimizer, scheduler
-        train_one_epoch(args, *parts, train_dl, valid_dl, counters)
-        save_checkpoint(args, f"epoch-{epoch}.pt", *parts, train_dl.sampler, counters)
+    def loss(batch):
+        model.batch_count = job.step
+        job.add(characters=count_characters(batch))
+        return ctc_loss(*recognize(model, batch))
 
-    logging.info("final validation: loss %.5f, error rate %.5f", *validate(model, valid_dl))
-    dist.barrier()
-    dist.destroy_process_group()
+    def update():
+        batches, counters["epoch"] = job.step + 1, job.epoch
+        scheduler.step_epoch(job.epoch)
+        scheduler.step_batch(batches)
+        optimizer.step()
+        if batches % args.average_period == 0:
+            counters["averaged"] += 1
+            update_average(model_avg, model, 1 / counters["averaged"])
+        if batches % args.log_interval == 0:
+            mean = job.loss * job.weight / job.sums["characters"]
+            job.log(epoch=job.epoch, train_loss=mean, lr=optimizer.param_groups[0]["lr"])
+
+    def score(batch):
+        result, characters = recognize(model, batch), count_characters(batch)
+        return dict(loss=ctc_loss(*result), errors=count_errors(*result), characters=characters)
+
+    def judge(totals):
+        valid_loss = totals["loss"] / totals["characters"]
+        job.log(valid_loss=valid_loss, error_rate=totals["errors"] / totals["characters"])
+        if valid_loss < counters["best_valid_loss"]:
+            counters["best_valid_loss"] = valid_loss
+            job.save("best")
+
+    def save_epoch():
+        job.save(f"epoch-{counters['epoch']}")
+        job.save("last-epoch")
+
+    job.evaluate(
+        "valid",
+        score,
+        make_batches(args, "valid"),
+        then=judge,
+        steps=args.valid_interval,
+        epochs=args.num_epochs,
+    )
+    job.every(save_epoch, epochs=1)
+    job.run(loss, make_batches(args, "train"), epochs=args.num_epochs, update=update)
 
 
 if __name__ == "__main__":

@@ -13,6 +13,7 @@ SOUNDS = Path("/usr/share/asterisk/sounds")
 LANGUAGES = ("en", "es", "fr", "it", "ru")
 FEATURES, UNITS = 80, 64
 CLIP_FRAMES, HIDDEN_FRAMES, HIDDEN_SHARE = 48, 2, 0.3
+HELD_OUT_CLIPS = 256
 
 
 class Recordings:
@@ -36,8 +37,14 @@ class Recordings:
         """The same for the same numbers in `key`, so that a restarted worker needs no state."""
         return self._draw(self._training, clips, key)
 
-    def validation(self):
-        return self._draw(self._held_out, 256, ())
+    def validation(self, numbers=slice(None)):
+        """The held-out clips, or those with some of the numbers below `HELD_OUT_CLIPS`."""
+        starts, hidden = self._choose(self._held_out, HELD_OUT_CLIPS, ())
+        return self._cut(self._held_out, starts[numbers], hidden[numbers])
+
+    def random_clips(self, numbers):
+        """One for each number, drawn from the global generator, which `Job` seeds for a batch."""
+        return self.batch(len(numbers), torch.randint(2**31, ()).item())
 
     def _draw(self, frames, clips, key):
         return self._cut(frames, *self._choose(frames, clips, key))

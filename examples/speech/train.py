@@ -1,6 +1,8 @@
 """Trains a small Conformer on recorded speech. Kill or pause a worker, and the rest go on.
 
 ringsum run -n 8 --restarts 1 -- python examples/speech/train.py
+
+Kill them all, and the same command resumes. To start again, give it another --folder.
 """
 
 import math
@@ -8,64 +10,69 @@ import os
 import zlib
 from pathlib import Path
 
-import ringsum.torch
 import torch
 import typer
 from conformer import Conformer
 from matplotlib.figure import Figure
-from recordings import FEATURES, UNITS, Recordings
+from recordings import FEATURES, HELD_OUT_CLIPS, UNITS, Recordings
+from ringsum.torch import Batches, Job
 from torch.nn.functional import cross_entropy
-from torch.utils.data import DataLoader
 
 CLIPS, PEAK_RATE = 8, 0.006
 
 
-def main(steps: int = 600, seed: int = 0, plot: Path = Path("build/speech/loss.png")):
-    """Trains once on as many clips as would fill `steps`, if no worker were ever missing."""
-    recordings, count = Recordings(), steps * CLIPS * int(os.environ["WORLD_SIZE"])
-    clips = DataLoader(range(count), CLIPS, num_workers=1, collate_fn=recordings.clips(count, seed))
+def main(batches: int = 4800, seed: int = 0, folder: Path = Path("build/speech")):
+    """Trains on so many `batches` in all, however many workers share them."""
+    recordings = Recordings()
+    train = Batches(range(batches * CLIPS), CLIPS, recordings.random_clips, num_workers=1)
+    valid = Batches(range(HELD_OUT_CLIPS), 32, recordings.validation)
     torch.manual_seed(seed)
     model = Conformer(FEATURES, UNITS)
     optimizer = torch.optim.AdamW(model.parameters(), betas=(0.9, 0.98), fused=True)
+    history = {"batches": 0, "losses": [], "workers": [], "validation": math.inf}
+    job = Job(
+        model, optimizer, state={"history": history}, checkpoints=folder, save_every=100, seed=seed
+    )
 
-    model = ringsum.torch.DataParallel(model, optimizer)
-    loader = ringsum.torch.Loader(model, clips)
-    print(f"process {os.getpid()} starts at step {model.step}")
+    def loss(batch):
+        speech, hidden, units = batch
+        # Batches have unequal numbers of hidden frames, and each frame is to weigh the same.
+        return cross_entropy(model(speech, hidden), units, reduction="sum"), len(units)
 
-    history = []
-    for speech, hidden, units in loader:
-        loss = cross_entropy(model(speech, hidden), units)
-        model.weigh(len(units))  # Workers have unequal numbers of hidden frames.
-        loss.backward()
+    def update():
+        history["batches"] += len(job.batches)
+        history["losses"].append(job.loss)
+        history["workers"].append(len(job.members))
         torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)
-        optimizer.param_groups[0]["lr"] = PEAK_RATE * schedule(loader.progress)
+        optimizer.param_groups[0]["lr"] = PEAK_RATE * schedule(history["batches"] / batches)
         optimizer.step()
-        optimizer.zero_grad()
 
-        members = model.last_step.members
-        history.append((model.step, loss.item(), len(members)))
-        if members[0] == model.ring.name and model.step % max(1, steps // 40) == 0:
-            bar = "#" * int(30 * loader.progress)
-            print(f"[{bar:.<30}] step {model.step}, loss {loss:.3f}, {len(members)} workers")
+    def score(batch):
+        total, frames = loss(batch)
+        return {"loss": total, "frames": frames}
 
-    speech, hidden, units = recordings.validation()
-    with torch.no_grad():
-        loss = cross_entropy(model.eval()(speech, hidden), units)
-    weights = b"".join(tensor.numpy().tobytes() for tensor in model.module.state_dict().values())
-    print(f"validation loss {loss:.4f}, weights {zlib.crc32(weights):08x}")
-    if history and members[0] == model.ring.name:
-        draw(history, plot)
+    def judge(totals):
+        history["validation"] = totals["loss"] / totals["frames"]
+
+    print(f"this worker is process {os.getpid()}")
+    job.evaluate("valid", score, valid, then=judge, epochs=1)
+    job.run(loss, train, epochs=1, update=update)
+
+    weights = b"".join(tensor.numpy().tobytes() for tensor in model.state_dict().values())
+    print(f"validation loss {history['validation']:.4f}, weights {zlib.crc32(weights):08x}")
+    draw(history, folder / "loss.png")  # All draw the same, since any one may be dead by now.
 
 
 def schedule(progress):
-    """Up for 30% of the clips, and down for the rest. It counts clips, since faults add steps."""
+    """Up for 30% of the batches, and then down. It does not count steps, since faults add some."""
     if progress < 0.3:
         return 0.52 - 0.48 * math.cos(math.pi * progress / 0.3)
     return 0.5 + 0.5 * math.cos(math.pi * (progress - 0.3) / 0.7)
 
 
 def draw(history, path):
-    steps, losses, workers = zip(*history, strict=True)
+    losses, workers = history["losses"], history["workers"]
+    steps = range(1, len(losses) + 1)
     figure = Figure(figsize=(7, 4), layout="constrained")
     top, bottom = figure.subplots(2, sharex=True, height_ratios=(3, 1))
     top.plot(steps, losses, linewidth=0.8)

@@ -15,3 +15,12 @@
 | `kernels_match_the_plain_definition_at_every_width_and_length` | 0.5 is added to its whole numbers | A zero would select the sparse form. |
 | `every_build_gives_the_same_bits` and the two tests that share its transcript | three more steps with zeros, and new digests. A sparse message's bytes are left out, but its residuals and sums are not. | Those bytes depend on where chunks are cut. |
 | `test_leftovers_are_named_with_a_command_that_removes_them_and_nothing_else` | its dead job ends after the live one has started | A start removes a dead job's files. |
+
+## A second reader's verdict
+
+A model that wrote none of these changes compared the tests with ace43432's, so this is model-labelled.
+
+- **The transcript was weaker, and is restored.** Sparse messages were compared across neither builds nor instruction sets. Now only the test of cuts leaves them out.
+- Draining after nine steps, and the wide step of a large spike, follow the new design. Both tests are as exact as before.
+- Spikes of 30 and 350 times no longer have their bytes pinned at 8 bits. That went with the mechanism, and `docs/accuracy.md` gives the new cost.
+- The frozen rank 0 went with its mechanism. The others are as strict, or stricter.

@@ -18,3 +18,12 @@
 | `one_side_of_a_cut_that_refuses_goes_on_though_the_store_forgets` | No longer expected to fail. Its small side has a spare in place of a collective, and each worker a machine. |
 | The simulator's wide schedules | Stricter: refusals and a forgetful store are now drawn together. |
 | The simulator's check of recovery | **Laxer, with the promise:** it excuses a ring that blocks aloud when most members are gone for good, and no worker has their names or machines. One of 46,000 schedules, seed 8590040237, is such. See [two rings](../two-rings.md). |
+
+# A second reader's verdict
+
+A model that wrote none of these changes compared the tests with ace43432's, so this is model-labelled. Nothing needed restoring.
+
+- The tests of shells cover every old front, with both signals, and are stricter.
+- The test of exit codes keeps the case of a finisher that fails afterwards. Its case for rank 0 went with that mechanism.
+- The tests of who must resume, and of a collective outside lockstep, went with theirs. The rest keep their limits.
+- Every test that has gone from the launcher's and the start's files is listed above. The simulator's schedules were not compared.

@@ -19,6 +19,7 @@ from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatc
 from ringsum.integrations.hooks import FILE, Hooks
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.flushes import Flushes
+from ringsum.torch.hook import HookState
 from ringsum.torch.optimizers import parameters_of
 
 logger = logging.getLogger("ringsum")
@@ -31,7 +32,7 @@ class Accelerator(accelerate.Accelerator):
     """As Accelerate's, with two more keywords.
 
     A prepared loader also has `epochs(n)`, which resumes at its place. A prepared model also has
-    `step`, `flush_every`, `flush_at`, `save`, `collectives`, `ring` and `is_leader`.
+    `step`, `last_step`, `flush_every`, `flush_at`, `save`, `collectives`, `ring` and `is_leader`.
 
     Args:
         ringsum: Keywords for `ringsum.torch.HookState`, such as `bits`.
@@ -77,8 +78,11 @@ class Accelerator(accelerate.Accelerator):
         found["optimizer"] = [*filter(is_its, self._given_optimizers)]
         self.ringsum.attach(prepared, count_step, **found)
         for state in self.ringsum.states[count:]:
+            assert isinstance(state, HookState)
             names.update(step=0, ring=state.ring, save=state.save, collectives=state.collectives)
             names.update(is_leader=self.is_main_process, ringsum_state=state.ringsum_state)
+            names.update(leader=0, last_step=None)
+            state.after_step = lambda step: names.update(last_step=step)
             names["flush_every"] = lambda steps: setattr(flushes, "period", steps)
             names["flush_at"] = lambda step: flushes.add(step, names["step"])
             names.update(dict.fromkeys(("steps", "weigh", "track"), _refuse_the_wrappers_method))

@@ -2,7 +2,7 @@
 
 import logging
 import weakref
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import Any
 
@@ -66,6 +66,7 @@ class HookState:
         self.ring = self._exchange.ring
         self.collectives = Collectives(self.ring)
         self.last_step: Step | None = None
+        self.after_step: Callable[[Step | None], None] = lambda _: None
 
         self._model = weakref.ref(model)
         self._allows_unused = model.find_unused_parameters or model.static_graph
@@ -197,6 +198,7 @@ class HookState:
                     self._exchange.overflowed(first) if is_sparse else buffer.fill_(torch.inf)
                 )
         self._discards.note_step(self.last_step, averages)
+        self.after_step(self.last_step)
 
 
 def _holds_any(gradient: Tensor) -> bool:

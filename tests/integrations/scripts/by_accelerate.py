@@ -57,6 +57,7 @@ for epoch in training.epochs(trial.EPOCHS) if keeps_place else range(step // 6, 
             average.update(module)
             if not options.stock:
                 model.flush_every(trial.SAVE_STEPS)
+                assert not options.habits or model.ring.name in model.last_step.members
             if step % trial.SAVE_STEPS == 0:
                 accelerator.save_state(f"out/step-{step:02}")
     scheduler.step()

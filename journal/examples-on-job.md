@@ -21,6 +21,7 @@ The test asks that the word error rate fall by a fifth in one epoch, through a k
 | A sixth of the training prompts; 2 workers | 67 and 68, in 177 words. Eleven steps do not help. |
 | All prompts, a constant rate; 4 workers | 67 and 47, and 37 after a second epoch |
 | All prompts, a rate that falls to 0; 3 workers | 67 and 38. The test does this, and takes two minutes. |
+| The same over two epochs; 4 workers | 67 and 41, and then 40. `make whisper` does this. |
 
 Italian was the only language tried. Part of the gain is the prompts' own spelling and vocabulary.
 
@@ -36,3 +37,11 @@ With `sync_buckets=False`, tried to give both forms one order, lhotse 2.0.1 cann
 
 `ringsum check` reads a record of the ring's own calls, which a `Job` does not show. The rehearsal therefore checks its own record:
 agreement, each step's sum, each batch once, and the checkpoints.
+Four errors that were put into a record by hand were each found.
+
+With 8 workers, 2e6 values and `--minutes 4`, every event was survived, no promise was broken, and no healthy worker was evicted.
+Goodput was 48.7%, which says little. The load average was 150, the events of 20 minutes came in 4, and the workers and the conductor all stood still for 58 s.
+
+**A spike costs far more than it did.** The steps after it took 15, 13 and 3 s, so about 26 s were lost, where 0.1.0 lost 3.5 and 4.9 s on 64 workers.
+On 4 workers, with only a save and a spike, they took 63, 25 and 10 s, and the save cost 0.44 s. The likely cause is that a spike now travels as float32:
+docs/accuracy.md gives 68 steps' bytes for one that decays. That was not isolated.

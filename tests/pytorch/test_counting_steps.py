@@ -84,7 +84,7 @@ def test_a_loop_that_counts_from_0_in_each_epoch_is_refused(wrap):
 
 
 def optimizer_after_each_step(model):
-    loops = (step for epoch in range(3) for step in model.steps(model.step, 2 * epoch + 2))
+    loops = (step for epoch in range(3) for step in model.steps(2 * epoch + 2))
     return {step: update(model) or copy.deepcopy(model.optimizer.state_dict()) for step in loops}
 
 
@@ -106,10 +106,9 @@ def test_another_loops_optimizer_does_not_shorten_a_loop_in_silence(wrap, stop):
     assert next(model.steps(0, stop)) == 0
 
 
-def test_a_warm_start_under_the_same_stop_is_not_taken_for_a_resume(wrap):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like a resume")
+def test_a_warm_start_under_the_same_stop_makes_all_its_steps(wrap):
     first, model = wrap(nn.Linear(64, 64), job="first"), wrap(nn.Linear(64, 64))
     saved = [update(first) or first.optimizer.state_dict() for _ in first.steps(4)]
     model.optimizer.load_state_dict(saved[1])
-    with pytest.raises(Unsupported, match=r"model\.steps\(0, 4\)"):
-        next(model.steps(4))
-    assert next(model.steps(0, 4)) == 0
+    assert next(model.steps(4)) == 0

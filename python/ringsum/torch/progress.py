@@ -14,8 +14,9 @@ logger = logging.getLogger("ringsum")
 _STEP_KEY = "ringsum_step"
 """In the first group of a saved optimizer. PyTorch keeps a group's unknown keys when it loads one,
 so this reaches us even if the script loads its checkpoint before it wraps the model."""
-_KEYS = _STEP_KEY, "ringsum_first_stop", "ringsum_stop", "ringsum_origin"
-"""With those of checkpoints from before lockstep."""
+_STOP_KEYS = "ringsum_first_stop", "ringsum_stop"
+"""Beside it, the stops of the script's first and latest `model.steps()`."""
+_KEYS = _STEP_KEY, *_STOP_KEYS, "ringsum_origin"
 _MOST_REPEATS = 1000
 _NO_STEP = (
     "the optimizer has been trained before, and its state does not say for how many steps; set "
@@ -48,6 +49,8 @@ class Progress:
         """The step before any dry run."""
         self._top, self._passes_in_last_turn = 0, 1
         """The step after the last turn that had any passes, and how many that had."""
+        self._stops = 0, 0
+        self._saved_stops: list[int | None] = []
         self._whole_loop = 0
         """The stop of a loop that has run from step 0 to its end."""
         for optimizer in sorted(optimizers, key=lambda each: _STEP_KEY in each.param_groups[0]):
@@ -77,10 +80,10 @@ class Progress:
 
     def as_loaded(self) -> list[Any]:
         """What the optimizers said when they were wrapped, for the other workers to `adopt`."""
-        return [self.step, self.source, self.saved_step]
+        return [self.step, self.source, self.saved_step, self._saved_stops]
 
     def adopt(self, loaded: Sequence[Any]) -> None:
-        step, source, self.saved_step = loaded
+        step, source, self.saved_step, self._saved_stops = loaded
         self.tell(step, source)
 
     def count_pass(self, outcome: object) -> None:
@@ -121,6 +124,7 @@ class Progress:
         self._check_start(stop)
         was_in_loop, start, repeats = self.in_loop, self.step, 0
         self.in_loop, self.passes, self._top = True, 0, start
+        self._stops = self._stops[0] or stop, stop
         try:
             while (step := self.step) < stop:
                 yield step
@@ -140,12 +144,15 @@ class Progress:
     def _check_start(self, stop: int) -> None:
         if self.source == "nowhere":
             raise Unsupported(_NO_STEP)
-        if self.source == "optimizer" and self.step:
+        if self.source == "optimizer" and self.step and stop not in self._saved_stops:
             raise Unsupported(
-                f"the optimizer was saved at step {self.step}, so this may be a resume or a warm "
-                f"start. Write model.steps(model.step, {stop}) to go on, or model.steps(0, {stop}) "
-                "to count afresh"
+                f"the optimizer was saved at step {self.step} of another loop, so "
+                f"model.steps({stop}) may be a resume or a warm start. Write "
+                f"model.steps(model.step, {stop}) to go on, or model.steps(0, {stop}) to count "
+                "afresh"
             )
+        if self.source == "optimizer":
+            self.source = "counting"
         if self.step >= stop > 0:
             why = f"model.steps({stop}) has nothing to do, since it goes on from step {self.step}"
             if stop <= self._whole_loop:
@@ -153,7 +160,8 @@ class Progress:
             logger.warning("%s. To count afresh, give it a start", why)
 
     def _read(self, optimizer: Optimizer) -> None:
-        self.saved_step = optimizer.param_groups[0].get(_STEP_KEY)
+        group = optimizer.param_groups[0]
+        self.saved_step, self._saved_stops = group.get(_STEP_KEY), [*map(group.get, _STOP_KEYS)]
         # Inside the loop, loading a checkpoint no more moves the step than it would move `range`.
         if not self.in_loop and self.source not in ("script", "ringsum_state"):
             is_known = self.saved_step is not None or not _has_history(optimizer)
@@ -166,7 +174,7 @@ class Progress:
     def _after_saving(self, _: Optimizer, state: dict[str, Any]) -> None:
         """Not at step 0: `torch.distributed.checkpoint` would then demand it of DDP's files."""
         if self.source != "nowhere" and (step := self.steps_applied):
-            state["param_groups"][0][_STEP_KEY] = step
+            state["param_groups"][0].update(zip(_KEYS, (step, *self._stops), strict=False))
 
     def _after_update(self, *_: object) -> None:
         if self.last_outcome is not None:

@@ -2,13 +2,13 @@
 
 The ids follow that README's order: F for lost files, R for two runs at once, W for wrong numbers, and L for jobs that end or hang. The verdicts are model-labelled.
 
-1. The right result, or an error before any damage: **96**.
+1. The right result, or an error before any damage: **95**.
 2. The script's own order, and plain DDP under torchrun does the same: **17**.
-3. Still open: **13**.
+3. Still open: **14**.
 
 ## What was checked
 
-Each part's author gave its verdicts. Someone who had written none of that code then checked them, and made [the fixes](attacks-on-lockstep.md) of F22, W9, W19, W29, W30 and W38. Nobody else has checked those fixes.
+Each part's author gave its verdicts. Someone who had written none of that code then checked them, and made [the fixes](attacks-on-lockstep.md) of F22, W9, W19, W29 and W38. Nobody else has checked those fixes.
 
 - Each id stands once, and each named test exists. The Python tests were read and run. The Rust tests were not run again, and of the replicas' cases only the names were read.
 - Each verdict 2 but W26 is a test of `tests/differential/test_careless_scripts.py`, which runs one script under torchrun on DDP and on the wrapper. F6 to F10 and L3 had rested on a run by hand. W26 was run under torchrun by hand, with Lightning.
@@ -75,7 +75,7 @@ Each part's author gave its verdicts. Someone who had written none of that code 
 | W27 | a count of the script's own loses an epoch | 1 | `test_a_script_that_counts_epochs_in_secret_cannot_resume_from_a_last_step` |
 | W28 | a save between a `break` and the epoch's last lines | 2 | The test of W11. |
 | W29 | a script's own sums have spare batches | 3 | An indexed dataset's last step now has a part for every worker: `test_a_scripts_own_sum_over_its_batches_has_each_sample_once`. A worker still gets a spare batch if it has fewer batches of its own than others, or if too few samples are left for all, as with batches of one or after a resize. |
-| W30 | a warm start is taken for a resume | 1 | The script must say which it means: `test_a_warm_start_under_the_same_stop_is_not_taken_for_a_resume`. |
+| W30 | a warm start is taken for a resume | 3 | The command line is no longer read. Under the very same stop it remains, and the log gives the step: `test_a_warm_start_under_the_same_stop_makes_all_its_steps` is expected to fail. [A refusal was tried](attacks-on-lockstep.md). |
 | W31 | a stream with a random order repeats samples | 2 | `test_a_stream_with_a_random_order_repeats_samples_after_a_restart`. We warn, and count it in `lost`. |
 | W32 | `seed += 1` gives a resume another order | 2 | The test of W11. |
 | W33 | making up for missed epochs raises the seed too far | 1 | ringsum no longer sets the seed: `test_a_worker_gets_the_batches_of_its_distributed_sampler`. |
@@ -103,7 +103,7 @@ Each part's author gave its verdicts. Someone who had written none of that code 
 | L20 | no restart if `on_train_start` takes a batch | 1 | framework kills: Lightning's rank 0 takes one there. |
 | L23, L24 | a lone restart ends the job, or cannot load | 1 | kills |
 | L25 | the job ends if the store restarts while most workers are down | 3 | It survives if a step lies between the two: `test_a_job_survives_most_workers_dying_a_step_after_the_coordinator_has_restarted`. With a store that comes back empty, `test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators` is still expected to fail. The job then refuses to step. |
-| L26 | a resume from an optimizer alone is refused | 1 | On purpose, with the line to write: `test_another_loops_optimizer_does_not_shorten_a_loop_in_silence`. |
+| L26 | a resume from an optimizer under another stop is refused | 1 | On purpose, with the line to write: `test_another_loops_optimizer_does_not_shorten_a_loop_in_silence`. |
 | L27, L44 | a run with no checkpoint cannot start again | 1 | `test_a_script_that_dies_in_its_own_first_checkpoint_starts_again` |
 | L28 | a rank's own sampler repeats batches on other workers | 2 | `test_a_ranks_own_slice_repeats_samples_after_a_resume_on_more_workers`. We warn, and count it in `lost`. It now also holds for samplers with a `rank`, as lhotse's, which ace43432 probed and resumed exactly. |
 | L29 | a slow first worker loads what the others have saved | 1 | No step is made without it (outage). |

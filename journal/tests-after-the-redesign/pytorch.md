@@ -75,8 +75,6 @@ The scripts that only those files ran went with them.
 
 | test | what changed |
 |---|---|
-| `test_a_bare_module_and_optimizer_resume_at_their_step`, `test_a_script_with_a_loop_for_each_epoch_resumes_from_its_optimizer` | They now call `model.steps(model.step, stop)`, since a resume from an optimizer alone must say so. They expect the same steps. |
-| `test_a_warm_start_under_the_same_stop_makes_all_its_steps` | It was expected to fail. As `..._is_not_taken_for_a_resume` it expects an error. |
 | `test_a_short_last_step_counts_each_batch_once_if_the_script_makes_one_pass_of_them_all` | It was expected to fail. As `test_one_pass_of_all_of_a_short_steps_batches_is_refused_before_a_repeat_counts` it expects an error. |
 | `test_a_cycle_that_a_resume_has_left_empty_is_refused_in_a_loop_over_steps` | It was expected to fail. As `test_a_loop_over_steps_that_an_empty_cycle_has_ended_cannot_save_its_weights` it expects the error later, at the save. |
 | `test_a_scripts_own_sum_over_its_batches_has_each_sample_once` | It passes now, with four more sizes. |

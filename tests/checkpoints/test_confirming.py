@@ -109,6 +109,42 @@ def test_one_mount_that_sickens_stops_no_save(launch, location, caplog, sickness
     assert "overdue" not in warnings_in(caplog)
 
 
+def test_a_stale_mount_that_wrote_every_slice_cannot_confirm_them_alone(launch, location):
+    run = launch(2, deadline=1).start()
+    run[1].mount.fail(errno.ESTALE)
+    run.save(10)
+    run[1].mount.heal()
+    sicken(run[0].mount, "stale", location)
+    run.save(20)
+    assert assert_readable(location) == [10, 20]
+    run[0].mount.storage = Disk(location)
+    run.save(30)
+    assert assert_readable(location) == [10, 20, 30]
+
+
+@pytest.mark.parametrize("workers", [2, 3, 5])
+def test_a_stale_mount_cannot_confirm_alone_when_the_other_confirmer_dies(
+    launch, location, workers
+):
+    def appends(verb, name):
+        return verb == "create" and "/log/" in name
+
+    def go_stale(verb, name):
+        if appends(verb, name):
+            mount.heal()
+            sicken(mount, "stale", location)
+
+    run = launch(workers, deadline=1).start().save(10)
+    (mount := run[0].mount).before = go_stale
+    run[1].mount.hang(appends)
+    run.begin(20)
+    run.reach("Confirming").kill(1)
+    if workers == 2:
+        run.join(1)
+    run.confirm(20)
+    assert assert_readable(location)[-1] == 20
+
+
 @pytest.mark.parametrize("sickness", SICKNESSES)
 def test_one_sick_mount_does_not_mislead_a_launch(launch, location, sickness):
     launch().start().save(10).close()

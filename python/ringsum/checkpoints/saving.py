@@ -25,6 +25,7 @@ from ringsum.checkpoints.stage import (
     Note,
     Poll,
     Stage,
+    Unseen,
     half_say,
 )
 
@@ -203,7 +204,10 @@ class Confirming(Poll):
     def perform(self) -> tuple[int, int, int]:
         member, log = self.member, self.member.folder.log
         if not self._files:
-            raise OSError("it has been restarted since this save began")
+            raise Unseen("it has been restarted since this save began")
+        if not log.has(self._last):
+            kind = Unseen if log.has(1) else OSError
+            raise kind(f"it does not see entry {self._last} of the log")
         background.for_each(self._look_for, self._files, _LOOKERS)
         ours = Checkpoint(**self.save, nbytes=sum(file.size for file in self._files))
         last = log.read(self._last)
@@ -239,17 +243,25 @@ class Confirming(Poll):
             return self
         if not self.answers:
             return _try_again(member, self.save, "no worker could confirm it")
-        nbytes, entry, ordinal = max(self.answers.values())
+        if len(self.answers) == 1 and self._has_doubter(crew):
+            return _try_again(member, self.save, f"only {min(self.answers)} could confirm it")
+        # A stale mount may have entries of its own, which nobody else can read.
+        nbytes, entry, ordinal = min(self.answers.values())
         news.confirmed = Checkpoint(**self.save, nbytes=nbytes, entry=entry, ordinal=ordinal)
         ledger.last, ledger.failures, ledger.trouble = entry, 0, ""
         if member.name in self.answers:
             member.tidy(member.folder.sweep, entry)
         return None
 
+    def _has_doubter(self, crew: Set[str]) -> bool:
+        """One member's word is enough only if every other one's mount has failed or hangs."""
+        kinds = [kind for kind, _ in self.errors.values()]
+        return Unseen.__name__ in kinds or not crew <= {*self.candidates[: self.asked]}
+
     def _look_for(self, file: File) -> None:
         stat = self.member.folder.storage.stat(path := file.path(self.save["name"]))
         if stat is None or stat.size != file.size:
-            raise OSError(f"it does not see all of {path}")
+            raise Unseen(f"it does not see all of {path}")
 
 
 @dataclass

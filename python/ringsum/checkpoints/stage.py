@@ -28,6 +28,10 @@ _ROUNDS_BEFORE_LATE = 3
 _MOST_FAILURES = 4
 
 
+class Unseen(OSError):
+    """A member cannot vouch for a save, though nothing shows that its own mount is at fault."""
+
+
 class Note(NamedTuple):
     flags: int = 0
     body: bytes | memoryview = b""
@@ -197,15 +201,16 @@ class Poll(Stage):
         return [name for name in asked if name in crew and not self._has_answered(name)]
 
     def hear_pairs(self, notes: Mapping[str, Note], crew: Set[str]) -> bool:
-        """Asks two at a time until one succeeds, or there is no hope. True once it is over.
+        """Asks two at a time until two succeed, or there is no hope. True once it is over.
 
         With two, a mount that only seems to take writes cannot keep one to itself.
         """
         owing = self.gather(notes, crew)
-        if owing and not half_say(LATE, notes, len(crew)):
+        awaited = self.candidates[self.asked - 2 if self.answers else 0 : self.asked]
+        if {*owing} & {*awaited} and not half_say(LATE, notes, len(crew)):
             return False
         is_hopeless = self.asked >= len(self.candidates) or len(self.errors) >= _MOST_FAILURES
-        if self.answers or is_hopeless:
+        if len(self.answers) >= 2 or is_hopeless:
             self.blame(owing)
             return True
         self.asked += 2
@@ -216,7 +221,8 @@ class Poll(Stage):
         for name in owing:
             self.member.mark_sick(name, "it does not answer")
         for name, (kind, message) in self.errors.items():
-            if kind not in REFUSALS or self.answers:
+            is_in_doubt = kind == Unseen.__name__ and len(self.answers) == 1
+            if (kind not in REFUSALS or self.answers) and not is_in_doubt:
                 self.member.mark_sick(name, message)
 
     def refusal(self, at_least: int = 1) -> Refused | None:

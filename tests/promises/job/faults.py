@@ -18,8 +18,8 @@ ALONE = ["flip", "calm_pause", "second_launch", "usurp"]
 
 
 def until(is_so, seconds=PATIENCE):
-    deadline = time.time() + seconds
-    while not is_so() and time.time() < deadline:
+    deadline = time.monotonic() + seconds
+    while not is_so() and time.monotonic() < deadline:
         yield 0.01
     return bool(is_so())
 

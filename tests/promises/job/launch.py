@@ -39,9 +39,10 @@ class Launch:
         self.lives[name] += 1
 
     def supervise(self):
+        now = time.monotonic()
         for name, code in zip(self.names, self.codes(), strict=True):
             is_due = self.restarts and code not in (None, DONE, REFUSED, PAUSED)
-            if is_due and time.time() >= self.restart_at.setdefault(name, time.time() + 0.3):
+            if is_due and now >= self.restart_at.setdefault(name, now + 0.3):
                 del self.restart_at[name]
                 self.start(name)
 
@@ -57,7 +58,7 @@ class Launch:
         self.send(9, names)
         for name in names:
             self.process[name].kill()
-            self.restart_at[name] = time.time() + seconds
+            self.restart_at[name] = time.monotonic() + seconds
 
     def end(self):
         self.restarts = False

@@ -46,11 +46,11 @@ class Nemesis:
         while story in self.tasks and not self.verdict.broken:
             self.listen()
             self.launch.supervise()
-            for task in [task for task, when in self.tasks.items() if when <= time.time()]:
+            for task in [task for task, when in self.tasks.items() if when <= time.monotonic()]:
                 if (seconds := next(task, None)) is None:
                     del self.tasks[task]
                 else:
-                    self.tasks[task] = time.time() + seconds
+                    self.tasks[task] = time.monotonic() + seconds
             time.sleep(0.01)
         self.launch.end()
         self.order("last audit")
@@ -143,8 +143,8 @@ class Nemesis:
 
     def story(self):
         yield from self.await_progress("the start")
-        deadline = time.time() + self.case.seconds
-        while time.time() < deadline:
+        deadline = time.monotonic() + self.case.seconds
+        while time.monotonic() < deadline:
             weights = [FAULTS[kind][1] for kind in self.case.faults]
             kinds = self.dice.choices(self.case.faults, weights, k=self.dice.randint(1, 5))
             kinds = kinds[:1] if kinds[0] in ALONE else [k for k in kinds if k not in ALONE]
@@ -155,8 +155,8 @@ class Nemesis:
                 yield 0.01
             yield from self.await_progress(kinds)
         self.busy.add("end")
-        deadline = time.time() + PATIENCE
-        while DONE not in self.launch.codes() and time.time() < deadline:
+        deadline = time.monotonic() + PATIENCE
+        while DONE not in self.launch.codes() and time.monotonic() < deadline:
             record("stop", launch_asked=self.launch.number)
             self.order("request", "stop")
             yield 0.5

@@ -120,6 +120,10 @@ def test_lightning_resumes_in_an_epoch_with_the_weights_of_an_unbroken_run(batch
     torch.testing.assert_close(ours, theirs[-len(ours) :], rtol=1e-4, atol=1e-6)
 
 
+def test_lightning_keeps_its_place_after_a_resume_from_an_epochs_last_batch(tmp_path):
+    run(None, tmp_path, workers=1, command=[str(HERE / "scripts/resumed_twice.py")]).succeeded()
+
+
 def test_accelerates_epochs_refuse_a_checkpoint_that_has_no_place_in_the_data(tmp_path):
     run("accelerate", tmp_path, stock=True, fault=KILL["fault"])
     job = run("accelerate", tmp_path, more=KEEPING_PLACE["accelerate"])

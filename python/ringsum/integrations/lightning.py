@@ -63,6 +63,14 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
 
     def on_train_start(self) -> None:
         self._place = None  # A loader that is made from now on is of a later epoch.
+        loop = self.lightning_module.trainer.fit_loop
+        epochs, is_mid_epoch = loop.epoch_progress, getattr(loop, "restarted_mid_epoch", False)
+        # After a resume from a last batch, Lightning does not count the next epoch's start.
+        # Each later checkpoint would then seem to be from between two epochs.
+        is_uncounted = is_mid_epoch and epochs.current.started == epochs.current.processed
+        if self._resumes_in_epoch and is_uncounted:
+            epochs.increment_ready()
+            epochs.increment_started()
 
     def save_checkpoint(
         self, checkpoint: dict[str, Any], filepath: Any, storage_options: Any = None

@@ -806,3 +806,39 @@ Nothing here tested a power cut, a real NFS, cuts under PyTorch, `ddp_hook`, a G
 | its labs again, with that fix, the same seeds and 32 cores | 37393a0 | 1,008 faults, and no wrong answer. **One lab failed**, by [a late recovery](bugs/an-interrupted-leave-repeats-the-flush.md). |
 
 `make rehearsal` was not run on this code.
+
+## 2027-01-08, all but `Job`, after the redesign
+
+The checks now hold collectives, saves, `DataParallel` and the frameworks to lockstep. The kind `again`, a leader's own `torch.save`, and the scenes of a falling rate,
+a lost quorum and a restart at the end went with their mechanisms. Runs shared 4 cores, about three to a core. The last were at 974c8d95, so later commits are unchecked.
+
+**No run had a wrong sum, gradient or collective. Five bugs were found, and each is fixed with a test.** All 42 plants are caught. One escaped until its workers' shares were made uneven.
+
+| kind | runs | faults | failed | met a known limit |
+|---|--:|--:|--:|--:|
+| `saves` | 39 | 499 | 7 | 0 |
+| `scenes` | 53 | 1,051 | 7 | 0 |
+| `sum` | 29 | 622 | 3 | 4 |
+| `talk` | 23 | 384 | 0 | 0 |
+| `training` | 20 | 699 | 4 | 4 |
+
+That leaves out the runs of `training` that the second bug stopped at once.
+
+| promise | run | bug |
+|---|---|---|
+| P8, P87 | `saves` 595757385, 595757388 | A job's default name holds `MASTER_ADDR`, `MASTER_PORT` or Slurm's step, so a requeue could begin another job. The old run woke, saved, and removed a newer checkpoint. The store now counts each allocation's requeues, and a save asks. The old run's steps do not stop, and one that joins after its successor is not fenced until that saves. |
+| P36 | every `training` | `RINGSUM_PATIENCE` stopped `init_process_group("ringsum")`. |
+| P84 | `saves` 660067116 | With `resume_in_epoch`, after a resume from an epoch's last batch, Lightning's next resume began its epoch again. This fix has had only its own test. |
+| P83 | `saves` 595757389 | A death inside Trainer's save came out as `SaveFailed`, which a script may catch. |
+| P94 | `launcher_restarts` | Each `ringsum run` left its coordinator's seal in shared memory. |
+
+**Still broken, aloud:**
+
+- **P72.** A `Loader`'s short step cannot be repeated after Ctrl-C (`training` 168316533). A script that repeats a step although `model.step` has moved, as the last release's guide let it, gets a step ahead.
+  In 168316543 the others waited in a collective, and nobody had raised after 75 s.
+- **P37 (X5, X6).** Jobs were lost to an old store beside other faults. In `sum` 168316540, with `min_workers=1`, a leaver evicted all the rest in a blackout, and exited.
+  They raised `RingDead`, and their restarts began a new run. The checker takes that for a breach of P9.
+- **P74 (X17).** Shards of one's own miss or repeat samples on another number of workers.
+
+The other failures were the checks' own: a record that was not read, a `Job`'s pickles of its own batches, Fabric's `model.step`, the statistics of repeats,
+SpeechBrain's count of steps within an epoch, and two runs whose files changed under them.

@@ -35,7 +35,8 @@ def check_steps(case, of, verdict, survival):
     seen = {step for r in of["folder"] for steps in r.steps.values() for step in steps}
     failed = {(r.launch, r.step) for r in of["failed"]}
     for launch, step in first:
-        if step % case.every == 0 and (launch, step + 1) in first and (launch, step) not in failed:
+        count = step % (case.steps // 3) if case.script == "speechbrain" else step  # In its epoch.
+        if count % case.every == 0 and (launch, step + 1) in first and (launch, step) not in failed:
             verdict.hold(saves, step in seen, f"the checkpoint of step {step} never appeared")
     for r in of["failed"] + [r for r in of["raised"] if r.text.startswith("SaveFailed")]:
         was_full = any(

@@ -837,7 +837,8 @@ That leaves out the runs of `training` that the second bug stopped at once.
 - **P72.** A `Loader`'s short step cannot be repeated after Ctrl-C (`training` 168316533). A script that repeats a step although `model.step` has moved, as the last release's guide let it, gets a step ahead.
   In 168316543 the others waited in a collective, and nobody had raised after 75 s.
 - **P37 (X5, X6).** Jobs were lost to an old store beside other faults. In `sum` 168316540, with `min_workers=1`, a leaver evicted all the rest in a blackout, and exited.
-  They raised `RingDead`, and their restarts began a new run. The checker takes that for a breach of P9.
+  They raised `RingDead`, and their restarts began a new run. In 689388601 all five members were killed while the sixth was evicted, with the same end.
+  The checker does not tell two runs apart, and so reports both as breaches of P9.
 - **P74 (X17).** Shards of one's own miss or repeat samples on another number of workers.
 
 The other failures were the checks' own: a record that was not read, a `Job`'s pickles of its own batches, Fabric's `model.step`, the statistics of repeats,

@@ -281,6 +281,24 @@ def test_plain_python_trains_as_one_worker_unless_a_launcher_speaks_of_more(tmp_
     assert Folder(tmp_path / "second").newest("final").step == 6
 
 
+@pytest.mark.parametrize("variable", ["RINGSUM_NAME=node7", "RINGSUM_RANK=0", "RINGSUM_JOB=speech"])
+def test_a_fleets_worker_that_lacks_its_other_variables_does_not_train_alone(
+    tmp_path, monkeypatch, variable
+):
+    monkeypatch.setenv(*variable.split("="))
+    command = [sys.executable, "-c", TWO_JOBS]
+    ended = subprocess.run(command, cwd=tmp_path, check=False, capture_output=True, text=True)
+    assert ended.returncode == BROKEN
+    assert "RINGSUM_COORDINATOR" in ended.stderr
+
+
+def test_plain_python_trains_alone_though_the_script_passes_on_options_that_are_none(tmp_path):
+    script = TWO_JOBS.replace("checkpoints=", "coordinator=None, job='speech', checkpoints=")
+    assert script != TWO_JOBS
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
+    assert Folder(tmp_path / "second").newest("final").step == 6
+
+
 def test_new_data_that_is_accepted_starts_the_epoch_again(launch):
     launch(variant(Script, steps=10)).ends()
     other = variant(Script, epochs=2, data=lambda _: Batches(range(300, 350), 4))

@@ -249,9 +249,12 @@ class Rounds:
 
 def _is_alone(options: Mapping[str, Any]) -> bool:
     """Nothing speaks of other workers, as under a plain `python train.py`."""
-    if options.keys() & {"coordinator", "name", *_ALONE} or os.getenv("RINGSUM_COORDINATOR"):
+    given = {key for key, value in options.items() if value is not None}
+    if given & {"coordinator", "name", *_ALONE} or os.getenv("RINGSUM_COORDINATOR"):
         return False
     _, rank, workers = place()
+    if workers is None and any(map(os.getenv, ("RINGSUM_NAME", "RINGSUM_RANK", "RINGSUM_JOB"))):
+        return False  # A fleet's worker, which lacks the rest of its variables.
     return not rank and workers in (None, 1)
 
 

@@ -99,7 +99,7 @@ def test_a_killed_run_holds_its_folder_no_longer_than_its_lease(launch, location
         "",
         "ftp://127.0.0.1/exp",
         *map(Path, ["s3://tests/exp", "s3a://tests/exp", "S3://tests/exp", "file:///exp"]),
-        Path("gs://tests/exp").resolve(),
+        *(Path(f"{scheme}://tests/exp").resolve() for scheme in ("gs", "azure", "oss", "r2")),
     ],
 )
 def test_a_location_that_is_no_folder_is_refused(where):

@@ -16,7 +16,8 @@ from numpy.lib import format as npy
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 _ROOM_BYTES = 128 << 10
 """A save must leave this much free. It is more than a file's buffer holds."""
-_URL = re.compile(r"^\s*[a-z][a-z0-9+.-]+:[/:]|://|/(s3a?|gc?s|az|abfss?|hdfs|https?):/", re.I)
+_SCHEMES = "s3[an]?|gc?s|az|azure|adl|abfss?|wasbs?|oss|oci|cos|r2|hf|hdfs|https?|s?ftp"
+_URL = re.compile(rf"^\s*[a-z][a-z0-9+.-]+:[/:]|://|/({_SCHEMES}):/", re.I)
 """`Path` turns "s3://bucket" into "s3:/bucket", and `resolve` puts a folder in front of that.
 fsspec chains schemes with "::"."""
 

@@ -136,3 +136,11 @@ def test_launches_that_each_meet_on_their_own_machine_are_two_jobs(
         return settings(f"{BATCH} {launch} MASTER_ADDR={loopback}").job
 
     assert job_on("one") != job_on("another")
+
+
+def test_a_worker_whose_master_address_named_its_job_is_told_that_the_spelling_counts(monkeypatch):
+    for pair in f"{BY_HAND} MASTER_PORT=29500".split():
+        monkeypatch.setenv(*pair.split("="))
+    words = "MASTER_ADDR.* spell that address differently.* RINGSUM_JOB"
+    with ringsum.Coordinator() as store, pytest.raises(ringsum.JoinError, match=words):
+        ringsum.join({"w": (4,)}, store.url, join_timeout=1)

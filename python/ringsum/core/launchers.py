@@ -102,9 +102,10 @@ def origin_of(job: str, workers: int) -> str:
     """For an error's end. Workers that different launches have started wait in different jobs."""
     if job != job_name(workers) or not (variables := _naming_variables(workers)):
         return ""
+    spelling = " or they spell that address differently," if "MASTER_ADDR" in variables else ""
     return (
         f". The job's name comes from {' and '.join(variables)}. If several launches start its "
-        "workers, give them all one RINGSUM_JOB"
+        f"workers,{spelling} give them all one RINGSUM_JOB"
     )
 
 

@@ -237,6 +237,7 @@ def errors(of, verdict):
     twins = {each.victim for each in of["fault"] if each.fault == "twin"}
     losers = {each.loser for each in of["rivals"]}
     forgotten = {each.during for each in of["coordinator"] if each.is_empty}
+    forgotten &= {each.launch for each in of["ended"] if "lost or in doubt" in each.text}
     sick = [each for each in of["healed"] if each.fault.startswith(("sick", "unmount"))]
 
     def is_expected(each):
@@ -249,7 +250,7 @@ def errors(of, verdict):
             case "Error":
                 return each.name in twins and "has taken this one's place" in each.text
             case "StepAborted" | "OutcomeUnknown":
-                return each.launch in forgotten and "lost or in doubt" in each.text
+                return each.launch in forgotten
             case "Unavailable":
                 return is_sick and each.run is None
         return each.error in ("RingDead", "JoinError")

@@ -4,7 +4,7 @@ import re
 from collections import Counter, defaultdict
 from types import SimpleNamespace
 
-from .launch import PAUSED
+from .launch import LEFT, PAUSED
 from .recipe import Recipe, unpack
 from .replay import ROUNDING, Replay
 
@@ -245,6 +245,10 @@ def errors(of, verdict):
         match each.error:
             case "JobError" if "does not see what" in each.text:
                 return is_sick and each.run is None and each.size == 2
+            case "JobError" if "no majority" in each.text:  # One of three had just left.
+                flips = [e for e in of["healed"] if e.fault == "flip" and e.began < each.t < e.t]
+                left = [e.t for e in of["ended"] if (e.launch, e.code) == (each.launch, LEFT)]
+                return each.size == 3 and any(e.began < t < e.t for e in flips for t in left)
             case "JobError":
                 return each.launch in losers and bool(re.search("in use|taken over", each.text))
             case "Error":

@@ -7,7 +7,7 @@ from collections import Counter
 from pathlib import Path
 
 WORKER = Path(__file__).with_name("worker.py")
-DONE, REFUSED, PAUSED = 0, 70, 75
+DONE, REFUSED, PAUSED, LEFT = 0, 70, 75, 143
 
 
 class Launch:

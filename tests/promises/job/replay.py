@@ -50,7 +50,8 @@ class Replay:
         """Returns what it found: the state that follows, and what the compression has left out."""
         self.result = result = SimpleNamespace(is_discarded=False, tag=None, owed={}, size=0.0)
         self.where = f"{got.what} at step {got.step} ({got.id})"
-        self.step += self.turn > getattr(got, "turn", 0)  # A fault left the last turn no batch.
+        if self.turn and (got.step, getattr(got, "turn", 0)) != (self.step, self.turn):
+            self.step += 1  # A fault left the last turn no batch.
         self.turn = 0
         self.hold("J2", got.step == self.step, f"{self.where} follows step {self.step}")
         getattr(self, got.what)(got)

@@ -93,3 +93,21 @@ def test_a_flipped_exponent_in_a_sparse_tables_first_step_leaves_no_error(job):
     job.step(rings, [{"table": each} for each in (table, flipped, table)])
     sums = job.step(rings, [{"table": table}] * 3)["table"]
     assert np.linalg.norm(sums - 3 * table) < np.linalg.norm(3 * table)
+
+
+@pytest.mark.parametrize("size", [300, 1e6])
+@pytest.mark.parametrize("spiked_steps", [1, 3])
+def test_a_large_spike_costs_extra_bytes_only_in_its_own_steps(job, size, spiked_steps):
+    rings = job.found(4, shapes := {"weight": (512, 700)})
+
+    def sent(factor):
+        given = [gradient(shapes, rings[0].next_step, rank) for rank in range(4)]
+        before = sum(ring.bytes_sent for ring in rings)
+        job.step(rings, [{"weight": each["weight"] * factor} for each in given])
+        return sum(ring.bytes_sent for ring in rings) - before
+
+    usual = np.median([sent(1) for _ in range(10)])
+    # Each value makes three hops to its owner and three back, with a bit for its place.
+    as_outliers = 512 * 700 * 6 * (32 + 1) / 8
+    assert max(sent(size) for _ in range(spiked_steps)) < as_outliers + usual
+    assert max(sent(1) for _ in range(10)) < 1.5 * usual

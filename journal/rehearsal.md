@@ -86,3 +86,5 @@ All members have the same unit, so sums are whole multiples too, and a message p
 - `a_rise_that_lasts_or_keeps_coming_is_soon_compressed_again` fails, since it knows a step with outliers by its having over 32 bits a value. It needs a replacement as strict.
 - [The bound on conservation](the-bound-on-conservation.md#zeros-and-outliers) assumes that an outlier is taken out whole.
 - Its reader has not been fuzzed, nor its CPU time measured.
+
+The prototype that packs outliers is kept as [a patch](packed-outliers.patch).

@@ -67,7 +67,7 @@ class CoordinatorStore(Store):
         command += (
             ["--data-dir", str(site.supervisor.directory / name)] if has_disk else ["--no-disk"]
         )
-        env = {"RINGSUM_SECRET": secret, "RINGSUM_SEAL_DIR": str(site.supervisor.directory)}
+        env = {"RINGSUM_SECRET": secret, "_RINGSUM_SEAL_DIR": str(site.supervisor.directory)}
         self._process = site.process(name, command, env, self._keep)
         self.url = f"ringsum://{listen}"
         self.members = {name: self._process}

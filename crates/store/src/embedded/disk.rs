@@ -24,7 +24,7 @@ const ENTRIES: TableDefinition<&str, &[u8]> = TableDefinition::new("entries-1");
 const SEAL: TableDefinition<(), (u64, u64)> = TableDefinition::new("seal-1");
 /// A launcher whose store ends with it has the seals kept among the files that it removes.
 pub(super) static SEALS: LazyLock<PathBuf> =
-    LazyLock::new(|| std::env::var_os("RINGSUM_SEAL_DIR").unwrap_or("/dev/shm".into()).into());
+    LazyLock::new(|| std::env::var_os("_RINGSUM_SEAL_DIR").unwrap_or("/dev/shm".into()).into());
 const SEAL_PREFIX: &str = ".ringsum-seal-";
 
 /// A signature of the port. It is the same for all coordinators that one job could take for its own.

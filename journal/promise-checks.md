@@ -843,3 +843,48 @@ That leaves out the runs of `training` that the second bug stopped at once.
 
 The other failures were the checks' own: a record that was not read, a `Job`'s pickles of its own batches, Fabric's `model.step`, the statistics of repeats,
 SpeechBrain's count of steps within an epoch, and two runs whose files changed under them.
+
+## 2027-01-08, `Job` and its checkpoints
+
+Someone who did not write `Job` listed its promises as [J1 to J16](promises.md#job-and-its-checkpoints), and wrote the kind `job`. `make job-promises` runs it.
+Each update and task puts a hash of its inputs, and of the last such hash, in the state. So the records form a tree, with a branch for each run that was lost, and each checkpoint names its place in it.
+One process replays the whole tree with plain PyTorch. It holds each sum against its own, within 2e-5 of the terms' size, and then goes on with the workers' bits. All else must match to the bit.
+At 16x it adds up what was left out of the sums, and holds that against the workers' residuals. After each burst of one to five faults, the job must get five steps further than it has ever been.
+
+All 21 planted bugs are caught, at least one for each promise. Two escaped at first: one was never reached, and the check of pauses took a later run's checkpoint for the paused run's.
+
+| campaigns | runs | faults | runs that failed |
+|---|--:|--:|---|
+| before the last fix | 224 | 8,117 | 4 by the three bugs below, and 25 by the checker's own rules |
+| after it, at cbfec4cd | 152 | 5,345 | 4 by the checker's rules. Their records pass under the mended rules, with no new run. |
+
+The machine was shared, with load averages of 50 to 320 on 32 cores.
+
+### Bugs
+
+| promise | seed | what happened | the fix |
+|---|---|---|---|
+| J8, J11 | 589592795 | **Two confirmed checkpoints were lost**, and no later save could succeed. One of two workers had a mount that only seemed to take writes. The other said that it did not see the files, and one answer was enough. | Two must answer, unless every other mount has failed outright. |
+| J6 | 29167665 | **An evaluation's totals were wrong.** A worker with a flipped bit was named and took a copy, and then offered the scores that it had made before. | A copy makes it forget them. |
+| J15 | 589592791, 589592817 | A worker that had had SIGTERM withheld its reports of a bad batch, failed on that batch six times, and left with exit code 1, blaming its machine. | Only a report that a round has carried counts. |
+
+Each has a test that failed before its fix.
+
+### Rules of the checker that changed
+
+| runs | what failed | why the rule was wrong |
+|--:|---|---|
+| 9 | A twin's old process, a second launch, or a job that had lost its folder raised. | The documents say so. Each error is now allowed only after its own fault. |
+| 4 | A GAN's turns had different batches in a step, or a step had only one turn. | **Here the guide was changed to fit the code.** It said only that the optimizers take turns on the same batches. After a fault between the turns, the later one comes in a later step. The rule is now each batch once in each turn, and in order. |
+| 6 | A ring waited for 120 s, or its joiners gave up, after the coordinator restarted while half of the members died. | A store that forgets then needs a resume, which comes after `quorum_timeout`, 600 s by default. The script now sets 75 s, and the resume is required. The first five runs did not record whether the store came back empty. It has in every such run since. |
+| 5 | A launch failed while its storage was sick, or one of its two workers had no mount. | Each launch checks the storage. That is allowed only then, and before its first step. |
+| 2 | A frozen job woke after another had trained past its end, and returned that one's last checkpoint. | That is the job's last checkpoint. |
+| 3 | A ring seemed stuck. | The wall clock had jumped by 37 s in every process. |
+| 1 | A bit was flipped just as one of three workers left, and the other two raised. | With no majority, the guide promises `JobError`. |
+
+### Not shown
+
+- Conservation is not checked over a span with an announced write-off, which is about 2% of them, or across a resume.
+- From reading, and met by no run: a launch trusts the longest log that any worker sees, and one worker's claim if no other answers. With a mount that only seems to take writes, that could give a run which cannot save, and fails when its save is overdue.
+- A hung, full, read-only or failing mount is played by a hook in the worker. An empty or old one is a real bind mount.
+- No run had a power cut, a real NFS, etcd, a GPU, float16's overflows, a rollback, `accept`, `start_from`, an unreadable shard, or more than eight workers.

@@ -21,7 +21,7 @@ from job_scripts import (
 from ringsum.core.errors import BROKEN
 from ringsum.core.state import Access
 from ringsum.job.state import State
-from ringsum.torch import Batches, Stream, packing
+from ringsum.torch import Batches, Stream, tensor_bytes
 from torch import nn
 from torch.nn.utils import parameters_to_vector, prune
 from torch.optim import lr_scheduler
@@ -313,7 +313,7 @@ def test_weights_and_moments_arrive_in_the_tensors_that_training_goes_on_with(la
 
 def test_tensors_that_numpy_cannot_reach_are_copied_chunk_by_chunk(launch):
     def add_tasks(_):
-        packing.as_resizable_array = packing.OnDevice
+        tensor_bytes.as_resizable_array = tensor_bytes.OnDevice
 
     check_against_plain_pytorch(through_a_restart(launch, variant(Script, add_tasks=add_tasks)))
 

@@ -8,8 +8,8 @@ DEVELOP := .venv/bin/maturin develop --release
 LAB_PACKAGES := etcd-server iproute2 nftables openmpi-bin
 SPEECH_PACKAGES := $(foreach language,en es fr it ru,asterisk-core-sounds-$(language)-wav)
 SPEECH_PACKAGES += $(SPEECH_PACKAGES:-wav=)
-# A test starts several processes of its own. Below 4 cores this is 0: one test at a time.
-TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 4 )))
+# A test starts several processes of its own. Below 3 cores this is 0: one test at a time.
+TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
 
 .PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
@@ -30,7 +30,7 @@ test: everything
 	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES) bubblewrap chromium etcd-client openssl
 	cargo test --workspace
 	$(PYTHON) -m compileall -q python
-	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -ra -m "not campaign"
+	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -ra
 
 lint: everything
 	cargo fmt --all --check
@@ -131,7 +131,6 @@ differential: everything
 # Needs root, and about 10 minutes on 16 cores. On fewer: `make faults FAULTS="--labs 4"`.
 faults: everything
 	scripts/install-debian $(LAB_PACKAGES)
-	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -m campaign tests/lab
 	$(PYTHON) -m benchmarks.planted
 	$(PYTHON) -m benchmarks.faults $(FAULTS)
 

@@ -40,7 +40,6 @@ All pass, with no change to the product.
 
 | what | verdict |
 |---|---|
-| Ten tests of faults and slow links run in `make faults`, and no longer in CI. | Their bodies are unchanged. They include the store's outage and faults during a recovery, so run them before a release. |
 | A short step that is repeated after Ctrl-C is refused. It used to count once. | The product is weaker, aloud. The check of the promises meets it, under P72. |
 | A framework or a replica no longer outlives a worker, and those tests did not move to `Job`. | The design says so. The same kills are compared with DDP. A replica's kills come after a random delay, and not at named stages. |
 | The frameworks' examples are no longer compared with DDP. `save_state` on rank 0 alone has no test. | Smaller scripts are compared. |

@@ -2,8 +2,7 @@
 
 ## Moved
 
-`test_faults.py`, `test_checker.py` and `test_slow_links.py` are in `tests/lab/`. Tests there that took 40 s or more have the mark `campaign`,
-and run in `make faults`. Those of kills at each stage, of cuts, and of a slow worker's eviction stay in `make test`.
+`test_faults.py`, `test_checker.py` and `test_slow_links.py` are in `tests/lab/`.
 
 ## Removed with their mechanism
 

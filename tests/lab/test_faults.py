@@ -84,7 +84,6 @@ def test_a_skipped_worker_takes_part_in_flushes_checkpoints_and_rollbacks(tmp_pa
     assert ("*", last_launch) not in history.write_offs
 
 
-@pytest.mark.campaign
 def test_a_checkpoint_that_is_saved_or_loaded_under_faults_says_what_it_lacks(
     tmp_path: Path,
 ) -> None:
@@ -106,7 +105,6 @@ def test_a_job_that_skips_keeps_every_promise_through_kills_of_many(tmp_path: Pa
     assert verdict.ledger.balanced_steps == len(verdict.history.steps)
 
 
-@pytest.mark.campaign
 def test_faults_among_spikes_and_their_flushes_break_no_promise(tmp_path: Path) -> None:
     faults = [*(f"kill-at-{stage}" for stage in STAGES), "leave", "pause", "stall", "slow-compute"]
     # Half of this is a stall that fits the backlog. One that does not is rightly evicted.
@@ -116,7 +114,6 @@ def test_faults_among_spikes_and_their_flushes_break_no_promise(tmp_path: Path) 
     assert "times the size of the others" in (tmp_path / record.LOG).read_text()
 
 
-@pytest.mark.campaign
 def test_signals_and_forks_at_any_moment_break_no_promise(tmp_path: Path) -> None:
     job = replace(LOOPBACK, signals=10, forks=1)
     history = survive(job, ["kill", "leave", "pause", "slow-compute", "resume"], tmp_path).history
@@ -184,7 +181,6 @@ def test_a_job_that_lost_its_majority_goes_on_when_they_restart(tmp_path: Path) 
 
 
 @pytest.mark.parametrize("store", StoreKind)
-@pytest.mark.campaign
 def test_steps_and_refusals_go_on_while_the_store_is_down(store: StoreKind, tmp_path: Path) -> None:
     job = replace(LOOPBACK, store=store, outage=30, bad_input=0.3)
     history = survive(job, ["store-outage", "kill"], tmp_path).history
@@ -292,7 +288,6 @@ def test_where_no_side_may_go_on_the_job_resumes_after_the_heal(fault: str, tmp_
 
 @needs_root
 @pytest.mark.parametrize("fault", ["flap", "storm"])
-@pytest.mark.campaign
 def test_faults_during_a_recovery_break_no_promise(fault: str, tmp_path: Path) -> None:
     survive(LAB, [fault] * 2, tmp_path)
 
@@ -309,7 +304,6 @@ def test_faults_during_a_recovery_break_no_promise(fault: str, tmp_path: Path) -
         "one that fetches no faster than the ring steps",
     ],
 )
-@pytest.mark.campaign
 def test_workers_return_to_a_ring_that_fills_its_links_and_cost_no_member_its_seat(
     workers: int, away: int, steps: int, values: int, topology: Topology, tmp_path: Path
 ) -> None:

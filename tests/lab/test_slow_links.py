@@ -95,7 +95,6 @@ def test_a_slow_worker_is_evicted_once_and_returns_with_its_residual(
         assert stage.status().ring.number == 3
 
 
-@pytest.mark.campaign
 def test_a_link_that_is_slow_one_way_is_found_and_kept_out_though_replay_keeps_up(
     running, job
 ) -> None:
@@ -132,7 +131,6 @@ def test_a_slow_uplink_is_blamed_on_no_worker(running, job) -> None:
         assert (blames(status), status.ring.number) == ({Cause.NETWORK: []}, 1)
 
 
-@pytest.mark.campaign
 def test_workers_behind_one_slow_link_are_not_taken_for_silent_and_their_machine_is_named(
     running,
 ) -> None:
@@ -146,7 +144,6 @@ def test_workers_behind_one_slow_link_are_not_taken_for_silent_and_their_machine
         assert stage.status(lambda s: not s.findings).ring.number == 1
 
 
-@pytest.mark.campaign
 def test_a_rack_behind_a_slow_uplink_is_not_taken_for_silent_and_is_named(running) -> None:
     with running(replace(CROWDED_JOB, topology=Topology(RATE, rack_size=4))) as stage:
         stage.fleet.network.set_uplink_rate("r1", RATE / 10)
@@ -165,7 +162,6 @@ def test_a_worker_that_is_paused_behind_a_slow_link_is_still_evicted(running) ->
         stage.until_whole()
 
 
-@pytest.mark.campaign
 def test_a_worker_that_is_starved_of_its_processor_is_not_blamed_for_its_link(running, job) -> None:
     with running(job) as stage:
         starved, last_step = stage.fleet.workers["w2"], stage.step + 10

@@ -857,6 +857,11 @@ All 21 planted bugs are caught, at least one for each promise. Two escaped at fi
 |---|--:|--:|---|
 | before the last fix | 224 | 8,117 | 4 by the three bugs below, and 25 by the checker's own rules |
 | after it, at cbfec4cd | 152 | 5,345 | 4 by the checker's rules. Their records pass under the mended rules, with no new run. |
+| with those rules and fresh seeds, at 3ee954f1 | 144 | 5,620 | none |
+| the same with a state of 72 MB, which is hashed in the background | 6 | 164 | none |
+
+**J1 to J16 and P3 held in the last campaign.** Its 144 runs made 40,131 steps, 3,029 evaluations, 9,794 checkpoints and 394 resumes at another size. 22 were on S3, and 49 at 16x.
+399 faults caught a worker in a write to the storage, and 226 in a score.
 
 The machine was shared, with load averages of 50 to 320 on 32 cores.
 
@@ -874,7 +879,7 @@ Each has a test that failed before its fix.
 
 | runs | what failed | why the rule was wrong |
 |--:|---|---|
-| 9 | A twin's old process, a second launch, or a job that had lost its folder raised. | The documents say so. Each error is now allowed only after its own fault. |
+| 8 | A twin's old process, a second launch, or a job that had lost its folder raised. | The documents say so. Each error is now allowed only after its own fault. |
 | 4 | A GAN's turns had different batches in a step, or a step had only one turn. | **Here the guide was changed to fit the code.** It said only that the optimizers take turns on the same batches. After a fault between the turns, the later one comes in a later step. The rule is now each batch once in each turn, and in order. |
 | 6 | A ring waited for 120 s, or its joiners gave up, after the coordinator restarted while half of the members died. | A store that forgets then needs a resume, which comes after `quorum_timeout`, 600 s by default. The script now sets 75 s, and the resume is required. The first five runs did not record whether the store came back empty. It has in every such run since. |
 | 5 | A launch failed while its storage was sick, or one of its two workers had no mount. | Each launch checks the storage. That is allowed only then, and before its first step. |

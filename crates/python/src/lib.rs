@@ -13,6 +13,7 @@ mod panics;
 mod plan;
 mod ring;
 mod state;
+mod store;
 mod timeline;
 
 use pyo3::prelude::*;
@@ -35,6 +36,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<config::Log>()?;
     module.add_class::<coordinator::Coordinator>()?;
     module.add_class::<observer::Observer>()?;
+    module.add_class::<store::Store>()?;
     module.add_class::<ring::RawError>()?;
     module.add_class::<outputs::Outputs>()?;
     module.add_class::<ring::Ring>()

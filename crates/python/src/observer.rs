@@ -43,7 +43,7 @@ impl Observer {
     }
 }
 
-fn to_python(error: StoreError) -> PyErr {
+pub fn to_python(error: StoreError) -> PyErr {
     match error {
         StoreError::BadUrl(why) => invalid(why),
         StoreError::Unreachable(why) => PyConnectionError::new_err(why),

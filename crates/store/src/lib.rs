@@ -160,6 +160,14 @@ impl Store {
         }
     }
 
+    /// Whether a key still has this version. It is as current as a read, and carries no value.
+    pub async fn is_at(&self, key: &str, version: u64) -> Result<bool, StoreError> {
+        match &self.client {
+            Client::Embedded(client) => Ok(client.age_at(key, version).await?.is_some()),
+            Client::Etcd(client) => client.is_at(key, version).await,
+        }
+    }
+
     /// For how long the store has lost nothing, if it can tell. etcd cannot.
     async fn age_at(&self, key: &str, version: u64) -> Option<Duration> {
         let Client::Embedded(client) = &self.client else { return None };

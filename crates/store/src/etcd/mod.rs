@@ -63,6 +63,14 @@ impl Client {
         Ok(if ours.is_some() { Found::Ours(entry) } else { Found::Unverified(entry) })
     }
 
+    /// etcd serves a transaction that would write nothing as it does a read.
+    pub async fn is_at(&self, key: &str, version: u64) -> Result<bool, StoreError> {
+        let compare = has_version(&prefixed(key), version);
+        let request = TxnRequest { compare, ..TxnRequest::default() };
+        let answer: Answer<TxnResponse> = self.ask(TXN, &request).await?;
+        Ok(answer.value.succeeded)
+    }
+
     /// Asks after etcd's processes, until a majority of its members are found among `process_ids`.
     pub async fn processes(&self, process_ids: &[Process]) -> Result<LiveProcesses, StoreError> {
         let list: MemberListResponse = match self.ask(MEMBER_LIST, &()).await {

@@ -18,8 +18,8 @@ from pathlib import Path
 from typing import Any
 
 from ringsum.lab import Fleet, Topology
-from ringsum.lab.process import kill_together
 from ringsum.lab.topology import Queue
+from ringsum.launch.process import kill_together
 
 LONGEST_WAIT_SECONDS = 180
 CALM_STEPS = 4

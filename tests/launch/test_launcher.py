@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 from ringsum.lab import Fleet, StoreKind, Topology
-from ringsum.lab.process import kill_together
+from ringsum.launch.process import kill_together
 from support import needs_root, until
 
 

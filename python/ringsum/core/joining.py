@@ -15,7 +15,7 @@ from ringsum import _core
 from ringsum.core import launchers
 from ringsum.core.errors import JoinError, RingDead, SettingError
 from ringsum.core.options import Options
-from ringsum.core.reporting import report_joining, report_lockstep
+from ringsum.core.reporting import report_formed, report_joining, report_lockstep
 from ringsum.core.ring import Ring
 from ringsum.core.settings import Settings, resolve
 from ringsum.core.state import Access, Arrays, Serialized, SharedState
@@ -121,6 +121,7 @@ def join(
                 "is a dead run's copy, since an earlier join() raised after it had begun to load "
                 "the job's. Restart this worker, or set the state anew before the next join()"
             )
+        report_formed()
         return Ring(core, checked, settings, widths | dict.fromkeys(exact, 32), watched)
     except BaseException:
         # After Ctrl-C, the traceback would keep this worker alive, and its name from the retry.

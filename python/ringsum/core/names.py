@@ -1,5 +1,6 @@
-"""Workers' names, as people read them."""
+"""Workers' and hosts' names, as people read them."""
 
+import re
 from collections.abc import Iterable
 
 _SHOWN = 8
@@ -8,6 +9,19 @@ _SHOWN = 8
 def by_number(name: str) -> tuple[int, str]:
     """Sorts w2 before w10."""
     return len(name), name
+
+
+def expand(names: str) -> list[str]:
+    """Reads a list of hosts as Slurm writes it: "a,n[08-10]" is a, n08, n09 and n10."""
+    found = []
+    for name in re.findall(r"(?:\[[^]]*\]|[^,\s])+", names):
+        if not (match := re.search(r"\[(\d+(-\d+)?(,\d+(-\d+)?)*)\]", name)):
+            found.append(name)
+            continue
+        for first, _, last in (span.partition("-") for span in match[1].split(",")):
+            for number in range(int(first), int(last or first) + 1):
+                found += expand(name.replace(match[0], str(number).zfill(len(first)), 1))
+    return found
 
 
 def some_of(names: Iterable[str]) -> str:

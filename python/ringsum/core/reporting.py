@@ -5,14 +5,22 @@ from pathlib import Path
 
 REPORTS = "_RINGSUM_REPORTS"
 """Names the folder in which `ringsum run` looks for the files below."""
-LOCKSTEP, PAUSED, FINISHED, JOINED = "lockstep", "paused", "finished-", "joined-"
+WORKER = "_RINGSUM_WORKER"
+"""What `ringsum run` calls this worker, whatever name its script joins under."""
+LOCKSTEP, PAUSED = "lockstep", "paused"
+FINISHED, JOINED, FORMED = "finished-", "joined-", "formed-"
 
 
 def report_joining() -> None:
     """Tells `ringsum run` which of a worker's processes is the script."""
     _report(f"{JOINED}{os.getpgrp()}/{os.getpid()}")
     if folder := os.environ.get(REPORTS):  # In a script's next job, restarts are wanted again.
-        Path(folder, f"{FINISHED}{os.environ.get('RINGSUM_NAME')}").unlink(missing_ok=True)
+        Path(folder, f"{FINISHED}{os.environ.get(WORKER)}").unlink(missing_ok=True)
+
+
+def report_formed() -> None:
+    """Tells `ringsum run` that this worker is past the rendezvous."""
+    _report(f"{FORMED}{os.environ.get(WORKER)}")
 
 
 def report_lockstep() -> None:
@@ -27,7 +35,7 @@ def report_paused() -> None:
 
 def report_finished() -> None:
     """Tells `ringsum run` that the job has its result, whichever workers it lost on the way."""
-    _report(f"{FINISHED}{os.environ.get('RINGSUM_NAME')}")
+    _report(f"{FINISHED}{os.environ.get(WORKER)}")
 
 
 def _report(word: str) -> None:

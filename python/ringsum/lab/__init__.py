@@ -11,9 +11,9 @@ with Fleet(["python", "train.py"], workers=32, topology=Topology(rate=1e9)) as f
 from ringsum.lab.errors import LabError
 from ringsum.lab.fleet import Fleet
 from ringsum.lab.network import Network
-from ringsum.lab.process import Process
 from ringsum.lab.stores import EtcdStore, Store, StoreKind
 from ringsum.lab.topology import Queue, Topology, parse_rate
+from ringsum.launch.process import Process
 
 __all__ = [
     "EtcdStore",

@@ -3,31 +3,25 @@
 import json
 import os
 import secrets
-import signal
-import sys
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
-from queue import Empty
 from typing import Any
 
 from ringsum import _core
 from ringsum.core.errors import BROKEN, LOST
-from ringsum.core.reporting import FINISHED, LOCKSTEP, PAUSED, REPORTS
-from ringsum.lab import replica
 from ringsum.lab.errors import LabError
 from ringsum.lab.network import Network
-from ringsum.lab.process import Process, kill_together
-from ringsum.lab.site import Output, Site, print_prefixed, raise_descriptor_limit
+from ringsum.lab.site import Site, print_prefixed
 from ringsum.lab.stores import StoreKind
 from ringsum.lab.topology import Topology
+from ringsum.launch.crew import Crew, fate
+from ringsum.launch.process import Output
+from ringsum.launch.supervisor import raise_descriptor_limit
+from ringsum.launch.variables import Group, Layout
 
 _LOOK_EVERY_SECONDS = 0.5
-_LAST_WORDS_SECONDS = 3.0
-"""How long the rest of a lockstep job have to name a loss, before they are killed."""
-_WATCHDOG_SECONDS = 1.5
-"""One that outlives another's exit on a loss by so long is frozen or cut off."""
 
 
 class Fleet:
@@ -44,6 +38,7 @@ class Fleet:
         workers: int,
         *,
         processes: int | None = None,
+        group: Group = Group.REPLICA,
         store: StoreKind = StoreKind.COORDINATOR,
         has_disk: bool = False,
         topology: Topology | None = None,
@@ -53,12 +48,9 @@ class Fleet:
         raise_descriptor_limit()
         names = [f"w{rank}" for rank in range(workers)]
         self.secret = os.environ.get("RINGSUM_SECRET") or secrets.token_urlsafe(32)
-        self._output, self._processes = output, processes
-        self._deadline: float | None = None
-        """When the workers that have been asked to stop are killed."""
+        self._output, self._layout = output, Layout(workers, processes, group)
         self._generation = 0
-        if processes:
-            command = [sys.executable, "-I", "-S", replica.__file__, str(processes), *command]
+        command = self._layout.command(command)
         with ExitStack() as stack:
             network = None
             if topology:
@@ -71,6 +63,8 @@ class Fleet:
                 name: self.site.process(name, command, self._worker_env(name, rank), output)
                 for rank, name in enumerate(names)
             }
+            self.crew = Crew([*self.workers.values()], self.directory, self._say)
+            self.crew.is_told_whole = self._layout.is_one_group
             self._cleanup = stack.pop_all()
 
     def __enter__(self) -> "Fleet":
@@ -94,22 +88,12 @@ class Fleet:
         self.store.start()
         for worker in self.workers.values():
             worker.start()
-            if self._deadline is not None:  # The signal came in between.
+            if self.crew.is_stopping:  # The signal came in between.
                 worker.ask_to_stop()
 
     def ask_to_stop(self, grace: float) -> None:
-        """Sends the workers SIGTERM. `wait` then restarts nobody, and kills who outlasts `grace`.
-
-        It takes no lock, so that a signal's handler may call it.
-        """
-        self._deadline = time.monotonic() + grace
-        for worker in self.workers.values():
-            worker.ask_to_stop()
-
-    def warn(self, number: int) -> None:
-        """Sends a signal to the workers' processes that handle it. It takes no lock either."""
-        for worker in self.workers.values():
-            worker.warn(number)
+        """Sends the workers SIGTERM. `wait` then restarts nobody, and kills after `grace`."""
+        self.crew.ask_to_stop(grace)
 
     def wait(self, restarts: int = 0, *, keeps_store: bool = False) -> int:
         """Waits for all the workers, starting each one that fails again up to `restarts` times.
@@ -118,43 +102,15 @@ class Fleet:
         last run succeeded, and else the code of the first to fail for good, as a shell would give
         it. With `keeps_store`, a member of the store that ends is started again.
         """
-        started = [worker for worker in self.workers.values() if worker.starts]
-        waiting = started.copy()
-        failures: dict[Process, int] = {}
-        """The exit code of each worker's last run that failed by itself."""
-        first_failure = 0
-        while waiting:
-            is_stranded = self._wait_for_an_end(waiting, keeps_store)
-            ended = [worker for worker in waiting if not worker.running]
-            codes = {worker.returncode for worker in ended} - {0}
-            is_loss = LOST in codes or (codes and (self.directory / LOCKSTEP).exists())
-            is_stopping = self._deadline is not None or (self.directory / PAUSED).exists()
-            if is_loss and not is_stopping and not self._finishers():
-                if code := self._start_all_again(started, restarts):
-                    return code
-                waiting, first_failure = started.copy(), 0
-                continue
-            for worker in ended:
-                code = failures.get(worker, LOST) if is_stranded else worker.returncode or 0
-                failures[worker] = code
-                may_restart = code not in (0, BROKEN) and worker.starts <= restarts
-                may_restart &= not is_stopping
-                if may_restart and not is_stranded and not self._is_over():
-                    self._announce(worker, code, f"restart {worker.starts} of {restarts}")
-                    self._start_again(worker)
-                    continue
-                waiting.remove(worker)
-                if code != 0:
-                    is_over = may_restart or is_stranded
-                    left = "the job is over" if is_over else f"{len(waiting)} still running"
-                    self._announce(worker, code, left)
-                    first_failure = first_failure or _as_a_shell_gives(code)
-        return first_failure
-
-    def has_succeeded(self) -> bool:
-        """Whether some workers found that the job has its result, and then all exited with 0."""
-        codes = {name: worker.returncode for name, worker in self.workers.items()}
-        return {*map(codes.get, self._finishers())} == {0}
+        crew = self.crew
+        crew.restarts = restarts
+        crew.watch()
+        while True:
+            crew.tend()
+            if not crew.is_done:
+                self._wait_a_little(keeps_store)
+            elif not (crew.is_lost and self._start_all_again(restarts)):
+                return crew.code
 
     def look(self) -> dict[str, Any] | None:
         """The job's status as the native observer gives it, or None if the store is down."""
@@ -164,63 +120,32 @@ class Fleet:
             return dict(json.loads(observer.look()))
         return None
 
-    def _finishers(self) -> set[str]:
-        return {path.name.removeprefix(FINISHED) for path in self.directory.glob(f"{FINISHED}*")}
-
-    def _start_all_again(self, workers: Sequence[Process], restarts: int) -> int:
-        """Ends this generation. Returns 0 if it has started another, and else the job's code."""
-        last_words = time.monotonic() + _LAST_WORDS_SECONDS
-        order: list[Process] = []
-        while True:
-            order += [each for each in workers if each not in order and not each.running]
-            if any(each.returncode == LOST for each in order):
-                last_words = min(last_words, time.monotonic() + _WATCHDOG_SECONDS)
-            deadline = self._deadline or last_words
-            if len(order) == len(workers) or time.monotonic() > deadline:
-                break
-            with suppress(Empty):
-                self.site.supervisor.exits.get(timeout=0.1)
-        kill_together(workers)
-        failed = [each for each in order if each.returncode]
-        cause = min(failed, key=lambda each: (each.returncode != BROKEN, each.returncode == LOST))
-        code = cause.returncode or 0
-        if code == BROKEN or self._generation >= restarts or self._deadline is not None:
-            self._announce(cause, code, "the job is over")
-            return _as_a_shell_gives(code)
+    def _start_all_again(self, restarts: int) -> bool:
+        if self.crew.code == BROKEN or self._generation >= restarts or self.crew.is_stopping:
+            self.crew.announce_loss("the job is over")
+            return False
         self._generation += 1
-        self._announce(cause, code, f"restart {self._generation} of {restarts}, of all workers")
-        for worker in workers:
-            self._start_again(worker)
-        return 0
+        self.crew.announce_loss(f"restart {self._generation} of {restarts}, of all workers")
+        for worker in self.workers.values():
+            worker.env["RINGSUM_GENERATION"] = str(self._generation)
+        self.crew.start()
+        return True
 
-    def _start_again(self, worker: Process) -> None:
-        counts = {"RINGSUM_RESTART_COUNT": worker.starts, "RINGSUM_GENERATION": self._generation}
-        worker.start({key: str(count) for key, count in counts.items()})
-        if self._deadline is not None:  # The signal came in between.
-            worker.ask_to_stop()
+    def _wait_a_little(self, keeps_store: bool) -> None:
+        for member in self.store.members.values() if keeps_store else ():
+            if not member.running:
+                self._say(f"{fate(member.name, member.returncode or 0)}; it is started again")
+                time.sleep(_LOOK_EVERY_SECONDS)  # It may fail each time.
+                member.start()
+        if not self.crew.is_lost and self._are_stranded():
+            self.crew.dismiss(LOST)
+        else:
+            self.site.supervisor.wait_for_an_exit(0.1 if self.crew.is_lost else _LOOK_EVERY_SECONDS)
 
-    def _wait_for_an_end(self, workers: Sequence[Process], keeps_store: bool) -> bool:
-        """Returns True if we had to end them all, since they were restarted too late."""
-        while all(worker.running for worker in workers):
-            if self._deadline is not None and time.monotonic() > self._deadline:
-                self._output("ringsum", "the grace is over, so the workers are killed", True)
-                kill_together(workers)
-                return False
-            for member in self.store.members.values() if keeps_store else ():
-                if not member.running:
-                    self._announce(member, member.returncode or 0, "it is started again")
-                    time.sleep(_LOOK_EVERY_SECONDS)  # It may fail each time.
-                    member.start()
-            if self._are_stranded(workers):
-                kill_together(workers)
-                return True
-            with suppress(Empty):
-                self.site.supervisor.exits.get(timeout=_LOOK_EVERY_SECONDS)
-        return False
-
-    def _are_stranded(self, workers: Sequence[Process]) -> bool:
-        """Whether these, all that still run, wait at a rendezvous for others that have ended."""
-        if len(workers) == len(self.workers) or any(worker.starts == 1 for worker in workers):
+    def _are_stranded(self) -> bool:
+        """Whether all that still run are restarts, and wait at a rendezvous for others."""
+        workers = [worker for worker in self.workers.values() if worker.running]
+        if len(workers) in (0, len(self.workers)) or any(worker.starts == 1 for worker in workers):
             return False
         names = {worker.name for worker in workers}
         rendezvous = (self.look() or {}).get("rendezvous")
@@ -228,53 +153,24 @@ class Fleet:
             return False
         return names == set(rendezvous["present"]) and len(names) < rendezvous["workers"]
 
-    def _is_over(self) -> bool:
-        """A restart needs a ring to come back to, or else all the workers to start a new one."""
-        workers = self.workers.values()
-        has_ended = any(worker.returncode in (0, BROKEN) for worker in workers)
-        return bool(self._finishers()) or (has_ended and not any(w.running for w in workers))
-
-    def _announce(self, worker: Process, code: int, consequence: str) -> None:
-        fate = f"exited with code {code}" if code >= 0 else f"died ({signal.strsignal(-code)})"
-        self._output("ringsum", f"{worker.name} {fate}; {consequence}", True)
+    def _say(self, line: str) -> None:
+        self._output("ringsum", line, True)
 
     def _job_env(self, names: Sequence[str]) -> dict[str, str]:
-        state_directory = self.directory / "state"
-        state_directory.mkdir()
-        cores_each = str(
-            max(1, len(os.sched_getaffinity(0)) // len(names) // (self._processes or 1))
-        )
-        defaults = {
-            "RINGSUM_JOB": "run",
-            "RINGSUM_STATE_DIR": str(state_directory),
-            # Otherwise NumPy and PyTorch start a thread for every core in every worker.
-            "OMP_NUM_THREADS": cores_each,
-            "PYTHONUNBUFFERED": "1",
-        }
         return {
-            **{key: os.environ.get(key, value) for key, value in defaults.items()},
+            **self._layout.shared(self.directory, 1),
+            "RINGSUM_JOB": os.environ.get("RINGSUM_JOB", "run"),
             "RINGSUM_COORDINATOR": self.store.url,
             "RINGSUM_SECRET": self.secret,
-            REPORTS: str(self.directory),
             "RINGSUM_GENERATION": "0",
-            "RINGSUM_WORKERS": str(len(names)),
             # As torchrun sets them, so that a DistributedDataParallel script runs unchanged.
-            "WORLD_SIZE": str(len(names)),
-            "LOCAL_WORLD_SIZE": str(len(names)),
             "MASTER_ADDR": self.site.address(names[0]),
             "MASTER_PORT": str(self.site.reserve_port(names[0])),
             "GLOO_SOCKET_IFNAME": self.site.device,
         }
 
     def _worker_env(self, name: str, rank: int) -> dict[str, str]:
-        env = {**self.env, "RINGSUM_NAME": name}
-        env |= dict.fromkeys(["RINGSUM_RANK", "RANK", "LOCAL_RANK"], str(rank))
-        if self._processes:
-            env["RINGSUM_REPLICA"] = str(rank)
+        env = self.env | self._layout.own(0, rank)
         if self.site.network:
             env["RINGSUM_RACK"] = self.site.network.hosts[name].rack
         return env
-
-
-def _as_a_shell_gives(code: int) -> int:
-    return code if code > 0 else 128 - code

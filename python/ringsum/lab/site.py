@@ -1,34 +1,20 @@
 """Where a job's processes live: on loopback, or each on a host of the lab's network."""
 
 import os
-import resource
 import socket
 import sys
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
-from functools import partial
 
 from ringsum.lab.network import HOST_DEVICE, Network
-from ringsum.lab.process import Process
-from ringsum.lab.supervisor import Supervisor
-
-Output = Callable[[str, str, bool], None]
-"""Takes a process's name, one of its lines, and whether that came from standard error.
-
-It is called on the thread that watches all the processes, so it must not wait for any of them.
-"""
+from ringsum.launch.process import Output, Process
+from ringsum.launch.supervisor import Supervisor
 
 
 def print_prefixed(name: str, line: str, is_error: bool) -> None:
     stream = sys.stderr if is_error else sys.stdout
     stream.write(f"[{name}] {line}\n")
     stream.flush()
-
-
-def raise_descriptor_limit() -> None:
-    """The usual soft limit of 1,024 is spent by 250 workers."""
-    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
 
 
 class Site:
@@ -59,9 +45,10 @@ class Site:
         self, name: str, command: Sequence[str], env: Mapping[str, str], output: Output
     ) -> Process:
         """A process for the host of that name, with `env` on top of ours. It is not started."""
-        host = self.network.hosts[name] if self.network else None
-        on_line = partial(output, name)
-        return Process(self.supervisor, name, command, {**os.environ, **env}, host, on_line)
+        process = Process(self.supervisor, name, command, {**os.environ, **env}, output)
+        if self.network:
+            process.on_its_host = self.network.hosts[name].namespace.entered
+        return process
 
     def close(self) -> None:
         self.supervisor.close()

@@ -14,8 +14,8 @@ from pathlib import Path
 from typing import Any
 
 from ringsum.lab.errors import LabError, find_program
-from ringsum.lab.process import Process
 from ringsum.lab.site import Site
+from ringsum.launch.process import Process
 
 _START_SECONDS = 60.0
 _POLL_SECONDS = 0.02

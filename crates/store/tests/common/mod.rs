@@ -56,6 +56,9 @@ pub async fn check_reads_and_writes(store: &Store) {
 
     let first = store.read("ring").await.unwrap();
     assert_eq!(first.value.unwrap(), b"");
+    assert!(store.is_at("ring", first.version).await.unwrap());
+    assert!(!store.is_at("ring", missing.version).await.unwrap());
+    assert!(store.is_at("unwritten", missing.version).await.unwrap());
     for wrong in [first.version - 1, first.version + 1] {
         assert!(!store.swap("ring", wrong, b"wrong").await.unwrap());
     }

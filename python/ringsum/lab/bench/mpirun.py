@@ -4,7 +4,7 @@ import os
 
 from ringsum.lab import Fleet, Process
 from ringsum.lab.errors import find_program
-from ringsum.lab.site import Output
+from ringsum.launch.process import Output
 
 # Takes the place of ssh. Each host's directory holds a link to its namespace.
 _AGENT = """#!/bin/sh

@@ -12,8 +12,8 @@ from ringsum.lab.faults import bounds, launch
 from ringsum.lab.faults.intruder import pester
 from ringsum.lab.faults.scene import RecordedJob, Scene
 from ringsum.lab.faults.workload import Order
-from ringsum.lab.process import kill_together
 from ringsum.lab.stores import EtcdStore, StoreKind
+from ringsum.launch.process import kill_together
 
 STAGES = ("staged", "sent", "ready", "voted", "decided", "committed", "reported", "swapped")
 _STAGES_OF_A_CHANGE = ("reported", "swapped")

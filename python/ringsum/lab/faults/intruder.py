@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from ringsum.lab.process import Process
+from ringsum.launch.process import Process
 
 _CONNECTIONS = 300
 _TLS_HANDSHAKE = b"\x16\x03\x01"

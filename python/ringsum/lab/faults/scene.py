@@ -14,9 +14,9 @@ from ringsum.lab.errors import LabError
 from ringsum.lab.faults import record, workload
 from ringsum.lab.faults.workload import Order
 from ringsum.lab.fleet import Fleet
-from ringsum.lab.process import Process
 from ringsum.lab.stores import StoreKind
 from ringsum.lab.topology import Topology
+from ringsum.launch.process import Process
 
 # Far above every bound on recovery, so that a busy machine alone never reaches it.
 _STUCK_AFTER_SECONDS = 120.0

@@ -17,6 +17,7 @@ from ringsum.tools.cli import (
     coordinator,
     doctor,
     drill,
+    hosts,
     lab,
     plan,
     run,
@@ -38,6 +39,8 @@ app.command(context_settings=_TAKES_A_COMMAND)(lab.lab)
 app.command(context_settings=_TAKES_A_COMMAND)(compare.compare)
 app.command()(coordinator.coordinator)
 app.command()(status.status)
+app.command()(hosts.hosts)
+app.command()(hosts.drain)
 app.command()(checkpoints.checkpoints)
 app.command()(checkpoints.rollback)
 app.command()(checkpoints.export)

@@ -12,7 +12,7 @@ import typer
 
 import ringsum
 from ringsum.core.addresses import socket_address
-from ringsum.lab.site import raise_descriptor_limit
+from ringsum.launch.supervisor import raise_descriptor_limit
 
 _SO_NETNS_COOKIE = 71
 

@@ -5,27 +5,43 @@ and which goes when it does.
 """
 
 import json
-import os
-import tempfile
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
-from ringsum.lab import Fleet
+import typer
+
+from ringsum.launch import scratch
 
 _FILE = "job.json"
 VARIABLES = ("RINGSUM_COORDINATOR", "RINGSUM_JOB", "RINGSUM_SECRET")
 
 
-def publish(fleet: Fleet) -> None:
-    (fleet.directory / _FILE).write_text(json.dumps({key: fleet.env[key] for key in VARIABLES}))
+def publish(folder: Path, env: Mapping[str, str]) -> None:
+    (folder / _FILE).write_text(json.dumps({key: env[key] for key in VARIABLES}))
 
 
 def running() -> list[dict[str, str]]:
-    """The variables of each of this user's jobs."""
-    jobs = []
-    for parent in {"/dev/shm", tempfile.gettempdir()}:
-        for folder in Path(parent).glob("ringsum-*"):
-            with suppress(OSError, ValueError):
-                if folder.lstat().st_uid == os.geteuid():
-                    jobs.append(json.loads((folder / _FILE).read_text()))
-    return jobs
+    """The variables of each of this user's jobs. Several agents here may be of one job."""
+    texts = set()
+    for folder in scratch.folders():
+        with suppress(OSError):
+            texts.add((folder / _FILE).read_text())
+    return [json.loads(text) for text in texts if text]
+
+
+def find(coordinator: str | None, job: str | None) -> dict[str, str] | None:
+    """The one job here that fits. None if there is none, but `coordinator` says where to look."""
+    local = [
+        env
+        for env in running()
+        if coordinator in (None, env["RINGSUM_COORDINATOR"]) and job in (None, env["RINGSUM_JOB"])
+    ]
+    if len(local) != 1 and coordinator is None:
+        urls = ", ".join(sorted(env["RINGSUM_COORDINATOR"] for env in local))
+        found = f"several jobs: {urls}" if local else "no job"
+        raise typer.BadParameter(
+            f"say which job is meant, since `ringsum run` has {found} on this machine",
+            param_hint="--coordinator",
+        )
+    return local[0] if len(local) == 1 else None

@@ -1,68 +1,223 @@
-"""`ringsum run`: a whole job on this machine's loopback."""
+"""`ringsum run`: a whole job on this machine's loopback, or one host's agent in a fleet."""
 
+import os
 import signal
+import socket
 import sys
 import time
+from collections.abc import Callable
 from contextlib import closing
-from types import FrameType
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
+from ringsum import _core
+from ringsum.core.errors import SettingError
+from ringsum.core.names import expand
 from ringsum.lab import Fleet, StoreKind
-from ringsum.lab.printer import Printer
+from ringsum.launch.agent import Agent
+from ringsum.launch.board import Board, default_job
+from ringsum.launch.printer import Printer
+from ringsum.launch.roster import Terms
+from ringsum.launch.supervisor import Supervisor, raise_descriptor_limit
+from ringsum.launch.variables import Group, Layout
 from ringsum.tools.cli import local_jobs, options
 
 _ECHO_SECONDS = 1.0
 """`timeout` and the like signal a process, and then its group. That is one signal."""
+_FLEET_RESTARTS = 3
+_OF_A_FLEET = ("per_host", "min_hosts", "wait", "lost_after", "host", "names", "launch")
 
-Grace = Annotated[
-    float,
-    typer.Option(min=0, help="Seconds that the workers have to save, after a signal to end."),
-]
+
+def _fleet(words: str, **more: Any) -> Any:
+    return typer.Option(help=words, rich_help_panel="On each host of a fleet", **more)
 
 
 def run(
+    context: typer.Context,
     command: options.Command,
-    workers: options.Workers,
+    workers: Annotated[
+        int | None,
+        typer.Option("--workers", "-n", min=1, help="A whole job of so many, on this machine."),
+    ] = None,
     store: options.Store = StoreKind.COORDINATOR,
-    restarts: options.Restarts = 0,
+    # Gains a job that gets its dead workers back. Off with -n since a lockstep script that does not
+    # resume would train from its start again, as under torchrun. Turn it on for a `Job`, or a
+    # script that resumes. See journal/who-is-in-a-job.md.
+    restarts: Annotated[
+        int | None,
+        typer.Option(
+            min=0,
+            help="How many times a failed worker is started again, in lockstep with all. In a "
+            "fleet, an hour of running starts the count afresh.",
+            show_default=f"0, or {_FLEET_RESTARTS} with --hosts",
+        ),
+    ] = None,
     processes: options.Processes = None,
-    grace: Grace = 1800.0,
+    group: Annotated[
+        Group | None,
+        typer.Option(
+            help="With --processes, what torch.distributed covers. Only a replica that has a group "
+            "of its own is restarted alone, as a `Job` wants.",
+            show_default="replica, or job with --hosts",
+        ),
+    ] = None,
+    grace: Annotated[
+        float,
+        typer.Option(min=0, help="Seconds that the workers have to save, after a signal to end."),
+    ] = 1800.0,
+    hosts: Annotated[
+        int | None, _fleet("How many hosts train. The rest are spares.", min=1)
+    ] = None,
+    per_host: Annotated[int, _fleet("Workers on each host.", min=1)] = 1,
+    min_hosts: Annotated[
+        int | None, _fleet("The fewest that the job starts on.", min=1, show_default="half")
+    ] = None,
+    wait: Annotated[
+        float, _fleet("Seconds without an arrival, before it starts with too few.", min=0)
+    ] = 60.0,
+    lost_after: Annotated[
+        float, _fleet("Seconds that an agent may be silent, and 1 more for each 50 hosts.", min=2)
+    ] = 10.0,
+    host: Annotated[
+        str | None,
+        _fleet(
+            "This host's name.", envvar=["RINGSUM_HOST", "SLURMD_NODENAME"], show_default="hostname"
+        ),
+    ] = None,
+    names: Annotated[
+        str,
+        _fleet("The hosts to expect, such as a,n[1-8].", envvar="SLURM_STEP_NODELIST"),
+    ] = "",
+    launch: Annotated[
+        str,
+        _fleet(
+            "Names this launch. A host that comes after its end then starts no new one.",
+            envvar="RINGSUM_LAUNCH",
+        ),
+    ] = "",
 ) -> None:
-    """Start a store and workers on this machine: ringsum run -n 8 -- python train.py
+    """Run a job on this machine: ringsum run -n 8 -- python train.py
+
+    Or run the same on each host of a fleet: ringsum run --hosts 32 -- python train.py
+    That needs RINGSUM_COORDINATOR, RINGSUM_SECRET and RINGSUM_JOB.
 
     When a worker of a `Job` or of `join` dies, the others go on, and it is restarted alone. A
     lockstep job is restarted whole. A worker that exits with 70 is never restarted. The exit code
     is 0 if every worker's last run succeeded, or a `Job` confirmed its last checkpoint. Otherwise
     it is that of the first to fail for good.
+
+    In a fleet, SIGTERM to one agent drains its host, and to all it saves and pauses the job. Every
+    agent exits with the job's code, which is 75 for a pause. A host that leaves a job that goes on
+    exits with 143, or with 0 after `ringsum drain`.
     """
-    with (
-        closing(Printer()) as printer,
-        Fleet(
-            command, workers, processes=processes, store=store, has_disk=True, output=printer
-        ) as fleet,
-    ):
+    if (workers is None) == (hosts is None):
+        raise typer.BadParameter("give -n for a job on this machine, or --hosts for a fleet")
+    for name in _OF_A_FLEET if workers else ("store",):
+        if getattr(context.get_parameter_source(name), "name", "") == "COMMANDLINE":
+            goes_with = "--hosts" if workers else "-n"
+            raise typer.BadParameter(f"--{name.replace('_', '-')} goes only with {goes_with}")
+    with closing(Printer()) as printer:
+        if hosts is None:
+            layout = Layout(workers or 1, processes, group or Group.REPLICA)
+            raise typer.Exit(_run_here(command, layout, store, restarts or 0, grace, printer))
+        if (min_hosts or 0) > hosts:
+            raise typer.BadParameter("--min-hosts cannot be more than --hosts")
+        layout = Layout(per_host, processes, group or Group.JOB)
+        shape = f"ringsum {_core.VERSION} with --per-host {per_host}"
+        shape += f" --processes {processes} --group {layout.group.value}" if processes else ""
+        terms = Terms(
+            hosts=hosts,
+            min_hosts=min_hosts or (hosts + 1) // 2,
+            per_host=per_host,
+            restarts=_FLEET_RESTARTS if restarts is None else restarts,
+            wait=wait,
+            lost_after=lost_after,
+            shape=shape,
+            names=frozenset(expand(names)),
+            launch=launch,
+        )
+        name = host or socket.gethostname()
+        raise typer.Exit(_run_an_agent(command, layout, terms, name, grace, printer))
+
+
+def _run_here(
+    command: list[str],
+    layout: Layout,
+    store: StoreKind,
+    restarts: int,
+    grace: float,
+    printer: Printer,
+) -> int:
+    with Fleet(
+        command,
+        layout.workers,
+        processes=layout.processes,
+        group=layout.group,
+        store=store,
+        has_disk=True,
+        output=printer,
+    ) as fleet:
         fleet.store.start()
-        heard: list[tuple[int, float]] = []
 
-        def pass_on(number: int, _: FrameType | None) -> None:
-            heard.append((number, now := time.monotonic()))
-            if len(heard) == 1:
-                fleet.ask_to_stop(grace)
-                printer("ringsum", f"workers have {grace:g} s to end, or signal again", True)
-            elif now > heard[0][1] + _ECHO_SECONDS:
-                sys.exit(128 + number)
+        def stop(_: int) -> None:
+            fleet.ask_to_stop(grace)
+            printer("ringsum", f"workers have {grace:g} s to end, or signal again", True)
 
-        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
-            if signal.getsignal(number) is not signal.SIG_IGN:
-                signal.signal(number, pass_on)
-        for number in (signal.SIGUSR1, signal.SIGUSR2):  # A scheduler's warning of a time limit.
-            signal.signal(number, lambda number, _: fleet.warn(number))
+        heard = _hear_signals(stop, fleet.crew.warn, is_impatient=lambda _: True)
         fleet.start()
-        local_jobs.publish(fleet)
+        local_jobs.publish(fleet.directory, fleet.env)
         code = fleet.wait(restarts, keeps_store=True)
-        if code and fleet.has_succeeded():
+        if code and fleet.crew.has_succeeded:
             printer("ringsum", "the job has succeeded without the workers that it lost", True)
             code = 0
-        raise typer.Exit(128 + heard[0][0] if heard else code)
+        return 128 + heard[0][0] if heard else code
+
+
+def _run_an_agent(
+    command: list[str], layout: Layout, terms: Terms, host: str, grace: float, printer: Printer
+) -> int:
+    if not (url := os.environ.get("RINGSUM_COORDINATOR")):
+        raise SettingError(
+            "--hosts needs RINGSUM_COORDINATOR, the store at which the hosts meet. Start one with "
+            "`ringsum coordinator --listen ADDRESS:7400`, and set it to ringsum://ADDRESS:7400"
+        )
+    board = Board(url, os.environ.get("RINGSUM_JOB") or default_job())
+    raise_descriptor_limit()
+    with closing(Supervisor()) as supervisor:
+        agent = Agent(
+            command,
+            layout,
+            terms,
+            board=board,
+            host=host,
+            grace=grace,
+            supervisor=supervisor,
+            output=printer,
+        )
+        # A scheduler may send SIGTERM twice, so only a second Ctrl-C cuts a save short.
+        _hear_signals(agent.leave, agent.warn, is_impatient=lambda number: number == signal.SIGINT)
+        found_by = zip(local_jobs.VARIABLES, (url, board.job, board.secret), strict=True)
+        local_jobs.publish(supervisor.directory, dict(found_by))
+        return agent.run()
+
+
+def _hear_signals(
+    stop: Callable[[int], None], warn: Callable[[int], None], is_impatient: Callable[[int], bool]
+) -> list[tuple[int, float]]:
+    """Returns a list that holds each signal to end, once it has come, with its time."""
+    heard: list[tuple[int, float]] = []
+
+    def hear(number: int, _: object) -> None:
+        heard.append((number, now := time.monotonic()))
+        if len(heard) == 1:
+            stop(number)
+        elif now > heard[0][1] + _ECHO_SECONDS and is_impatient(number):
+            sys.exit(128 + number)
+
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(number) is not signal.SIG_IGN:
+            signal.signal(number, hear)
+    for number in (signal.SIGUSR1, signal.SIGUSR2):  # A scheduler's warning of a time limit.
+        signal.signal(number, lambda number, _: warn(number))
+    return heard

@@ -2,11 +2,17 @@
 
 import signal
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
+from functools import partial
 
-from ringsum.lab.network import Host
-from ringsum.lab.supervisor import Child, OnLine, Supervisor
+from ringsum.launch.supervisor import Child, Supervisor
+
+Output = Callable[[str, str, bool], None]
+"""Takes a process's name, one of its lines, and whether that came from standard error.
+
+It is called on the thread that watches all the processes, so it must not wait for any of them.
+"""
 
 
 class Process:
@@ -18,16 +24,17 @@ class Process:
         name: str,
         command: Sequence[str],
         env: Mapping[str, str],
-        host: Host | None,
-        on_line: OnLine,
+        output: Output,
     ) -> None:
         self.name = name
         self.command = list(command)
         self.env = dict(env)
-        self.host = host
+        self.on_its_host: Callable[[], AbstractContextManager[None]] = nullcontext
+        """Inside this block, new sockets and processes see the network as this process does."""
         self.starts = 0
+        self.started_at = 0.0
         self._supervisor = supervisor
-        self._on_line = on_line
+        self._on_line = partial(output, name)
         self._child: Child | None = None
 
     @property
@@ -44,10 +51,6 @@ class Process:
         """Of the latest run, once it has ended. Negative for a signal."""
         return self._child.popen.returncode if self._child and not self.running else None
 
-    def on_its_host(self) -> AbstractContextManager[None]:
-        """Inside this block, new sockets and processes see the network as this process does."""
-        return self.host.namespace.entered() if self.host else nullcontext()
-
     def start(self, extra_env: Mapping[str, str] | None = None) -> None:
         """Starts a run. `extra_env` holds for this run alone."""
         if self.running:
@@ -55,7 +58,7 @@ class Process:
         env = {**self.env, **(extra_env or {})}
         with self.on_its_host():
             self._child = self._supervisor.spawn(self.command, env, self._on_line)
-        self.starts += 1
+        self.starts, self.started_at = self.starts + 1, time.monotonic()
 
     def kill(self) -> None:
         """Sends SIGKILL, and returns once the process is gone."""

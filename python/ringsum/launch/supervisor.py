@@ -1,25 +1,26 @@
 """Starts child processes, relays their output, notices their ends, and lets none outlive us."""
 
+import fcntl
 import logging
 import os
+import resource
 import selectors
 import shutil
 import signal
 import subprocess
 import sys
-import tempfile
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import IO
 
+from ringsum.core.errors import Error
 from ringsum.core.reporting import JOINED
-from ringsum.lab import janitor
-from ringsum.lab.errors import LabError
+from ringsum.launch import janitor, scratch
 
 OnLine = Callable[[str, bool], None]
 """Takes a line without its ending, and whether it came from standard error."""
@@ -28,8 +29,6 @@ _GRACE_SECONDS = 3.0
 _LOADER = "pt_data_worker"
 """What PyTorch names a DataLoader's process."""
 _LONGEST_LINE_BYTES = 1 << 20
-_SHARED_MEMORY = Path("/dev/shm")
-_LEAST_SHARED_BYTES = 1 << 30
 
 
 class Child:
@@ -39,8 +38,10 @@ class Child:
     script saves. So a run lasts as long as its command, or any process that has joined a job.
     """
 
-    def __init__(self, popen: "subprocess.Popen[bytes]", reports: Path) -> None:
+    def __init__(self, popen: "subprocess.Popen[bytes]", reports: Path, lifeline: int) -> None:
         self.popen = popen
+        self.lifeline = lifeline
+        """The kernel kills the group when this descriptor closes, even if the janitor is dead."""
         self.ended = threading.Event()
         """Set once the process is gone and all that it wrote has been relayed."""
         self._reports = reports
@@ -122,10 +123,9 @@ class Supervisor:
     """
 
     def __init__(self) -> None:
-        self.directory = Path(tempfile.mkdtemp(prefix="ringsum-", dir=_scratch_parent()))
+        self.directory, self._claim = scratch.create()
         """Private scratch space, removed at the end."""
-        self.exits: SimpleQueue[Child] = SimpleQueue()
-        """Each child, once it has ended."""
+        self._exits: SimpleQueue[Child] = SimpleQueue()
         if signal.getsignal(signal.SIGCHLD) is signal.SIG_IGN:
             # Inherited from a job runner. The kernel would reap every child, and all would read 0.
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
@@ -143,6 +143,7 @@ class Supervisor:
         self._thread.start()
 
     def spawn(self, command: Sequence[str], env: Mapping[str, str], on_line: OnLine) -> Child:
+        far_end, lifeline = os.pipe()
         try:
             popen = subprocess.Popen(
                 command,
@@ -151,11 +152,19 @@ class Supervisor:
                 stdout=subprocess.PIPE,
                 stderr=subprocess.PIPE,
                 start_new_session=True,
+                pass_fds=[far_end],
             )
         except OSError as error:
-            raise LabError(f"cannot start `{command[0]}`: {error.strerror}") from None
+            os.close(lifeline)
+            raise Error(f"cannot start `{command[0]}`: {error.strerror}") from None
+        else:
+            fcntl.fcntl(far_end, fcntl.F_SETOWN, -popen.pid)
+            fcntl.fcntl(far_end, fcntl.F_SETSIG, signal.SIGKILL)
+            fcntl.fcntl(far_end, fcntl.F_SETFL, os.O_ASYNC)
+        finally:
+            os.close(far_end)
         assert popen.stdout and popen.stderr
-        child = Child(popen, self.directory)
+        child = Child(popen, self.directory, lifeline)
         self._tell_janitor(f"+{popen.pid}")
         pipes = [_Pipe(popen.stdout, on_line, False), _Pipe(popen.stderr, on_line, True)]
         exit_watch = os.pidfd_open(popen.pid)
@@ -165,6 +174,10 @@ class Supervisor:
         self._selector.register(exit_watch, selectors.EVENT_READ, reap)
         self._children.append(child)
         return child
+
+    def wait_for_an_exit(self, timeout: float) -> None:
+        with suppress(Empty):
+            self._exits.get(timeout=timeout)
 
     def close(self) -> None:
         """Asks every child to end, kills those that don't, and removes the directory."""
@@ -183,6 +196,7 @@ class Supervisor:
         os.close(self._closing)
         self._janitor.communicate()
         shutil.rmtree(self.directory, ignore_errors=True)  # The janitor may have been killed.
+        self._claim.close()
 
     def _serve(self) -> None:
         while True:
@@ -209,31 +223,18 @@ class Supervisor:
             return
         # Its own children go with it. Until it is reaped, the group's number cannot be reused.
         child.signal(signal.SIGKILL)
+        os.close(child.lifeline)
         self._tell_janitor(f"-{child.popen.pid}")
         for pipe in pipes:
             self._finish(pipe)
         child.popen.wait()
         child.ended.set()
-        self.exits.put(child)
+        self._exits.put(child)
 
     def _tell_janitor(self, line: str) -> None:
         assert self._janitor.stdin
         with suppress(BrokenPipeError):
             self._janitor.stdin.write(f"{line}\n".encode())
-
-
-def _watch_a_member(group: int, among: set[int] | None) -> int | None:
-    """A descriptor that is readable once some live process of the group has ended.
-
-    A DataLoader's do not count. Without their script they may never end.
-    """
-    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
-        with suppress(OSError):
-            if os.getpgid(pid) == group and (among is None or pid in among):
-                name, _, state = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")
-                if not (state.startswith(b"Z") or name.endswith(_LOADER.encode())):
-                    return os.pidfd_open(pid)
-    return None
 
 
 class _Pipe:
@@ -279,8 +280,7 @@ class _Pipe:
             logging.getLogger("ringsum").exception("cannot relay the line %r", line)
 
 
-def _scratch_parent() -> Path | None:
-    """Shared memory, unless it is missing or as small as a container's default."""
-    if not os.access(_SHARED_MEMORY, os.W_OK):
-        return None
-    return _SHARED_MEMORY if shutil.disk_usage(_SHARED_MEMORY).free > _LEAST_SHARED_BYTES else None
+def raise_descriptor_limit() -> None:
+    """The usual soft limit of 1,024 is spent by 250 workers."""
+    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))

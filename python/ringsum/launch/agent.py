@@ -1,0 +1,248 @@
+"""One host's agent: it runs workers while the roster gives it a seat, and waits while not."""
+
+import os
+import shutil
+import time
+from collections.abc import Sequence
+from contextlib import closing
+
+from ringsum.core.errors import LOST, Error
+from ringsum.core.names import some_of
+from ringsum.core.reporting import WORKER
+from ringsum.launch import rules
+from ringsum.launch.board import Board
+from ringsum.launch.crew import Crew
+from ringsum.launch.delegate import Delegate
+from ringsum.launch.meeting import MeetingPlace
+from ringsum.launch.process import Output, Process, kill_together
+from ringsum.launch.roster import (
+    CLOSING,
+    ENDED,
+    FAILING,
+    GATHERING,
+    RUNNING,
+    STOPS,
+    Report,
+    Roster,
+    Seat,
+    Terms,
+    host_of,
+    new_agent,
+)
+from ringsum.launch.supervisor import Supervisor
+from ringsum.launch.variables import OF_A_PLACE, Layout
+
+_TICK_SECONDS = 0.1
+_REMINDS_EVERY_SECONDS = 10.0
+_AWAITS_THE_STORE_SECONDS = 300.0
+"""To tell the others that this host's workers have finished, or have paused."""
+
+
+class Agent:
+    def __init__(
+        self,
+        command: Sequence[str],
+        layout: Layout,
+        terms: Terms,
+        *,
+        board: Board,
+        host: str,
+        grace: float,
+        supervisor: Supervisor,
+        output: Output,
+    ) -> None:
+        if not shutil.which(command[0]):
+            raise Error(f"cannot start `{command[0]}`: there is no such program on {host}")
+        self._command, self._layout, self._terms = layout.command(command), layout, terms
+        self._board, self._name, self._grace = board, new_agent(host), grace
+        self._supervisor, self._output = supervisor, output
+        self._meeting = MeetingPlace(board)
+        self._seat = Seat()
+        self._crew: Crew | None = None
+        self._has_given_up = False
+        self._left_at: float | None = None
+        self._parting_code = 0
+        self._warning = 0
+        self._busy_at = self._reminded_at = self._not_stranded_at = time.monotonic()
+        self._last_news: int | None = None
+
+    def leave(self, number: int = 0) -> None:
+        """Drains this host, for a signal or an order. A signal's handler may call it."""
+        if self._left_at is None:
+            self._left_at, self._parting_code = time.monotonic(), number and 128 + number
+            self._say(f"{host_of(self._name)} leaves; workers have {self._grace:g} s to end")
+
+    def warn(self, number: int) -> None:
+        """Passes on a scheduler's warning of a time limit. A signal's handler may call it."""
+        if crew := self._crew:
+            self._warning, crew.warned_until = number, time.monotonic() + self._grace
+            crew.warn(number)
+
+    def run(self) -> int:
+        """Returns the job's code, or this host's if the job goes on without it."""
+        self._find_the_store()
+        with closing(Delegate(self._board, self._name, self._terms)) as delegate:
+            while True:
+                if delegate.error:
+                    raise delegate.error
+                if roster := delegate.roster:
+                    self._print_news(roster)
+                    if roster.phase == ENDED:
+                        self._stand_up()
+                        return roster.code
+                    self._follow(roster)
+                delegate.offer(self._report())
+                if (code := self._parting(delegate, roster)) is not None:
+                    return code
+                self._remind(delegate, roster)
+                self._supervisor.wait_for_an_exit(_TICK_SECONDS)
+
+    def _find_the_store(self) -> None:
+        """Its name may come to resolve only after this host has started."""
+        while True:
+            try:
+                return self._meeting.find()
+            except ConnectionError as error:
+                if self._left_at or time.monotonic() - self._busy_at > rules.GIVES_UP_AFTER_SECONDS:
+                    raise Error(str(error)) from None
+                self._say(str(error))
+                time.sleep(rules.SIGNAL_SPREADS_SECONDS)
+
+    def _follow(self, roster: Roster) -> None:
+        if self._name in roster.draining:
+            self.leave()
+        at = roster.seat_of(self._name)
+        seat = Seat() if at is None else roster.seats[at]
+        if seat.ticket != self._seat.ticket:
+            self._stand_up()
+            self._seat = seat
+            if at is not None and roster.phase == RUNNING and self._left_at is None:
+                self._crew = self._muster(roster, at)
+                self._crew.start()
+        if (crew := self._crew) and not crew.is_done:
+            self._tend(crew, roster)
+
+    def _tend(self, crew: Crew, roster: Roster) -> None:
+        now = self._busy_at = time.monotonic()
+        crew.is_told_whole = roster.is_whole or self._layout.is_one_group
+        crew.is_told_over = roster.phase != RUNNING
+        if roster.phase == FAILING and self._left_at is None:
+            crew.abandon()
+        elif not crew.is_stopping and (roster.phase in STOPS or self._left_at is not None):
+            # A script that is saving on a warning, or ending after a pause, may not handle SIGTERM.
+            is_saving = crew.is_paused or (self._left_at is None and now < crew.warned_until)
+            crew.ask_to_stop(self._grace, signals=not is_saving)
+        was_stopping = crew.is_stopping
+        crew.tend()
+        if crew.code and now < crew.warned_until and not (was_stopping and crew.is_paused):
+            self.leave(self._warning)
+        if roster.phase != CLOSING or not crew.awaits_a_ring:
+            self._not_stranded_at = now
+        elif now - self._not_stranded_at > self._terms.lost_after:
+            crew.dismiss(0)
+        if crew.is_lost and crew.is_done:
+            crew.announce_loss("this generation is over")
+        is_its_own_end = not (crew.is_lost or crew.is_stopping or crew.is_paused)
+        self._has_given_up |= bool(crew.code) and is_its_own_end and roster.phase == RUNNING
+
+    def _muster(self, roster: Roster, at: int) -> Crew:
+        layout, board, folder = self._layout, self._board, self._supervisor.directory
+        env = {key: value for key, value in os.environ.items() if key not in OF_A_PLACE}
+        env |= layout.shared(folder, roster.size) | self._meeting.variables(roster.master)
+        env |= {
+            "RINGSUM_COORDINATOR": board.url,
+            "RINGSUM_JOB": board.job,
+            "RINGSUM_HOST": host_of(self._name),
+            "RINGSUM_GENERATION": str(roster.generation),
+            "RINGSUM_RESTART_COUNT": str(self._seat.restart_count),
+            "GROUP_RANK": str(at),
+            "GROUP_WORLD_SIZE": str(roster.size),
+            "TORCHELASTIC_RUN_ID": board.job,
+            "TORCHELASTIC_RESTART_COUNT": str(self._seat.restart_count),
+            "TORCHELASTIC_MAX_RESTARTS": str(self._terms.restarts),
+        }
+        workers = [
+            Process(self._supervisor, own[WORKER], self._command, env | own, self._output)
+            for own in (layout.own(at, index) for index in range(layout.workers))
+        ]
+        crew = Crew(workers, folder, self._say)
+        crew.is_all_of_the_job = False
+        crew.restarts, crew.forgives_after = self._terms.restarts, rules.FORGIVES_AFTER_SECONDS
+        return crew
+
+    def _stand_up(self) -> None:
+        """Others have taken the place of any workers that are left, so those must not save."""
+        if crew := self._crew:
+            if not crew.is_done:
+                self._say("the job went on without this host, so its workers are killed")
+            kill_together(crew.workers)
+            shutil.rmtree(self._supervisor.directory / "state", ignore_errors=True)
+        self._crew = None
+
+    def _report(self) -> Report:
+        report = Report(
+            self._terms.shape,
+            self._terms.hosts,
+            self._meeting.address,
+            is_leaving=self._left_at is not None,
+            heeds_a_warning=self._warning > 0 and self._parting_code == 128 + self._warning,
+            has_given_up=self._has_given_up,
+            ticket=self._seat.ticket,
+            is_done=True,
+        )
+        if not (crew := self._crew):
+            return report
+        return report._replace(
+            is_done=crew.is_done,
+            code=0 if crew.has_succeeded else crew.code,
+            is_whole=crew.is_whole,
+            is_lost=crew.is_lost,
+            has_formed=bool(crew.formed),
+            is_in_a_ring=any(worker.running for worker in crew.formed),
+            is_paused=crew.is_paused,
+            has_finished=bool(crew.finishers),
+        )
+
+    def _parting(self, delegate: Delegate, roster: Roster | None) -> int | None:
+        """The code to exit with before the roster says that the job has ended, if it is time."""
+        crew, now = self._crew, time.monotonic()
+        if crew and not crew.is_done:
+            return None
+        unheard = now - max(delegate.heard_at, self._busy_at)
+        is_cut_off = unheard > self._terms.lost_after + delegate.period
+        if crew and is_cut_off and (self._left_at or unheard > _AWAITS_THE_STORE_SECONDS):
+            if crew.is_paused:
+                return LOST
+            if crew.has_succeeded or not (crew.code or crew.is_stopping or crew.is_lost):
+                return 0
+        if self._left_at is not None:
+            # If the signal has gone to all, the job is about to stop, and its code is ours.
+            has_spread = now - self._left_at > rules.SIGNAL_SPREADS_SECONDS + 2 * delegate.period
+            is_free = not roster or (self._name not in roster.present and roster.phase not in STOPS)
+            return self._parting_code if is_cut_off or (has_spread and is_free) else None
+        if unheard > rules.GIVES_UP_AFTER_SECONDS:
+            raise Error(f"the store has not answered for {unheard:.0f} s: {delegate.trouble}")
+        return None
+
+    def _print_news(self, roster: Roster) -> None:
+        if self._last_news is None:  # What came before this agent's time is no news.
+            self._last_news = roster.news[-1][0] - (roster.phase == ENDED) if roster.news else 0
+        for number, line in roster.news:
+            if number > self._last_news:
+                self._last_news = number
+                self._say(line)
+
+    def _remind(self, delegate: Delegate, roster: Roster | None) -> None:
+        if time.monotonic() - self._reminded_at < _REMINDS_EVERY_SECONDS:
+            return
+        self._reminded_at = time.monotonic()
+        if delegate.trouble:
+            self._say(delegate.trouble)
+        elif roster and roster.phase == GATHERING:
+            here = [*map(host_of, roster.present)]
+            missing = self._terms.names.difference(here)
+            who = f"missing: {some_of(missing)}" if missing else f"here: {some_of(here)}"
+            self._say(f"job {self._board.job} has {len(here)} of {self._terms.hosts} hosts; {who}")
+
+    def _say(self, line: str) -> None:
+        self._output("ringsum", line, True)

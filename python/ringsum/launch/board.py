@@ -1,0 +1,70 @@
+"""A job's roster and its agents' reports, as keys of the store.
+
+A call raises `ConnectionError` if the store does not answer, and `PermissionError` if it refuses.
+"""
+
+import hmac
+import json
+import os
+import zlib
+from typing import Any
+
+from ringsum import _core
+from ringsum.core.errors import SettingError
+from ringsum.launch.roster import Report, Roster, Seat
+
+AGENTS_A_BUCKET = 32
+"""With a key for each agent, nobody could list them. With one for all, their writes would clash."""
+
+
+class Board:
+    def __init__(self, url: str, job: str, secret: str | None = None) -> None:
+        self.url, self.job = url, job
+        self.secret = secret or os.environ.get("RINGSUM_SECRET") or _core.own_secret()
+        try:
+            self._store = _core.Store(url, self.secret)
+        except ValueError as error:
+            raise SettingError(f"the coordinator cannot be {url!r}: {error}") from None
+        # On etcd, an agent with a wrong secret must not overwrite the roster that it cannot verify.
+        tag = hmac.digest(self.secret.encode(), b"agents 1", "sha256")[:6].hex()
+        self._key = f"ringsum/{job}/agents-{tag}"
+        self._version: int | None = None
+        self._roster: Roster | None = None
+
+    def roster(self) -> Roster | None:
+        """It crosses the network only if it has changed. The caller must not change it."""
+        if self._version is None or not self._store.is_at(self._key, self._version):
+            self._version, fields = self._read(self._key)
+            self._roster = Roster(**fields) if fields else None
+            if self._roster:
+                self._roster.seats = [Seat(*seat) for seat in self._roster.seats]
+        return self._roster
+
+    def replace(self, roster: Roster) -> bool:
+        """Writes over the roster that was last read, unless another agent has done so."""
+        assert self._version is not None
+        return self._write(self._key, self._version, vars(roster) | {"serial": roster.serial + 1})
+
+    def reports(self, roster: Roster) -> dict[str, Report]:
+        buckets = (self._read(f"{self._key}/{at}")[1] for at in range(roster.buckets))
+        return {agent: Report(*row) for bucket in buckets for agent, row in bucket.items()}
+
+    def file(self, agent: str, report: Report, roster: Roster) -> bool:
+        """Returns False if another report came in between. It drops those of agents long gone."""
+        key = f"{self._key}/{zlib.crc32(agent.encode()) % roster.buckets}"
+        version, bucket = self._read(key)
+        listed = {*roster.present, *(seat.agent for seat in roster.seats)}
+        kept = {a: r for a, r in bucket.items() if a in listed or Report(*r).roll >= roster.roll}
+        return self._write(key, version, kept | {agent: report})
+
+    def _read(self, key: str) -> tuple[int, dict[str, Any]]:
+        version, value = self._store.read(key)
+        return version, json.loads(zlib.decompress(value)) if value else {}
+
+    def _write(self, key: str, version: int, fields: dict[str, Any]) -> bool:
+        return self._store.swap(key, version, zlib.compress(json.dumps(fields).encode()))
+
+
+def default_job() -> str:
+    """Unlike a worker's default, it is the same in every step of a Slurm job."""
+    return os.environ.get("SLURM_JOB_ID") or "default"

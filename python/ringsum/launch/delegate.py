@@ -1,0 +1,158 @@
+"""An agent's dealings with the store, on a thread, so that a store that hangs delays no signal.
+
+However many agents there are, the store gets at most 500 small reads a second from them. In each
+period about three of them, drawn at random, also read all reports and apply the rules.
+"""
+
+import json
+import math
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from dataclasses import replace
+from functools import cache
+
+from ringsum import _core
+from ringsum.core.errors import LOST, SettingError
+from ringsum.launch import rules
+from ringsum.launch.board import AGENTS_A_BUCKET, Board
+from ringsum.launch.roster import ENDED, Report, Roster, Terms, host_of
+
+_LOOKS_A_SECOND = 500
+_SHORTEST_PERIOD_SECONDS = 0.2
+_SURVEYS_A_PERIOD = 3
+_RING_ANSWERS_SECONDS = 1.0
+
+
+class Delegate:
+    """The agent calls `offer` often, and reads the public attributes."""
+
+    def __init__(self, board: Board, agent: str, terms: Terms) -> None:
+        self.roster: Roster | None = None
+        self.heard_at = time.monotonic()
+        self.trouble = ""
+        """Why the last call of the store failed."""
+        self.error: BaseException | None = None
+        self._board, self._agent, self._terms = board, agent, terms
+        self._offered: tuple[Report, float] | None = None
+        self._filed: Report | None = None
+        self._first_roll: int | None = None
+        self._since_roll = self._since_epoch = self._next_look_at_the_ring = 0.0
+        self._observer = cache(lambda: _core.Observer(board.url, board.job, board.secret))
+        self._looker = ThreadPoolExecutor(1)
+        self._is_closed = threading.Event()
+        threading.Thread(target=self._serve, name="delegate", daemon=True).start()
+
+    @property
+    def period(self) -> float:
+        return max(_SHORTEST_PERIOD_SECONDS, self._crowd / _LOOKS_A_SECOND)
+
+    @property
+    def _crowd(self) -> int:
+        return max(self._terms.hosts, len(self.roster.present) if self.roster else 0)
+
+    def offer(self, report: Report) -> None:
+        """An agent that stops offering, as when a worker cannot be killed, misses roll calls."""
+        self._offered = report, time.monotonic()
+
+    def close(self) -> None:
+        self._is_closed.set()
+
+    def _serve(self) -> None:
+        pause = 0.0
+        while not self._is_closed.wait(pause) and not (self.roster and self.roster.phase == ENDED):
+            try:
+                is_busy, self.trouble = self._look(), ""
+            except (ConnectionError, PermissionError) as error:
+                # Others could not answer either, so their time starts again.
+                is_busy, self.trouble, self._since_roll = False, str(error), 0.0
+                if isinstance(error, PermissionError) and not self.roster:
+                    self.error = SettingError(self.trouble)
+            except Exception as error:
+                self.error = error
+                return
+            pause = self.period * (random.uniform(0, 0.2) if is_busy else random.uniform(0.8, 1))
+
+    def _look(self) -> bool:
+        """Returns whether to look again soon."""
+        if not (roster := self._read()):
+            return True
+        if roster.phase == ENDED or not self._offered:
+            return False
+        report, offered_at = self._offered
+        if time.monotonic() - offered_at > self._terms.lost_after:
+            return False
+        is_new = self._filed is None
+        self._first_roll = self._first_roll or roster.roll
+        report = report._replace(first_roll=self._first_roll, roll=roster.roll)
+        if report != self._filed:
+            if not self._board.file(self._agent, report, roster):
+                return True
+            self._filed = report
+        is_a_stranger = roster.shape != self._terms.shape
+        is_drawn = is_new or is_a_stranger or random.random() < _SURVEYS_A_PERIOD / self._crowd
+        return is_drawn and self._survey(roster)
+
+    def _read(self) -> Roster | None:
+        """The current roster, or None if this agent has just tried to write one."""
+        known, found = self.roster, self._board.roster()
+        gap, self.heard_at = time.monotonic() - self.heard_at, time.monotonic()
+        if known and found and found.last_launch and found.last_launch[0] == known.identity:
+            found = replace(known, phase=ENDED, code=found.last_launch[1])
+        elif known and (not found or _age(found) < _age(known)):
+            # The store has come back empty or old. The roll call brings the reports back.
+            self._board.replace(replace(known, roll=known.roll + 1))
+            return None
+        elif not found or (not known and found.phase == ENDED and not self._belongs_to(found)):
+            self._board.replace(self._first_after(found))
+            return None
+        # A longer gap was this agent's own pause, or the store's.
+        passed = min(gap, self.period + _RING_ANSWERS_SECONDS)
+        self._since_roll = self._since_roll + passed if known and known.roll == found.roll else 0
+        is_same_epoch = known and known.epoch == found.epoch
+        self._since_epoch = self._since_epoch + passed if is_same_epoch else 0
+        self.roster = found
+        return found
+
+    def _belongs_to(self, ended: Roster) -> bool:
+        return bool(ended.launch) and ended.launch == self._terms.launch and ended.code != LOST
+
+    def _first_after(self, last: Roster | None) -> Roster:
+        terms = self._terms
+        first = Roster(terms.shape, math.ceil(terms.hosts / AGENTS_A_BUCKET), terms.launch)
+        if last:
+            first.serial, first.roll, first.generation = last.serial, last.roll + 1, last.generation
+            first.last_launch = last.identity, last.code
+        return first
+
+    def _survey(self, roster: Roster) -> bool:
+        reports = self._board.reports(roster)
+        for other, report in reports.items() if roster.shape != self._terms.shape else ():
+            if report.shape == roster.shape and report.roll > (self._first_roll or 0):
+                raise SettingError(
+                    f"this agent has {self._terms.shape}, and that on {host_of(other)} has "
+                    f"{roster.shape}. Give every host the same, or this job a name of its own"
+                )
+        sight = rules.Sight(reports, self._since_roll, self._since_epoch, cache(self._stepping))
+        decided = rules.decide(roster, self._terms, sight)
+        return decided != roster and self._board.replace(decided)
+
+    def _stepping(self) -> frozenset[str] | None:
+        """All agents together ask the ring about twice a second, as `ringsum status` does."""
+        if time.monotonic() < self._next_look_at_the_ring:
+            return None
+        self._next_look_at_the_ring = time.monotonic() + max(1, self._crowd / 2)
+        look = self._looker.submit(self._observer().look)
+        if not wait([look], _RING_ANSWERS_SECONDS).done or look.exception():
+            look.cancel()
+            return frozenset()
+        status = json.loads(look.result())
+        if not status["ring"] or not status["metrics"] or status["metrics"]["blocked"]:
+            return frozenset()
+        members = frozenset(member["name"] for member in status["ring"]["members"])
+        return members.difference(status["metrics"]["silent"])
+
+
+def _age(roster: Roster) -> tuple[int, int]:
+    return roster.generation, roster.serial

@@ -1,0 +1,60 @@
+"""Where PyTorch's processes meet if this host has rank 0, and how they find another that has."""
+
+import os
+import socket
+from ipaddress import ip_address
+from urllib.parse import urlsplit
+
+import psutil
+
+from ringsum import _core
+from ringsum.core.addresses import socket_address
+from ringsum.core.errors import SettingError
+from ringsum.launch.board import Board
+
+
+class MeetingPlace:
+    """The address is the one that a worker would choose. A pod's name may not resolve."""
+
+    def __init__(self, board: Board) -> None:
+        self._board = board
+        self._ip = ""
+        if told := os.environ.get("RINGSUM_ADVERTISE") or os.environ.get("RINGSUM_LISTEN"):
+            try:
+                ip = socket_address(told).rpartition(":")[0].strip("[]")
+            except ValueError as error:
+                raise SettingError(f"this host's address cannot be {told!r}: {error}") from None
+            self._ip = "" if ip_address(ip).is_unspecified else ip
+        self._ports: list[socket.socket] = []
+
+    def find(self) -> None:
+        """Raises `ConnectionError` while the store's name does not resolve."""
+        board = self._board
+        self._ip = self._ip or _core.Observer(board.url, board.job, board.secret).local_ip()
+        self._reserve_a_port()
+
+    @property
+    def address(self) -> str:
+        return f"{self._ip}:{self._ports[-1].getsockname()[1]}"
+
+    def variables(self, master: str) -> dict[str, str]:
+        """For a generation whose rank 0 is at `master`. The next will have another port."""
+        if master == self.address:
+            self._reserve_a_port()
+        ip, _, port = master.rpartition(":")
+        if ip_address(ip).is_loopback and not ip_address(self._ip).is_loopback:
+            # That host runs the store too, and Debian leads a machine's own name to loopback.
+            ip = urlsplit(self._board.url.split(",")[0]).hostname or ip
+        env = {"MASTER_ADDR": ip, "MASTER_PORT": port}
+        # Gloo would otherwise listen wherever this machine's name leads.
+        for card, addresses in psutil.net_if_addrs().items():
+            if any(each.address == self._ip for each in addresses):
+                env["GLOO_SOCKET_IFNAME"] = os.environ.get("GLOO_SOCKET_IFNAME", card)
+        return env
+
+    def _reserve_a_port(self) -> None:
+        """A socket that is bound, and does not listen, keeps it for a server with SO_REUSEADDR."""
+        holder = socket.socket(socket.AF_INET6 if ":" in self._ip else socket.AF_INET)
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("", 0))
+        self._ports = [*self._ports[-1:], holder]

@@ -1,0 +1,123 @@
+"""What a job's agents share through its store: one roster, and a report from each agent."""
+
+import secrets
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+GATHERING, RUNNING, CLOSING, ENDED = "gathering", "running", "closing", "ended"
+"""Before a generation; in it; once it has its result, and some workers still run; afterwards."""
+FAILING, CHANGING, PAUSING = STOPS = "failing", "changing", "pausing"
+"""The phases in which a generation is stopped: killed, or signalled so that it may save."""
+
+_NEWS_KEPT = 12
+
+
+class Terms(NamedTuple):
+    """An agent's options, as the rules need them."""
+
+    hosts: int
+    min_hosts: int
+    per_host: int
+    restarts: int
+    wait: float
+    lost_after: float
+    shape: str
+    """The options that all agents must share, in words."""
+    names: frozenset[str] = frozenset()
+    launch: str = ""
+
+
+class Report(NamedTuple):
+    """An agent writes it when it has changed, and to answer a roll call."""
+
+    shape: str
+    hosts: int
+    address: str = ""
+    """Its MASTER_ADDR:MASTER_PORT for the next generation."""
+    first_roll: int = 0
+    roll: int = 0
+    is_leaving: bool = False
+    heeds_a_warning: bool = False
+    """It leaves since a worker has quit on a warning of a time limit, which holds for all hosts."""
+    has_given_up: bool = False
+    """Its workers have used up their restarts, so it takes no other seat."""
+    ticket: int = 0
+    """Of the seat that the rest is about."""
+    is_done: bool = False
+    code: int = 0
+    is_whole: bool = False
+    is_lost: bool = False
+    has_formed: bool = False
+    is_in_a_ring: bool = False
+    is_paused: bool = False
+    has_finished: bool = False
+
+
+class Seat(NamedTuple):
+    """A host's place in a generation. Its index gives the ranks."""
+
+    agent: str = ""
+    ticket: int = 0
+    """Differs each time that the seat is given."""
+    restart_count: int = 0
+    owed: int = 0
+    """The code of the host that failed here. It is the job's, unless another makes up for it."""
+    last_host: str = ""
+
+
+@dataclass
+class Roster:
+    """Any agent may write the next one, by compare-and-swap."""
+
+    shape: str
+    buckets: int
+    """How many keys hold the reports."""
+    launch: str = ""
+    """What the user calls this launch."""
+    identity: str = field(default_factory=lambda: secrets.token_hex(8))
+    serial: int = 0
+    phase: str = GATHERING
+    epoch: int = 0
+    """Counts changes of phase and arrivals. Agents time their waits from its last change."""
+    roll: int = 1
+    present: list[str] = field(default_factory=list)
+    """The agents that have missed no roll call since they last answered one."""
+    draining: list[str] = field(default_factory=list)
+    generation: int = -1
+    size: int = 0
+    """How many hosts the generation began with."""
+    seats: list[Seat] = field(default_factory=list)
+    master: str = ""
+    started_at: float = 0.0
+    is_whole: bool = False
+    restart_count: int = 0
+    failures: int = 0
+    """Generations in a row that have failed."""
+    suspect: str = ""
+    """The agent whose worker alone caused the last of those."""
+    code: int = 0
+    last_launch: tuple[str, int] | None = None
+    """Its identity and code, for its agents that have yet to hear of its end."""
+    news: list[tuple[int, str]] = field(default_factory=list)
+
+    @property
+    def spares(self) -> list[str]:
+        seated = {seat.agent for seat in self.seats}
+        return [agent for agent in self.present if agent not in seated]
+
+    def seat_of(self, agent: str) -> int | None:
+        return next((at for at, seat in enumerate(self.seats) if seat.agent == agent), None)
+
+    def tell(self, line: str) -> None:
+        """Every agent prints it."""
+        number = self.news[-1][0] + 1 if self.news else 1
+        self.news = [*self.news, (number, line)][-_NEWS_KEPT:]
+
+
+def new_agent(host: str) -> str:
+    """Names one life of an agent. A host that comes back has another."""
+    return f"{host}/{secrets.token_hex(3)}"
+
+
+def host_of(agent: str) -> str:
+    return agent.rpartition("/")[0]

@@ -1,0 +1,66 @@
+"""What a launcher tells its workers: ringsum's variables, and all that torchrun would set."""
+
+import os
+import sys
+from collections.abc import Sequence
+from enum import Enum
+from pathlib import Path
+from typing import NamedTuple
+
+from ringsum.core.reporting import REPORTS, WORKER
+from ringsum.launch import replica
+
+OF_A_PLACE = ("RINGSUM_NAME", "RINGSUM_RANK", "RINGSUM_WORKERS", "RINGSUM_REPLICA")
+
+
+class Group(str, Enum):
+    """What `torch.distributed`'s default group covers, if each worker has several processes."""
+
+    JOB = "job"
+    REPLICA = "replica"
+
+
+class Layout(NamedTuple):
+    """What runs on each host."""
+
+    workers: int
+    processes: int | None = None
+    group: Group = Group.REPLICA
+
+    @property
+    def is_one_group(self) -> bool:
+        """A process group cannot take a member back, so such a job restarts whole."""
+        return bool(self.processes) and self.group is Group.JOB
+
+    def command(self, command: Sequence[str]) -> list[str]:
+        front = [sys.executable, "-I", "-S", replica.__file__, str(self.processes)]
+        return [*front, *command] if self.processes else [*command]
+
+    def shared(self, folder: Path, hosts: int) -> dict[str, str]:
+        """For all workers of a host. `folder` is the launcher's own."""
+        (folder / "state").mkdir(exist_ok=True)
+        processes = self.workers * (self.processes or 1)
+        defaults = {
+            "RINGSUM_STATE_DIR": str(folder / "state"),
+            # Otherwise NumPy and PyTorch start a thread for every core in every worker.
+            "OMP_NUM_THREADS": str(max(1, len(os.sched_getaffinity(0)) // processes)),
+            "PYTHONUNBUFFERED": "1",
+        }
+        local = processes if self.is_one_group else self.workers
+        return {
+            **{key: os.environ.get(key, value) for key, value in defaults.items()},
+            **({} if self.is_one_group else {"RINGSUM_WORKERS": str(hosts * self.workers)}),
+            REPORTS: str(folder),
+            "WORLD_SIZE": str(hosts * local),
+            "LOCAL_WORLD_SIZE": str(local),
+        }
+
+    def own(self, host: int, index: int) -> dict[str, str]:
+        """For one worker of a host. A script that has one group says itself what a worker is."""
+        rank = host * self.workers + index
+        step = self.processes if self.processes and self.is_one_group else 1
+        env = {WORKER: f"w{rank}", "RANK": str(rank * step), "LOCAL_RANK": str(index * step)}
+        if not self.is_one_group:
+            env |= {"RINGSUM_NAME": f"w{rank}", "RINGSUM_RANK": str(rank)}
+            env |= {"RINGSUM_REPLICA": str(rank)} if self.processes else {}
+        return env

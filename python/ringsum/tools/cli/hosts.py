@@ -1,0 +1,74 @@
+"""`ringsum hosts` and `ringsum drain`: a fleet's hosts, as its agents list them."""
+
+import time
+from dataclasses import replace
+from typing import Annotated
+
+import typer
+
+from ringsum.core.errors import Error
+from ringsum.core.names import some_of
+from ringsum.launch.board import Board, default_job
+from ringsum.launch.roster import ENDED, Roster, host_of
+from ringsum.tools.cli import local_jobs, options
+
+_LOOK_EVERY_SECONDS = 0.5
+
+
+def hosts(coordinator: options.Coordinator = None, job: options.JobName = None) -> None:
+    """Show which hosts train, which are spares, and what has happened to them.
+
+    Once the job has ended, the exit code is the job's.
+    """
+    roster = _roster(board := _find(coordinator, job))
+    typer.echo(f"job {board.job}: {roster.phase}, in generation {max(0, roster.generation)}")
+    for at, seat in enumerate(roster.seats):
+        remark = " (silent)" if seat.agent and seat.agent not in roster.present else ""
+        typer.echo(f"{at:>7}  {host_of(seat.agent) or '(free)'}{remark}")
+    for agent in roster.spares:
+        typer.echo(f"  spare  {host_of(agent)}")
+    for _, line in roster.news:
+        typer.echo(line)
+    raise typer.Exit(roster.code)
+
+
+def drain(
+    host: Annotated[str, typer.Argument(help="As `ringsum hosts` names it.")],
+    coordinator: options.Coordinator = None,
+    job: options.JobName = None,
+) -> None:
+    """Take a host out of a running job, and wait until it has left.
+
+    Its workers get SIGTERM, and a spare takes its place. In lockstep all workers get SIGTERM, and
+    the job starts again without that host. If too few hosts would be left, the job pauses.
+    """
+    board, agents = _find(coordinator, job), list[str]()
+    while not agents:
+        if (roster := _roster(board)).phase == ENDED:
+            raise Error(f"job {board.job} is not running: {roster.news[-1][1]}")
+        if not (found := [agent for agent in roster.present if host_of(agent) == host]):
+            known = some_of(map(host_of, roster.present))
+            raise Error(f"job {board.job} has no host {host}. Its hosts are {known}")
+        agents = found if board.replace(replace(roster, draining=roster.draining + found)) else []
+    while (roster := _roster(board)).phase != ENDED and {*agents} & {*roster.present}:
+        time.sleep(_LOOK_EVERY_SECONDS)
+    typer.echo(roster.news[-1][1] if roster.phase == ENDED else f"{host} has left job {board.job}")
+
+
+def _find(coordinator: str | None, job: str | None) -> Board:
+    if env := local_jobs.find(coordinator, job):
+        return Board(*(env[key] for key in local_jobs.VARIABLES))
+    return Board(coordinator or "", job or default_job())
+
+
+def _roster(board: Board) -> Roster:
+    try:
+        roster = board.roster()
+    except (ConnectionError, PermissionError) as error:
+        raise Error(str(error)) from None
+    if not roster:
+        raise Error(
+            f"{board.url} knows no agent of job {board.job}. Check its name and RINGSUM_SECRET. "
+            "Only a job that `ringsum run --hosts` has started has agents"
+        )
+    return roster

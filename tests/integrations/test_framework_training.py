@@ -48,6 +48,17 @@ def test_lightning_does_not_answer_sigterm_with_success(tmp_path):
     assert job.codes == [[143]]
 
 
+def test_sigterm_to_one_worker_has_trainer_save_and_pause_and_resume_at_the_next_step(tmp_path):
+    loading = {"dataloader_num_workers": 1}
+    unbroken = run("transformers", tmp_path / "unbroken", more=loading).succeeded()
+    paused = run("transformers", tmp_path / "paused", more=loading | {"sigterm": [2, 6]})
+    assert paused.codes == [[75] * 3], paused.log
+    assert paused.recorded("step") == [[*range(1, 8)]] * 3
+    resumed = run("transformers", tmp_path / "paused", more=loading).succeeded()
+    assert resumed.recorded("step") == [[*range(8, 19)]] * 3
+    assert resumed.weights.equal(unbroken.weights)
+
+
 def test_slurms_warning_to_one_worker_has_lightning_save_and_requeue(tmp_path):
     (scontrol := tmp_path / "scontrol").write_text('#!/bin/sh\necho "$@" >> requeued\n')
     scontrol.chmod(0o755)

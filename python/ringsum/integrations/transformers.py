@@ -15,6 +15,7 @@ from ringsum.integrations import group, saves
 from ringsum.integrations.accelerate import check_accelerator, on_device
 from ringsum.integrations.batches import BalancedBatches, old_place, rebatched
 from ringsum.integrations.hooks import FILE, Hooks
+from ringsum.integrations.pausing import outlasting_sigterm, pausing_on_sigterm
 from ringsum.torch.errors import Unsupported
 
 if group.is_due_at_import():
@@ -64,17 +65,21 @@ class Trainer(transformers.Trainer):
             folder = get_last_checkpoint(self.args.output_dir)
         self.callback_handler.callbacks.insert(0, events := _Events(self, folder))
         try:
-            return super().train(resume_from_checkpoint, *args, **kwargs)
+            with pausing_on_sigterm(self):
+                return super().train(resume_from_checkpoint, *args, **kwargs)
         finally:
             self.remove_callback(events)
 
     def get_train_dataloader(self) -> Any:
-        loader, args = super().get_train_dataloader(), self.args
+        loader, args = outlasting_sigterm(super().get_train_dataloader()), self.args
         if self._lengths is None:
             return loader
         order = {"shuffle": True, "seed": args.seed if args.data_seed is None else args.data_seed}
         batches = BalancedBatches(loader, self._lengths, args.train_batch_size, **order)
         return on_device(self.accelerator, rebatched(loader, batches))
+
+    def get_eval_dataloader(self, *args: Any, **kwargs: Any) -> Any:
+        return outlasting_sigterm(super().get_eval_dataloader(*args, **kwargs))
 
     def save_model(self, output_dir: str | None = None, _internal_call: bool = False) -> None:
         """The files are replaced together or not at all. Rank 0 may call it alone."""

@@ -1,5 +1,7 @@
+import os
 from pathlib import Path
 
+import psutil
 import transformers
 import trial
 from transformers.trainer_utils import get_last_checkpoint
@@ -20,6 +22,12 @@ class CountingNet(trial.Net):
 
 
 class Watcher(transformers.TrainerCallback):
+    def on_step_begin(self, args, state, *_, **__):
+        if (trial.rank(), state.global_step) == tuple(signalled):
+            # As a scheduler does: the loader's processes get it too, and not from their parent.
+            everyone = [os.getpid(), *(child.pid for child in psutil.Process().children())]
+            os.system(f"kill -TERM {' '.join(map(str, everyone))}")
+
     def on_step_end(self, args, state, *_, **__):
         trial.record("step", state.global_step)
         trial.note_step(trainer)
@@ -28,6 +36,7 @@ class Watcher(transformers.TrainerCallback):
         trial.record("score", metrics["eval_loss"])
 
 
+signalled = options.more.pop("sigterm", ())
 settings = {
     "use_cpu": True,
     "num_train_epochs": trial.EPOCHS,

@@ -1,0 +1,73 @@
+"""SIGTERM at any worker has Hugging Face's Trainer save after the step, and end for a restart."""
+
+import logging
+import os
+import signal
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from typing import Any
+
+import torch
+import torch.distributed as dist
+import transformers
+
+from ringsum.core.errors import LOST
+
+logger = logging.getLogger("ringsum")
+
+
+class _Pausing(transformers.TrainerCallback):
+    is_signalled = _is_agreed = False
+
+    def on_step_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
+        dist.all_reduce(signalled := torch.tensor(int(self.is_signalled), device=args.device))
+        self._is_agreed = bool(signalled) and not control.should_training_stop
+        control.should_save |= self._is_agreed
+
+    def on_save(self, args: Any, state: Any, *_: Any, **__: Any) -> None:
+        if self._is_agreed:
+            dist.barrier()  # Rank 0's callbacks may still be at work on the checkpoint.
+            logger.warning("saved step %d after SIGTERM, and paused", state.global_step)
+            raise SystemExit(LOST)
+
+
+@contextmanager
+def pausing_on_sigterm(trainer: transformers.Trainer) -> Iterator[None]:
+    """A script that has a handler of its own keeps it. One that never saves is simply ended."""
+    if trainer.args.save_strategy == "no":
+        yield
+        return
+    trainer.add_callback(pausing := _Pausing())
+    is_main = threading.current_thread() is threading.main_thread()
+    if is_ours := is_main and signal.getsignal(signal.SIGTERM) is signal.SIG_DFL:
+        signal.signal(signal.SIGTERM, lambda *_: setattr(pausing, "is_signalled", True))
+    try:
+        yield
+    finally:
+        trainer.remove_callback(pausing)
+        if is_ours and not pausing.is_signalled:  # Else a second signal would cut the exit short.
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+
+
+def outlasting_sigterm(loader: Any) -> Any:
+    """A scheduler signals a loader's processes too, and their death would come before the save."""
+    plain = getattr(loader, "base_dataloader", loader)
+    if getattr(plain.worker_init_fn, "func", None) is not _heed_only_the_parent:
+        plain.worker_init_fn = partial(_heed_only_the_parent, plain.worker_init_fn)
+    return loader
+
+
+def _heed_only_the_parent(init: Callable[[int], None] | None, worker: int) -> None:
+    """The parent ends its loader's processes by SIGTERM, so that cannot just be ignored."""
+
+    def wait() -> None:
+        while signal.sigwaitinfo([signal.SIGTERM]).si_pid != os.getppid():
+            pass
+        os._exit(0)
+
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    threading.Thread(target=wait, daemon=True).start()
+    if init:
+        init(worker)

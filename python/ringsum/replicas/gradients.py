@@ -5,50 +5,58 @@ part of an allreduce. The ring sees whole tensors in their true shapes, as its c
 """
 
 import atexit
+import mmap
+import os
 import queue
 import weakref
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
 from typing import Any
 
 import torch
 import torch.distributed as dist
-from torch import Tensor
+from torch import Tensor, nn
 
+from ringsum.core.step import Step
 from ringsum.replicas.processes import Processes
 from ringsum.torch import background, private
+from ringsum.torch.errors import Unsupported
+from ringsum.torch.exchange import Exchange
 
 _ALIGNMENT = 16
 """In values. The codec is fastest on whole cache lines."""
 _BUCKETS, _LEAST_BUCKET_VALUES, _MOST_BUCKET_VALUES = 32, 1 << 16, 1 << 23
 
-HandIn = Callable[[int, Tensor], None]
 Bucket = list[tuple[int, int]]
 """Each parameter's index, and where its sum begins."""
-
-
-def shared_bytes(parameters: Sequence[Tensor], processes: int) -> int:
-    """The averages, the sums, and the most that buckets can be padded by."""
-    values = sum(_round_up(parameter.numel()) for parameter in parameters)
-    return 4 * (2 * values + len(parameters) * processes * _ALIGNMENT)
 
 
 class Gradients:
     """Buckets go in the same order on every process, whichever parameters each has used.
 
     A thread carries them, so that the backward pass never waits for the other processes.
+
+    A step is `open` on the first process, then `begin`, `add` and `flush` on all, the real
+    exchange's `finish`, `decode` on the first, and `take` on all.
     """
 
-    def __init__(self, processes: Processes, parameters: Sequence[Tensor], hand_in: HandIn) -> None:
-        self._processes, self._parameters, self._hand_in = processes, parameters, hand_in
+    def __init__(self, processes: Processes, by_name: Mapping[str, nn.Parameter]) -> None:
+        self._processes, self._names = processes, [*by_name]
+        self._parameters = parameters = [*by_name.values()]
+        self._index: dict[Tensor, int] = {p: index for index, p in enumerate(parameters)}
         self.is_sharded = private.local(parameters[0]) is not parameters[0]
         self._group: Any = None if self.is_sharded else processes.place.new_group()
         self._sizes = [_round_up(parameter.numel()) for parameter in parameters]
-        memory = torch.frombuffer(processes.memory, dtype=torch.float32)
+        # The averages, the sums, and the most that buckets can be padded by.
+        size = 4 * (2 * sum(self._sizes) + len(parameters) * processes.size * _ALIGNMENT)
+        os.ftruncate(processes.memory, size)
+        memory = torch.frombuffer(mmap.mmap(processes.memory, size), dtype=torch.float32)
+        os.close(processes.memory)
         *averages, self._sums = memory.split([*self._sizes, len(memory) - sum(self._sizes)])
         self.averages = [_shaped(*each) for each in zip(averages, parameters, strict=True)]
+        self._stand_ins = [*map(nn.Parameter, self.averages)]
         self.arrived: dict[int, Tensor | None] = {}
         """This pass's gradients, in the order in which they came. None once they are on the way."""
         self._order: list[int] = []
@@ -60,6 +68,24 @@ class Gradients:
         self._share = 0.0
         atexit.register(_stop_at_exit, weakref.ref(self))
 
+    def connect(
+        self,
+        module: nn.Module,
+        metadata_sizes: Mapping[str, int],
+        quorum_timeout: float,
+        settings: Mapping[str, Any],
+    ) -> Exchange:
+        """On the first process, which joins the job for them all."""
+        stand_ins = dict(zip(self._names, self._stand_ins, strict=True))
+        self._real = Exchange(module, stand_ins, metadata_sizes, quorum_timeout, settings)
+        return self._real
+
+    def open(self) -> list[int]:
+        """On the first process, after the real exchange's `begin`. Returns `begin`'s order."""
+        for stand_in, average in zip(self._follow_freezing(), self.averages, strict=True):
+            self._real.add(stand_in, None, average)
+        return [*self.arrived]
+
     def begin(self, order: list[int], share: float) -> None:
         """`order` is that of an earlier pass. An unsharded gradient counts `share` times."""
         order = [*dict.fromkeys([*order, *reversed(range(len(self._parameters)))])]
@@ -69,7 +95,20 @@ class Gradients:
         self._jobs = queue.SimpleQueue()
         self._carrier = background.start(partial(_run, self._jobs))
 
-    def add(self, index: int, gradient: Tensor) -> None:
+    def lacking(self) -> list[Tensor]:
+        """The parameters that have no gradient in this pass yet."""
+        given = self.arrived if self._carrier else ()
+        return [p for index, p in enumerate(self._parameters) if index not in given]
+
+    def add(self, parameter: Tensor, gradient: Tensor | None) -> None:
+        """Outside `begin` and `flush` it does nothing."""
+        if gradient is None or self._carrier is None:
+            return
+        if (index := self._index[parameter]) in self.arrived or gradient.is_sparse:
+            raise Unsupported(
+                f"parameter {self._names[index]} got a sparse gradient, or two in one backward "
+                "pass; give embeddings sparse=False, and checkpoint() use_reentrant=False"
+            )
         self.arrived[index] = gradient
         while self._next < len(self._buckets):
             bucket = self._buckets[self._next]
@@ -88,7 +127,15 @@ class Gradients:
             self._jobs.put(None)
             carrier.synchronize()
 
-    def take_averages(self, indices: Iterable[int]) -> dict[Tensor, Tensor]:
+    def decode(self, step: Step, loss_scale: float = 1.0) -> list[int]:
+        """On the first process. Returns what `take` needs: which parameters have an average."""
+        places = {p: index for index, p in enumerate(self._follow_freezing())}
+        averages = self._real.averages(step, loss_scale)
+        for stand_in, average in averages.items():
+            self.averages[places[stand_in]].copy_(average)  # Usually it is there.
+        return [places[stand_in] for stand_in in averages]
+
+    def take(self, indices: Iterable[int]) -> dict[Tensor, Tensor]:
         """Into `.grad`, where there is one, unless autograd has given its memory to several."""
         plain = [p.grad for p in self._parameters if p.grad is not None and not self.is_sharded]
         sharers = Counter(gradient.untyped_storage().data_ptr() for gradient in plain)
@@ -105,6 +152,11 @@ class Gradients:
             own.copy_(self._own_part(self.averages[index], parameter).view_as(own))
             averages[parameter] = gradient
         return averages
+
+    def _follow_freezing(self) -> list[Any]:
+        for stand_in, parameter in zip(self._stand_ins, self._parameters, strict=True):
+            stand_in.requires_grad = parameter.requires_grad
+        return self._stand_ins
 
     def _cut(self, order: list[int]) -> list[Bucket]:
         most = min(max(sum(self._sizes) // _BUCKETS, _LEAST_BUCKET_VALUES), _MOST_BUCKET_VALUES)
@@ -146,7 +198,8 @@ class Gradients:
         reports = self._processes.report([gradient is not None for gradient in gradients])
         for (index, start), *users in zip(bucket, *reports, strict=True):
             if any(users):
-                self._hand_in(index, _shaped(self._sums[start:], self._parameters[index]))
+                stand_in = self._stand_ins[index]
+                self._real.add(stand_in, _shaped(self._sums[start:], stand_in))
 
     def _sum(self, bucket: Bucket, gradients: list[Tensor | None], device: torch.device) -> None:
         rank, size = self._processes.rank, self._processes.size

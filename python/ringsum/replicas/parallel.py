@@ -18,7 +18,6 @@ from ringsum.core.step import Array
 from ringsum.replicas import fsdp, layout
 from ringsum.replicas.collectives import ReplicaCollectives
 from ringsum.replicas.exchange import ReplicaExchange
-from ringsum.replicas.gradients import shared_bytes
 from ringsum.replicas.place import Place
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.writing import WholeState
@@ -115,8 +114,7 @@ class DataParallel(parallel.DataParallel):
             self._replica.add_optimizer(optimizer.optim)
         settings = self._place.settings(settings, self._trained[0].device)
         resolved = resolve(shares_model=True, **settings)
-        size = shared_bytes(self._trained, self._place.size)
-        self._processes = Processes(resolved.name, self._place, size, resolved.patience)
+        self._processes = Processes(resolved.name, self._place, resolved.patience)
         try:
             exchange = ReplicaExchange(self._processes, self._layout, parameters)
             exchange.join(self.module, metadata_sizes, self.quorum_timeout, settings)

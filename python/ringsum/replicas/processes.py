@@ -5,7 +5,6 @@ They talk over Unix sockets, which unlike a process group tell at once of a deat
 
 import atexit
 import logging
-import mmap
 import os
 import queue
 import secrets
@@ -36,7 +35,7 @@ T = TypeVar("T")
 class Processes:
     """If one dies, or is stopped for `patience` seconds, all exit."""
 
-    def __init__(self, name: str, place: Place, shared_bytes: int, patience: float) -> None:
+    def __init__(self, name: str, place: Place, patience: float) -> None:
         self.name, self.place = name, place
         self.rank, self.size = dist.get_rank(place.group), place.size
         self.group = place.new_group("gloo")
@@ -44,7 +43,7 @@ class Processes:
         self._is_closed = self._is_lost = False
         self._links: dict[int, Any] = {}
         """The first process has one to each of the others, and they have only that."""
-        pids = self._connect(shared_bytes)
+        pids = self._connect()
         self._inboxes = {rank: queue.SimpleQueue[tuple[str, Any]]() for rank in self._links}
         self._reports = {rank: queue.SimpleQueue[tuple[str, Any]]() for rank in self._links}
         self._sending = threading.Lock()
@@ -184,7 +183,7 @@ class Processes:
                         logger.error("%s: process %d is stopped, and so is killed", self.name, rank)
                         process.kill()
 
-    def _connect(self, shared_bytes: int) -> list[int]:
+    def _connect(self) -> list[int]:
         address, key = f"\0ringsum-{secrets.token_hex(16)}", secrets.token_bytes(32)
         with connection.Listener(address, "AF_UNIX", self.size, key) as listener:
             found: list[Any] = [None] * self.size
@@ -196,17 +195,14 @@ class Processes:
                     "container. Give DataParallel replica=, the subgroup of this machine's"
                 )
             if self.rank == 0:
-                memory = os.memfd_create("ringsum")
-                os.ftruncate(memory, shared_bytes)
+                self.memory = os.memfd_create("ringsum")
                 for link in (listener.accept() for _ in pids[1:]):
                     self._links[link.recv()] = link
-                    reduction.send_handle(link, memory, None)
+                    reduction.send_handle(link, self.memory, None)
             else:
                 self._links[0] = link = connection.Client(addresses[0], "AF_UNIX", keys[0])
                 link.send(self.rank)
-                memory = reduction.recv_handle(link)
-        self.memory = mmap.mmap(memory, shared_bytes)
-        os.close(memory)
+                self.memory = reduction.recv_handle(link)
         return list(pids)
 
 

@@ -13,7 +13,7 @@ from ringsum.checkpoints.errors import (
 from ringsum.checkpoints.folder import Folder
 from ringsum.checkpoints.log import Checkpoint
 from ringsum.checkpoints.stage import News, Start
-from ringsum.checkpoints.state import NamedArrays, State, Tensor
+from ringsum.checkpoints.state import NamedArrays, Shard, State, Tensor
 
 __all__ = [
     "Changed",
@@ -27,6 +27,7 @@ __all__ = [
     "News",
     "NotFinite",
     "Refused",
+    "Shard",
     "Start",
     "State",
     "Tensor",

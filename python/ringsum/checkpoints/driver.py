@@ -21,7 +21,7 @@ from ringsum.checkpoints.opening import Claiming, Comparing, Gathering, Probing
 from ringsum.checkpoints.resuming import CARRIER, Loading, carrier_size
 from ringsum.checkpoints.saving import Confirming, Resting, Writing
 from ringsum.checkpoints.stage import OVERDUE, WELL, Ledger, Member, News, Note, Stage, half_say
-from ringsum.checkpoints.state import State
+from ringsum.checkpoints.state import Replica, State
 from ringsum.core.buffers import Buffer
 from ringsum.core.launchers import is_restart
 from ringsum.core.ring import Ring
@@ -55,6 +55,7 @@ class Checkpoints:
             part. By default `RINGSUM_SAVE_DEADLINE`, or 10.
         overdue: Seconds after which a save that is not confirmed fails the job. It warns at each
             tenth of that. By default `RINGSUM_SAVE_OVERDUE`, or 900.
+        replica: The processes of this member, if it has several.
     """
 
     def __init__(
@@ -68,6 +69,7 @@ class Checkpoints:
         keep_older: bool = True,
         deadline: float | None = None,
         overdue: float | None = None,
+        replica: Replica | None = None,
     ) -> None:
         if keep < 1:
             raise Refused(f"keep must be at least 1, and is {keep}")
@@ -85,6 +87,7 @@ class Checkpoints:
             deadline=_seconds(deadline, "RINGSUM_SAVE_DEADLINE", 10.0),
             carrier_size=carrier_size(sum(each.buffer.nbytes for each in state.tensors()[1])),
             ledger=Ledger(digest_of([json.dumps(leaves).encode()])),
+            replica=replica,
         )
         self.shapes = {CARRIER: (self._member.carrier_size,)}
         """Add these to the ring's shapes, and name them in its `exact`."""
@@ -96,7 +99,7 @@ class Checkpoints:
         self._recovery: futures.Future[None] | None = None
         self._applied_at, self._has_failed = time.monotonic(), False
         self._incoming: dict[str, Any] = {}
-        if not is_restart():
+        if self._member.leads and not is_restart():
             background.start(opening.mark, self.folder.storage)
 
     def open(self, ring: Ring) -> None:
@@ -159,7 +162,8 @@ class Checkpoints:
         # The last try may have failed because work swapped a weight out and back.
         wait |= ledger.has_disagreed or ledger.failures > 0 or len(self._crew) < 2
         stage.take_snapshot(wait=wait)
-        if self._member.name in ledger.sick and (not self._recovery or self._recovery.done()):
+        is_sick = self._member.leads and self._member.name in ledger.sick
+        if is_sick and (not self._recovery or self._recovery.done()):
             self._recovery = background.start(self._try_storage, ledger.last)
         self._advance()
 
@@ -171,7 +175,7 @@ class Checkpoints:
         """This member's part of the next round. If that holds no training, it is paced here."""
         if stage := self._stage:
             self._advance()
-            if stage.rounds and self.holds_training:
+            if stage.rounds and self.holds_training and self._member.leads:
                 time.sleep(min((time.monotonic() - stage.since) / 4, _LONGEST_PAUSE))
         flags, body = stage.note() if stage else Note()
         flags |= OVERDUE * (self._member.waited > self._overdue)
@@ -281,7 +285,7 @@ class Checkpoints:
     def _advance(self) -> None:
         if self._ring is None:
             raise ValueError("call open(ring) after join(), and before the first round")
-        if not isinstance(self._stage, _UNCLAIMED):
+        if self._member.leads and not isinstance(self._stage, _UNCLAIMED):
             lease_of = self.folder.storage, self._member.run, len(self._crew)
             self._renewal = self._renewal or lease.Renewal(*lease_of, self._ring.is_replaced)
             self._renewal.members = len(self._crew)
@@ -295,7 +299,7 @@ class Checkpoints:
             gap = self._overdue / _WARNINGS
             warnings = member.waited // gap
             member.waited += min(self._applied_at - before, gap / _WARNINGS)
-            if member.waited // gap > warnings:
+            if member.leads and member.waited // gap > warnings:
                 delay = self._delay(member.waited)
                 logger.warning("%s: %s. The job fails at %g s", member.name, delay, self._overdue)
 

@@ -53,7 +53,9 @@ class Folder:
     def load(self, checkpoint: Checkpoint, state: State) -> None:
         """Reads all of it into a state, which is of no use if this raises."""
         files, layout = self._open(checkpoint)
-        self._fill(checkpoint, layout, files[1:], layout.buffers_in(state))
+        buffers = layout.buffers_in(state)
+        files = [file for file in files if layout.concerns(file.number, buffers)]
+        self._fill(checkpoint, layout, files, buffers)
         state.loaded()
 
     def tensors(self, checkpoint: Checkpoint, prefix: str = "") -> tuple[bytes, list[Tensor]]:

@@ -47,10 +47,16 @@ class Spec(NamedTuple):
     shape: Sequence[int]
     is_weight: bool = False
     aliases: Sequence[str] = ()
+    is_sharded: bool = False
 
     @property
     def nbytes(self) -> int:
         return math.prod(self.shape) * DTYPES[self.dtype].size
+
+    def span(self, rank: int, processes: int) -> tuple[int, int]:
+        """The bytes of one process's shard."""
+        each = -(-self.shape[0] // processes) * math.prod(self.shape[1:]) * DTYPES[self.dtype].size
+        return min(rank * each, self.nbytes), min((rank + 1) * each, self.nbytes)
 
 
 class Piece(NamedTuple):
@@ -94,49 +100,56 @@ def safetensors_head(specs: Iterable[Spec], metadata: Mapping[str, str]) -> byte
 
 
 class Layout:
-    """Which bytes lie in which file. File 0 is the index, and the slices follow from 1."""
+    """Which bytes lie in which file. File 0 is the index, and the slices follow from 1.
 
-    def __init__(self, header: bytes, specs: Sequence[Spec], slices: int) -> None:
-        self.header, self.specs = header, specs
-        self.pieces: list[list[Piece]] = [[] for _ in range(slices + 1)]
-        length = sum(spec.nbytes for spec in specs) // slices + 1
-        base = 0
-        for tensor, spec in enumerate(specs):
-            start, size, nbytes = 0, DTYPES[spec.dtype].size, spec.nbytes
-            while start < nbytes:
-                number = (base + start) // length + 1
-                end = number * length - base
-                stop = min(end + -end % size, nbytes)
-                self.pieces[number].append(Piece(tensor, start, stop))
-                start = stop
-            base += nbytes
-        for pieces in self.pieces:  # With the widest first, each is aligned.
-            pieces.sort(key=lambda piece: -DTYPES[specs[piece.tensor].dtype].size)
+    `slices` counts those of the tensors that are whole, and then those of each process's shards.
+    """
+
+    def __init__(self, header: bytes, specs: Sequence[Spec], slices: Sequence[int]) -> None:
+        self.header, self.specs, self._slices = header, specs, slices
+        self.pieces: list[list[Piece]] = [[]]
+        self.owners: list[int | None] = [None]
+        """For each file, the only process that has its bytes. None stands for all."""
+        for lane, (spans, count) in enumerate(zip(_lanes(specs, len(slices)), slices, strict=True)):
+            self.pieces += _cut(specs, spans, count)
+            self.owners += [lane - 1 if lane else None] * count
 
     @classmethod
-    def for_writers(cls, header: bytes, specs: Sequence[Spec], writers: int) -> "Layout":
-        each = sum(spec.nbytes for spec in specs) // (writers * SLICE_BYTES) + 1
-        return cls(header, specs, writers * each)
+    def for_writers(
+        cls, header: bytes, specs: Sequence[Spec], writers: int, processes: int = 1
+    ) -> "Layout":
+        if not any(spec.is_sharded for spec in specs):
+            each = sum(spec.nbytes for spec in specs) // (writers * SLICE_BYTES) + 1
+            return cls(header, specs, [writers * each])
+        whole, *shards = (_bytes(lane) // SLICE_BYTES + 1 for lane in _lanes(specs, processes + 1))
+        return cls(header, specs, [whole, *(max(n, -(-writers // processes)) for n in shards)])
 
     @classmethod
     def from_index(cls, index: bytes) -> "Layout":
         end = 8 + int.from_bytes(index[:8], "little")
         metadata = json.loads(index[8:end])["__metadata__"]
         specs = [Spec(*each) for each in json.loads(metadata["tensors"])]
-        return cls(index[end:], specs, int(metadata["slices"]))
+        return cls(index[end:], specs, [*map(int, metadata["slices"].split())])
 
     def head(self, number: int) -> bytes:
         """All of a file that comes before its pieces."""
         metadata = {"ringsum": str(FORMAT)}
         if number:
             return safetensors_head(map(self._spec_of, self.pieces[number]), metadata)
-        metadata |= {"slices": str(len(self.pieces) - 1), "tensors": json.dumps(self.specs)}
+        metadata |= {"slices": " ".join(map(str, self._slices)), "tensors": json.dumps(self.specs)}
         header = Spec("header", "uint8", [len(self.header)])
         return safetensors_head([header], metadata) + self.header
 
     def payload(self, number: int) -> int:
         """How many bytes the pieces of a file have. They come last in it."""
-        return sum(stop - start for _, start, stop in self.pieces[number])
+        return _bytes(self.pieces[number])
+
+    def concerns(self, number: int, buffers: Sequence[Buffer]) -> bool:
+        """Whether a file has anything for the process whose buffers these are."""
+        return any(
+            not isinstance(buffer := buffers[tensor], state.Shard) or buffer.overlap(start, stop)
+            for tensor, start, stop in self.pieces[number]
+        )
 
     def buffers_in(self, target: state.State) -> Sequence[Buffer]:
         buffers = target.prepare(self.header)
@@ -146,6 +159,8 @@ class Layout:
 
     def scatter(self, file: File, offset: int, data: memoryview, into: Sequence[Buffer]) -> None:
         """Puts in their places the bytes that lie at `offset` in a file."""
+        if not self.concerns(file.number, into):
+            return
         values = np.frombuffer(data, np.uint8)
         at = file.size - self.payload(file.number) - offset
         for tensor, start, stop in self.pieces[file.number]:
@@ -173,3 +188,30 @@ class Layout:
             return spec
         first, last = (at // DTYPES[spec.dtype].size for at in (piece.start, piece.stop))
         return Spec(f"{spec.name}[{first}:{last}]", spec.dtype, [last - first])
+
+
+def _lanes(specs: Sequence[Spec], count: int) -> list[list[Piece]]:
+    """The bytes that all processes hold, and then those that each holds alone."""
+    whole = [Piece(at, 0, spec.nbytes) for at, spec in enumerate(specs) if not spec.is_sharded]
+    sharded = [(at, spec) for at, spec in enumerate(specs) if spec.is_sharded]
+    ranks = range(count - 1)
+    return [whole, *([Piece(at, *s.span(rank, len(ranks))) for at, s in sharded] for rank in ranks)]
+
+
+def _cut(specs: Sequence[Spec], spans: Sequence[Piece], count: int) -> list[list[Piece]]:
+    files: list[list[Piece]] = [[] for _ in range(count)]
+    length, done = _bytes(spans) // count + 1, 0
+    for tensor, start, last in spans:
+        size = DTYPES[specs[tensor].dtype].size
+        while start < last:
+            room = length - done % length
+            stop = min(start + room + -room % size, last)
+            files[done // length].append(Piece(tensor, start, stop))
+            done, start = done + stop - start, stop
+    for pieces in files:  # With the widest first, each is aligned.
+        pieces.sort(key=lambda piece: -DTYPES[specs[piece.tensor].dtype].size)
+    return files
+
+
+def _bytes(pieces: Iterable[Piece]) -> int:
+    return sum(stop - start for _, start, stop in pieces)

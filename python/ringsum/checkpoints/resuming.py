@@ -63,7 +63,7 @@ class Loading(Stage):
         readers = [name for name in able if name not in sick]
         readers = readers if len(readers) >= self.copies else able
         owed, ours = self._owed(), []
-        if self.member.name in readers:
+        if self.member.leads and self.member.name in readers:
             place = readers.index(self.member.name)
             ours = [file for file in owed if (place - file.number) % len(readers) < self.copies]
         read, name = self.member.folder.read, self.checkpoint["name"]
@@ -170,8 +170,9 @@ class Loading(Stage):
 
     def _finish(self) -> None:
         layout, buffers = self._prepared()
-        for file in self._missed[1:]:
-            layout.scatter(file, 0, self._fetch(file), buffers)
+        for file in self._missed:
+            if layout.concerns(file.number, buffers):
+                layout.scatter(file, 0, self._fetch(file), buffers)
         self.member.state.loaded()
 
     def _fetch(self, file: File) -> memoryview:

@@ -6,11 +6,13 @@ from collections import Counter
 from collections.abc import Mapping, Set
 from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
+from functools import reduce
+from operator import and_, or_
 from typing import Any
 
 from ringsum.checkpoints import background
 from ringsum.checkpoints.errors import Diverged, InUse, NotFinite
-from ringsum.checkpoints.layout import File
+from ringsum.checkpoints.layout import File, digest_of
 from ringsum.checkpoints.log import Checkpoint, thinned
 from ringsum.checkpoints.snapshot import Snapshot
 from ringsum.checkpoints.stage import (
@@ -33,6 +35,8 @@ logger = logging.getLogger("ringsum")
 
 _DIGEST_BYTES = 8
 _LOOKERS = 32
+_SPLIT = "ff" * _DIGEST_BYTES
+"""In place of a hash, from a replica whose processes differ. It never makes a majority."""
 
 
 @dataclass
@@ -59,8 +63,11 @@ class Writing(Stage):
         self._spare: Future[float] | None = None
 
     def take_snapshot(self, *, wait: bool) -> None:
-        member = self.member
-        member.snapshot = Snapshot(member.state, len(self.writers), {*self._shares()}, wait=wait)
+        member, shares = self.member, {*self._shares()}
+        member.files = []
+        member.snapshot = Snapshot(
+            member.state, len(self.writers), shares, member.replica, wait=wait
+        )
 
     def advance(self) -> None:
         if not (snapshot := self.member.snapshot) or not (shares := self._shares()):
@@ -70,6 +77,27 @@ class Writing(Stage):
             self._spare = background.start(self._store, snapshot, shares[1])
 
     def note(self) -> Note:
+        member, note = self.member, self._own_note()
+        files = member.snapshot.files if member.snapshot and note.body else []
+        if member.replica:
+            return member.replica.call("a save's note", self._joined, (note, files))
+        member.files = files
+        return note
+
+    def _joined(self, parts: list[tuple[Note, list[File]]]) -> Note:
+        """A replica has done what all its processes have, and has failed where any has."""
+        notes = [note for note, _ in parts]
+        if silent := [note for note in notes if not note.body]:
+            return max(silent)
+        self.member.files = files = sorted({file for _, own in parts for file in own})
+        is_split = len(files) != files[-1].number + 1
+        digest = _SPLIT if is_split else digest_of(file.digest.encode() for file in files)
+        flags = reduce(and_, (note.flags for note in notes))
+        flags |= reduce(or_, (note.flags for note in notes)) & ~(WROTE | SPARED | LATE)
+        worst = max(notes, key=lambda note: (note.flags & NOT_FINITE, len(note.body)))
+        return Note(flags, bytes.fromhex(digest) + bytes(worst.body[_DIGEST_BYTES:]))
+
+    def _own_note(self) -> Note:
         if not (snapshot := self.member.snapshot):
             return Note(NOT_WRITTEN | NOT_SPARED | self.late_after(self.deadline))
         if not snapshot.digest.done():
@@ -159,17 +187,19 @@ class Writing(Stage):
 
     def _compare(self, crew: Set[str], news: News) -> None:
         votes = Counter(filter(None, self.digests.values()))
-        self.member.ledger.has_disagreed |= len(votes) > 1
+        self.member.ledger.has_disagreed |= len(votes) > 1 or _SPLIT in votes
         if not self.agreed:
             digest, count = votes.most_common(1)[0] if votes else ("", 0)
             voters = votes.total() + len(crew - self.digests.keys())
-            if 2 * count > voters and count >= min(2, len(crew)):
+            if 2 * count > voters and count >= min(2, len(crew)) and digest != _SPLIT:
                 self.agreed = digest
             elif self.is_at_rest and all(map(self.digests.get, crew)):
+                how = f"{voters} workers hold {len(votes)} different states"
+                how = "a replica's processes hold different states" if _SPLIT in votes else how
                 raise Diverged(
-                    f"at step {self.save['step']}, {voters} workers hold {len(votes)} different "
-                    "states, and none has a majority, so nothing is saved. Something changes the "
-                    "state by what only one worker knows, such as its batch, its rank or a clock"
+                    f"at step {self.save['step']}, {how}, and none has a majority, so nothing is "
+                    "saved. Something changes the state by what only one worker knows, such as "
+                    "its batch, its rank or a clock"
                 )
         if self.agreed:
             odd = [name for name, digest in self.digests.items() if digest not in ("", self.agreed)]
@@ -197,7 +227,7 @@ class Confirming(Poll):
     def __post_init__(self) -> None:
         super().__post_init__()
         member = self.member
-        self._files = member.snapshot.files if member.snapshot else []
+        self._files = member.files if member.snapshot else []
         self._last, self._serial = member.ledger.last, member.ledger.serial
         member.snapshot = None
 
@@ -280,7 +310,8 @@ def _try_again(member: Member, save: Mapping[str, Any], reason: str) -> Stage:
     ledger.wanted = sorted({*(ledger.wanted or ()), *save["tags"]})
     ledger.failures += 1
     member.snapshot = None
-    logger.warning(
+    logger.log(
+        logging.WARNING if member.leads else logging.DEBUG,
         "%s: the checkpoint of step %d has failed, since %s. The job will save again. %s",
         *(member.name, save["step"], reason, ledger.trouble),
     )

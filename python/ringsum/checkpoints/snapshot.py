@@ -1,6 +1,7 @@
 """One member's part of a save: a hash of every file, and a copy of those that it may write."""
 
 from collections.abc import Iterable, Iterator, Set
+from dataclasses import replace
 
 import numpy as np
 
@@ -20,17 +21,42 @@ class Snapshot:
 
     Without `wait` it is read beside the next work, which may swap a weight out and back. So the
     held files that work can reach are hashed first, and a copy that differs from that `is_spoilt`.
+
+    Each process of a replica hashes all the files whose bytes it has, and one of them holds each.
     """
 
-    def __init__(self, source: state.State, writers: int, shares: Set[int], *, wait: bool) -> None:
+    def __init__(
+        self,
+        source: state.State,
+        writers: int,
+        shares: Set[int],
+        replica: state.Replica | None,
+        *,
+        wait: bool,
+    ) -> None:
+        rank, processes = (replica.rank, replica.size) if replica else (0, 1)
         header, tensors = source.tensors()
         if odd := next((each for each in tensors if each.dtype not in DTYPES), None):
             raise Refused(f"{odd.name} is {odd.dtype}, which safetensors cannot hold")
-        specs = [Spec(t.name, t.dtype, t.shape, t.is_weight, t.aliases) for t in tensors]
+        specs = [
+            Spec(
+                t.name, t.dtype, t.shape, t.is_weight, t.aliases, isinstance(t.buffer, state.Shard)
+            )
+            for t in tensors
+        ]
         self._buffers = [each.buffer if each.is_weight else _copy(each.buffer) for each in tensors]
-        self._layout = Layout.for_writers(header, specs, writers)
+        self._layout = Layout.for_writers(header, specs, writers, processes)
+        owners = self._layout.owners
+        self._hashed = [number for number, owner in enumerate(owners) if owner in (None, rank)]
+        self._to_hold = {
+            number
+            for number in self._hashed
+            if number % writers in shares
+            and (owners[number] == rank or number // writers % processes == rank)
+        }
         self.files: list[File] = []
-        self._writers, self._shares = writers, shares
+        """Those that this process has hashed."""
+        self._writers = writers
         self._held: dict[int, Bytes] = {}
         self._at_rest: dict[int, str] = {}
         self.is_spoilt = False
@@ -38,7 +64,7 @@ class Snapshot:
         exposed = [
             number
             for number, pieces in enumerate(self._layout.pieces)
-            if number % writers in shares and any(tensors[p.tensor].is_exposed for p in pieces)
+            if number in self._to_hold and any(tensors[p.tensor].is_exposed for p in pieces)
         ]
         background.for_each(self._hash_at_rest, [] if wait else exposed, _THREADS)
         self.digest = background.start(self._take)
@@ -57,21 +83,22 @@ class Snapshot:
                 storage.create(file.path(checkpoint), self._held[file.number].data)
                 missing.append(file)
 
-        background.for_each(store, self.files[share :: self._writers], _THREADS)
+        held = [file for file in self.files if file.number in self._held]
+        background.for_each(store, [f for f in held if f.number % self._writers == share], _THREADS)
         return bool(missing)
 
     def _take(self) -> str:
         def take(number: int) -> None:
             size = len(self._layout.head(number)) + self._layout.payload(number)
             content: Iterable[Bytes] = self._parts(number)
-            if number % self._writers in self._shares:
+            if number in self._to_hold:
                 self._held[number] = _joined(content, size)
                 content = [self._held[number]]
             self.files.append(file := File(number, size, digest_of(content)))
             if self._at_rest.get(number, file.digest) != file.digest:
                 self.is_spoilt = True
 
-        background.for_each(take, range(len(self._layout.pieces)), _THREADS)
+        background.for_each(take, self._hashed, _THREADS)
         self._buffers.clear()
         self.files.sort()
         return digest_of(file.digest.encode() for file in self.files)
@@ -85,7 +112,9 @@ class Snapshot:
             yield from read(self._buffers[tensor], start, stop)
 
 
-def _copy(buffer: Buffer) -> Bytes:
+def _copy(buffer: Buffer) -> Buffer:
+    if isinstance(buffer, state.Shard):
+        return replace(buffer, own=_copy(buffer.own))
     return _joined(read(buffer, 0, buffer.nbytes), buffer.nbytes)
 
 

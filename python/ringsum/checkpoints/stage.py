@@ -17,9 +17,10 @@ from typing import Any, NamedTuple
 from ringsum.checkpoints import background
 from ringsum.checkpoints.errors import REFUSALS, Refused
 from ringsum.checkpoints.folder import Folder
+from ringsum.checkpoints.layout import File
 from ringsum.checkpoints.log import Checkpoint
 from ringsum.checkpoints.snapshot import Snapshot
-from ringsum.checkpoints.state import State
+from ringsum.checkpoints.state import Replica, State
 
 logger = logging.getLogger("ringsum")
 
@@ -96,12 +97,20 @@ class Member:
     deadline: float
     carrier_size: int
     ledger: Ledger
+    replica: Replica | None = None
     name: str = ""
     run: str = ""
     waited: float = 0.0
     """Seconds since the save under way was first begun, or since a resume last made progress."""
     snapshot: Snapshot | None = None
+    files: list[File] = field(default_factory=list)
+    """All those of the snapshot, once this member has given its hash."""
     tidying: list[Future[None]] = field(default_factory=list)
+
+    @property
+    def leads(self) -> bool:
+        """A replica's other processes follow every stage, but only hash and write their files."""
+        return not self.replica or not self.replica.rank
 
     def well_first(self, names: Set[str]) -> list[str]:
         return sorted(names, key=lambda name: (name in self.ledger.sick, name))
@@ -110,7 +119,7 @@ class Member:
         self.ledger.trouble = f"{name}: {reason}"
         if name not in self.ledger.sick:
             self.ledger.sick.append(name)
-            if name == self.name or len(self.ledger.sick) == 1:
+            if self.leads and (name == self.name or len(self.ledger.sick) == 1):
                 logger.warning("%s cannot use %s: %s", name, self.folder.location, reason)
 
     def tidy(self, call: Any, *arguments: object) -> None:
@@ -122,7 +131,9 @@ class Member:
             except (OSError, Refused) as error:
                 logger.warning("%s could not tidy %s: %s", self.name, self.folder.location, error)
 
-        self.tidying = [*(each for each in self.tidying if not each.done()), background.start(run)]
+        if self.leads:
+            self.tidying = [*(each for each in self.tidying if not each.done())]
+            self.tidying.append(background.start(run))
 
 
 @dataclass
@@ -181,7 +192,8 @@ class Poll(Stage):
         raise NotImplementedError
 
     def advance(self) -> None:
-        if not self._future and self.member.name in self.candidates[: self.asked]:
+        is_asked = self.member.leads and self.member.name in self.candidates[: self.asked]
+        if is_asked and not self._future:
             self._future = background.start(self._answer)
 
     def note(self) -> Note:

@@ -1,14 +1,50 @@
 """How a state is shown to a checkpoint: a header, and named buffers that are used in place."""
 
 import json
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 from numpy.typing import NDArray
 
 from ringsum.checkpoints.errors import Changed
-from ringsum.core.buffers import Buffer, flat
+from ringsum.core.buffers import Buffer, Bytes, flat, read, write
+
+T = TypeVar("T")
+
+
+class Replica(Protocol):
+    """The processes of one member, which all make the same calls to their `Checkpoints`."""
+
+    rank: int
+    size: int
+
+    def call(self, what: str, work: Callable[[list[Any]], T], own: object = None) -> T:
+        """The first does `work` on what each has brought, and all get the result."""
+
+
+@dataclass(frozen=True)
+class Shard:
+    """A buffer of `nbytes`, of which this process holds only `own`, from `start` on.
+
+    Processes hold equal runs of its rows, as `torch.chunk` cuts them. It is saved as a whole one.
+    """
+
+    own: Buffer
+    start: int
+    nbytes: int
+
+    def overlap(self, start: int, stop: int) -> range:
+        return range(max(start, self.start), min(stop, self.start + self.own.nbytes))
+
+    def read(self, start: int, stop: int, /) -> Bytes:
+        (values,) = read(self.own, start - self.start, stop - self.start)
+        return values
+
+    def write(self, start: int, values: Bytes, /) -> None:
+        """What other processes hold is passed over."""
+        if ours := self.overlap(start, start + len(values)):
+            write(self.own, ours.start - self.start, values[ours.start - start : ours.stop - start])
 
 
 @dataclass(frozen=True)

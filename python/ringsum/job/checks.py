@@ -68,11 +68,11 @@ class Checks:
         self._round, self._modes_before = round_number, self._modes.state_dict()
         self._before = {name: self._look(name) for name in self._objects}
         self._checksums = {
-            path: checksum(tensor)
+            path: checksum(private.local(tensor))
             for name, look in self._before.items()
             if is_thorough and self._part(name) != _OPTIMIZERS
             for path, tensor in look.tensors.items()
-            if tensor.numel()
+            if private.local(tensor).numel()
         }
         parts = [list(own), [buffers, *self._modes_before.values()], [], []]
         for name, look in self._before.items():
@@ -107,6 +107,11 @@ class Checks:
         }
         if wrong and 2 * len(wrong) >= len(notes.names):
             raise JobError(next(iter(wrong.values())))
+        if 2 * len(split := notes.details("split")) > len(notes.names):
+            if 2 * len(split) <= crew:
+                return None
+            name, part = min(split.items())
+            raise JobError(f"on a process of {name}, {self._explain(part, step)}")
         digests = notes.digests
         whole = digests.view(np.uint64).reshape(-1)
         if (whole == whole[:1]).all():
@@ -125,7 +130,7 @@ class Checks:
     def _has_changed(self, path: Any, tensor: Tensor, *, is_written: bool) -> bool:
         if path not in self._checksums:
             return is_written and path not in self._rewritten
-        if not torch.equal(checksum(tensor), self._checksums[path]):
+        if not torch.equal(checksum(private.local(tensor)), self._checksums[path]):
             return True
         if is_written:
             self._rewritten.add(path)
@@ -168,7 +173,7 @@ class Checks:
             tensors = packer.tensors
             small = [tensor for tensor in tensors.values() if tensor.nbytes <= _SMALL_BYTES]
         listed = list(tensors.values())
-        pieces = [*map(bytes_of, small), *_window(listed, self._round)]
+        pieces = [*map(bytes_of, small), *_window([*map(private.local, listed)], self._round)]
         on_host = [piece for piece in pieces if piece.is_cpu]
         on_device = [piece for piece in pieces if not piece.is_cpu]
         values = (as_resizable_array(torch.cat(p).cpu()) for p in (on_host, on_device) if p)

@@ -4,6 +4,7 @@ import logging
 import math
 import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import nullcontext
 from typing import Any
 
 from torch import Tensor, nn
@@ -15,7 +16,7 @@ from ringsum.core.options import Options
 from ringsum.job.data import BatchId, Catalogue, Data
 from ringsum.job.drill import Drill
 from ringsum.job.errors import JobError, exiting_if_broken, whole, whole_or_none
-from ringsum.job.machine import Machine
+from ringsum.job.machine import Machine, Parts
 from ringsum.job.recipe import Recipe, StartFrom, Task, Turn
 from ringsum.job.requests import Requests
 from ringsum.job.rounds import Rounds
@@ -58,6 +59,7 @@ class Job:
         max_dropped: How many batches an epoch may lose because they fail on two workers.
         max_added: Room for `job.add`, in values. An integer takes six.
         quorum_timeout: Seconds to wait while too few workers are within reach.
+        replica: The default process group, if it is one server's processes. They are one worker.
         options: For `ringsum.join`, such as `compression` or `min_workers`.
     """
 
@@ -81,6 +83,7 @@ class Job:
         max_dropped: int = 100,
         max_added: int = 1 << 20,
         quorum_timeout: float = 600.0,
+        replica: Any = None,
         **options: Any,
     ) -> None:
         self._optimizers: list[Optimizer] = _listed(optimizer)
@@ -103,7 +106,21 @@ class Job:
         if taken := own.keys() & declared.keys():
             raise JobError(f"the job itself uses the name {min(taken)!r}; rename that in state=")
         _check_stand_alone(model, self._optimizers)
+        self._replica = None
+        if replica is not None:
+            from ringsum.job.replica.replica import Replica
+
+            self._replica = Replica(replica, own | declared, options)
+        elif os.getenv("RINGSUM_REPLICA"):
+            raise JobError(
+                "this process is one of a replica's. Call torch.distributed.init_process_group(), "
+                "and give Job replica=torch.distributed.group.WORLD"
+            )
         self._parameters = _summed(model, self._optimizers)
+        if self._replica:
+            self._replica.check(self._parameters, loss_scale, start_from)
+        else:
+            check_parameters(self._parameters)
         for name, each in (own | declared).items():
             check_declared(name, each)
         self._objects = own | dict(sorted(declared.items()))
@@ -193,7 +210,7 @@ class Job:
             raise JobError(
                 "a Job runs once. For stages, see job.every, or give each a Job and folder"
             )
-        catalogue = Catalogue(data, self._seed, _TRAIN, is_training=True)
+        catalogue, replica = Catalogue(data, self._seed, _TRAIN, is_training=True), self._replica
         is_endless = all(source.is_endless for source in data.sources)
         if is_endless and (epochs or any(task.epochs for task in self._tasks.values())):
             raise JobError("an endless stream has no epochs; give steps= in place of epochs=")
@@ -209,22 +226,29 @@ class Job:
             whole_or_none("epochs", epochs),
             whole("micro_batches", micro_batches),
             **self._settings,
+            processes=replica.size if replica else 1,
+            rank=replica.rank if replica else 0,
         )
         if not any(layer.training for layer in self._objects["model"].modules()):
             logger.warning("the model trains in eval() mode; call model.train() before job.run()")
-        machine = Machine(recipe, self._sinks, shows_progress=self._shows_progress)
-        identity = {"config": self._config, **machine.identity()}
-        checkpoints = Checkpoints(
-            self._location, machine.state, identity=identity, accept=self._accept, keep=self._keep
-        )
-        self._process = os.getpid()
-        self._running = (
-            machine,
-            checkpoints,
-            (rounds := Rounds(machine, checkpoints, self._requests)),
-        )
         options = widths.for_optimizers(self._parameters, self._optimizers, self._options)
-        rounds.run(self._quorum_timeout, placed(options, None, check_parameters(self._parameters)))
+        if replica:
+            options = replica.settings(options)
+        else:
+            options = placed(options, None, check_parameters(self._parameters))
+        with replica.together(options) if replica else nullcontext(Parts()) as parts:
+            machine = Machine(recipe, self._sinks, parts, shows_progress=self._shows_progress)
+            checkpoints = Checkpoints(
+                self._location,
+                machine.state,
+                identity={"config": self._config, **machine.identity()},
+                accept=self._accept,
+                keep=self._keep,
+                replica=replica.processes if replica else None,
+            )
+            rounds = Rounds(machine, checkpoints, self._requests, replica)
+            self._process, self._running = os.getpid(), (machine, checkpoints, rounds)
+            rounds.run(self._quorum_timeout, options)
         if self._drill:
             raise SystemExit  # The rest of the script would take this model for a trained one.
 
@@ -396,9 +420,7 @@ def _summed(model: nn.Module, optimizers: list[Optimizer]) -> dict[str, nn.Param
             "an optimizer has a parameter that the model lacks. Put all that is trained in one "
             "nn.ModuleDict, and give Job that"
         )
-    named = {name: p for name, p in model.named_parameters() if p.requires_grad or p in optimized}
-    check_parameters(named)
-    return named
+    return {name: p for name, p in model.named_parameters() if p.requires_grad or p in optimized}
 
 
 def _stepping(optimizers: list[Optimizer]) -> Callable[[], None]:

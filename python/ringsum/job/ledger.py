@@ -4,7 +4,7 @@ A *card* is a unit that has yet to count in full: its epoch, its number, a check
 counted, and for each optimizer's turn the position of its next batch. A card is in one worker's
 *hand*, in the *pool* of those that came back, or beyond its source's *cursor*. It leaves only when
 its last batch has counted, which is why each batch counts once. All hands are one array, so that a
-round takes no loop over workers.
+round takes no loop over workers. Each process of a replica has a *seat*, and so a hand, of its own.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -31,9 +31,17 @@ _MOST_SHARDS_A_STEP = 8
 _SAVED = ("seats", "present", "epoch", "to_skip", "hands", "pool", "cursors", "orders", "lineage")
 
 
+def seat_of(worker: str, rank: int) -> str:
+    return f"{worker}.{rank}" if rank else worker
+
+
 class Ledger:
-    def __init__(self, catalogue: Catalogue, draws: int, turns: int, epochs: int | None) -> None:
-        """Each worker has `draws` batches in a step, on which `turns` optimizers take turns."""
+    def __init__(
+        self, catalogue: Catalogue, draws: int, turns: int, epochs: int | None, processes: int = 1
+    ) -> None:
+        """Each seat has `draws` batches in a step, on which `turns` optimizers take turns."""
+        self.processes = self._seats_each = processes
+        """A worker has so many seats in a row. A checkpoint's may have had another number."""
         sources = catalogue.data.sources
         self._catalogue, self._draws, self._turns = catalogue, draws, turns
         self._is_indexed = catalogue.data.is_indexed
@@ -64,7 +72,7 @@ class Ledger:
         self._seat_of: dict[str, int] = {}
 
     def state_dict(self) -> dict[str, Any]:
-        return {key: getattr(self, key) for key in _SAVED}
+        return {key: getattr(self, key) for key in (*_SAVED, "_seats_each")}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
@@ -76,6 +84,10 @@ class Ledger:
 
     def resume(self, *, has_new_data: bool) -> None:
         """Fits a checkpoint's ledger to this launch. With new data, the epoch starts again."""
+        if self._seats_each != self.processes:
+            self._give_back(self.hands)
+            self.seats, self._seat_of, self._seats_each = [], {}, self.processes
+            self.hands, self.present = self.hands[:0], self.present[:0]
         if has_new_data:
             self.hands = np.full((len(self.seats), *self._shape), _NONE)
             self.pool, self.orders = np.full((0, self._shape[-1]), _NONE), {}
@@ -98,6 +110,17 @@ class Ledger:
 
     def seats_of(self, names: Iterable[str]) -> Integers:
         return np.fromiter(map(self._seat_of.__getitem__, names), np.int64)
+
+    def all_seats_of(self, workers: Iterable[str]) -> Integers:
+        return (self.seats_of(workers)[:, None] + np.arange(self.processes)).reshape(-1)
+
+    @property
+    def workers(self) -> list[str]:
+        return self.seats[:: self._seats_each]
+
+    def names_of(self, workers: Iterable[str]) -> list[str]:
+        """Of all their seats."""
+        return [seat_of(name, rank) for name in workers for rank in range(self.processes)]
 
     # ---- Work: one worker's view, which changes nothing
 
@@ -164,21 +187,23 @@ class Ledger:
 
     def seat(self, crew: Iterable[str], present: Iterable[str]) -> None:
         """Takes back the cards of those who have left the ring, and seats those who have come."""
-        if (names := set(crew)) != self._seat_of.keys():
-            stays = np.array([name in names for name in self.seats], bool)
-            come = sorted(names - self._seat_of.keys(), key=by_number)
+        if (names := set(crew)) != set(workers := self.workers):
+            stays = np.array([name in names for name in workers], bool).repeat(self.processes)
+            come = self.names_of(sorted(names - set(workers), key=by_number))
             self._give_back(self.hands[~stays])
             empty = np.full((len(come), *self._shape), _NONE)
             self.hands = np.concatenate([self.hands[stays], empty])
-            self.seats = [name for name in self.seats if name in names] + come
+            self.seats = self.names_of(name for name in workers if name in names) + come
             self._seat_of = {name: seat for seat, name in enumerate(self.seats)}
         self.present = np.zeros(len(self.seats), bool)
-        self.present[self.seats_of(present)] = True
+        self.present[self.all_seats_of(present)] = True
 
     def pass_on(self, names: Sequence[str]) -> None:
-        """Swaps these workers' hands with those of the workers before them, if there are any."""
+        """Swaps these seats' hands with those before them, of other workers if there are any."""
         seats = self.seats_of(names)
         others = np.setdiff1d(np.flatnonzero(self.present), seats)
+        is_afar = ~np.isin(others // self.processes, seats // self.processes)
+        others = others[is_afar] if is_afar.any() else others
         others = np.roll(others, -np.searchsorted(others, seats[0]))[-len(seats) :]
         seats = np.concatenate([seats, others])
         self.hands[seats] = self.hands[np.roll(seats, max(1, len(others)))]

@@ -1,8 +1,8 @@
 """The replicated state machine: what a worker does for a round, and what a committed round does."""
 
 import logging
-from collections.abc import Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple
 
 from ringsum.checkpoints import Start
 from ringsum.core.ring import Ring
@@ -14,6 +14,7 @@ from ringsum.job.course import Course
 from ringsum.job.errors import JobError
 from ringsum.job.failures import Failures
 from ringsum.job.hyperparameters import Hyperparameters
+from ringsum.job.ledger import seat_of
 from ringsum.job.loaders import Loaders
 from ringsum.job.log import Log
 from ringsum.job.modes import Modes
@@ -29,8 +30,18 @@ from ringsum.torch.exchange import Exchange, Outcome
 logger = logging.getLogger("ringsum")
 
 
+class Parts(NamedTuple):
+    """Those that a sharded replica has its own kinds of."""
+
+    training: Callable[..., Training] = Training
+    tasks: Callable[..., Tasks] = Tasks
+    state: Callable[..., State] = State
+
+
 class Machine:
-    def __init__(self, recipe: Recipe, sinks: Sequence[Sink], *, shows_progress: bool) -> None:
+    def __init__(
+        self, recipe: Recipe, sinks: Sequence[Sink], parts: Parts, *, shows_progress: bool
+    ) -> None:
         self.recipe = recipe
         self.course = course = Course(loss_scale=recipe.loss_scale or 1.0)
         bars = [ProgressBar(recipe.steps, self._share_done)] if shows_progress else []
@@ -38,9 +49,9 @@ class Machine:
         modes = Modes(recipe.modules)
         self._buffers = Buffers(recipe.modules)
         self._failures = Failures(recipe.max_dropped, self.log)
-        self.training = Training(recipe, course, self._buffers, self._failures, self.log)
+        self.training = parts.training(recipe, course, self._buffers, self._failures, self.log)
         self.ledger = self.training.ledger
-        self.tasks = Tasks(recipe, course, modes, self._buffers, self._failures, self.log)
+        self.tasks = parts.tasks(recipe, course, modes, self._buffers, self._failures, self.log)
         self.checks = Checks(recipe.objects, modes)
         self._hyperparameters = Hyperparameters(recipe.objects, modes)
         self._codec: dict[str, Any] = {}
@@ -55,7 +66,7 @@ class Machine:
             "hyperparameters": self._hyperparameters,
             "codec": self._codec,
         }
-        self.state = State(recipe.objects | {f"({name})": each for name, each in own.items()})
+        self.state = parts.state(recipe.objects | {f"({k})": each for k, each in own.items()})
         self._checked: set[int | str] = set()
         """The turns and evaluations whose work has been checked against all weights."""
         self._optimized = self._count_optimized()
@@ -96,7 +107,8 @@ class Machine:
             return {}
         try:
             if course.agenda:
-                self.tasks.work(exchange.ring.name, self.ledger, loaders, note)
+                seat = seat_of(exchange.ring.name, self.recipe.rank)
+                self.tasks.work(seat, self.ledger, loaders, note)
                 exchange.begin(None)
             else:
                 exact = self.training.work(exchange, loaders[self.recipe.catalogue.name], note)
@@ -112,8 +124,8 @@ class Machine:
     def apply(self, exchange: Exchange, outcome: Outcome, notes: Notes, *, counts: bool) -> None:
         """A committed round. Unless its work `counts`, it only tells who is in the ring."""
         course, ledger, crew = self.course, self.ledger, {*outcome.members, *outcome.skipped}
-        restarted = [name for name in notes.details("new") if name in ledger.seats]
-        lost = [name for name in ledger.seats if name not in crew] + restarted
+        restarted = ledger.names_of(name for name in notes.details("new") if name in ledger.seats)
+        lost = ledger.names_of(name for name in ledger.workers if name not in crew) + restarted
         for name in lost if counts and not course.agenda else ():
             batches, _ = ledger.draw(name, course.step, course.turn, lambda _: False)
             self._failures.judge_lost(self.recipe.catalogue, name, batches)
@@ -136,6 +148,8 @@ class Machine:
             step, epoch = course.step, ledger.epoch
             self.training.apply(exchange, outcome, notes)
             self.tasks.schedule(step, epoch, ledger.epoch)
+            if (step, course.step) == (0, 1):
+                self.state.check()
             if ledger.epoch > epoch and not course.step:
                 self._failures.check_end(has_good_ones=False)
                 raise JobError(

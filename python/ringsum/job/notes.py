@@ -7,19 +7,23 @@
 0 or more for a stream, 4 bytes for each micro-batch: its shard's checksum so far
 rarely    4 bytes of length, and JSON: a failure, or scores
 the rest  the checkpoints' own note
+
+A replica sends one note, with the micro-batches of all its processes.
 """
 
 import enum
 import json
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import reduce
 from itertools import compress
+from operator import or_
 from typing import Any
 
 import numpy as np
 
-from ringsum.job.ledger import Flags
-from ringsum.job.seeds import Integers
+from ringsum.job.ledger import Flags, seat_of
+from ringsum.job.seeds import Integers, number_of
 
 
 class Flag(enum.IntFlag):
@@ -43,11 +47,41 @@ class Note:
     ended: Flags | None = None
     checksums: Integers | None = None
     details: dict[str, Any] = field(default_factory=dict)
+    is_idle: bool = False
+    """No batch was due from this process, so the rest of its replica may play without it."""
+
+
+def joined(notes: Sequence[Note], draws: int, *, is_sharded: bool) -> Note:
+    """A replica's note, from its processes'. It plays only if none of them has given up."""
+    flags = reduce(or_, (int(note.flags) for note in notes))
+    if not all(note.flags & Flag.PLAYED or note.is_idle for note in notes):
+        flags &= ~int(Flag.PLAYED)
+    details: dict[str, Any] = {}
+    for rank, note in enumerate(notes):
+        for key, value in note.details.items():
+            if key in ("scores", "missing"):
+                details[key] = details.get(key, []) + value
+            else:
+                details.setdefault(seat_of(key, rank) if key == "failed" else key, value)
+    parts = list(zip(*(note.digests for note in notes), strict=True))
+    alike = parts[:1] if is_sharded else parts
+    if split := [at for at, part in enumerate(alike) if len(set(part)) > 1]:
+        details["split"] = split[0]
+    nothing = np.zeros(draws, np.int64)
+    return Note(
+        flags,
+        tuple(number_of(*part) % (1 << 16) for part in parts),
+        max(note.logged for note in notes),
+        np.concatenate([nothing if n.ended is None else n.ended for n in notes]).astype(bool),
+        np.concatenate([nothing if n.checksums is None else n.checksums for n in notes]),
+        details,
+    )
 
 
 class Format:
-    def __init__(self, bits: int) -> None:
-        self._bits = bits
+    def __init__(self, draws: int, processes: int = 1) -> None:
+        self.draws, self.processes = draws, processes
+        self._bits = bits = draws * processes
         fields = [("flags", "u1"), ("digests", "<u2", (4,)), ("logged", "<u4")]
         fields += [("ended", "u1", (-(-bits // 8),)), ("checksums", "<u4", (bits,))]
         self.head = np.dtype(fields)
@@ -70,7 +104,7 @@ class Notes:
     """All the notes of a round, by column."""
 
     def __init__(self, form: Format, notes: Mapping[str, bytes]) -> None:
-        size = form.head.itemsize
+        self._form, size = form, form.head.itemsize
         self.names = list(notes)
         self._heads = np.frombuffer(b"".join([note[:size] for note in notes.values()]), form.head)
         self.of_checkpoints = {name: note[size:] for name, note in notes.items()}
@@ -93,12 +127,23 @@ class Notes:
         return list(compress(self.names, has.tolist())) if has.any() else []
 
     def ended(self) -> Flags:
-        """A row for each worker that has played."""
-        return np.unpackbits(self._heads["ended"][self._has(Flag.PLAYED)], axis=1).view(bool)
+        """A row for each seat that has played."""
+        packed, bits = self._heads["ended"][self._has(Flag.PLAYED)], self._form.draws
+        unpacked = np.unpackbits(packed, axis=1).view(bool)[:, : bits * self._form.processes]
+        return unpacked.reshape(len(packed) * self._form.processes, bits)
 
     def checksums(self) -> Integers:
-        """A row for each worker that has played."""
-        return self._heads["checksums"][self._has(Flag.PLAYED)].astype(np.int64)
+        """A row for each seat that has played."""
+        rows = self._heads["checksums"][self._has(Flag.PLAYED)].astype(np.int64)
+        return rows.reshape(len(rows) * self._form.processes, self._form.draws)
+
+    def failures(self) -> dict[str, Any]:
+        """By seat."""
+        return {
+            seat_of(name, rank): report
+            for rank in range(self._form.processes)
+            for name, report in self.details(seat_of("failed", rank)).items()
+        }
 
     def details(self, key: str) -> dict[str, Any]:
         return {name: each[key] for name, each in self._details.items() if key in each}

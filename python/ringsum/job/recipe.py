@@ -55,6 +55,9 @@ class Recipe:
     max_dropped: int
     max_added: int
     start_from: StartFrom | None
+    processes: int
+    """Of each worker, if they are replicas."""
+    rank: int
 
     @property
     def modules(self) -> dict[str, nn.Module]:

@@ -7,7 +7,7 @@ import signal
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, closing
-from typing import Any
+from typing import TYPE_CHECKING, Any, cast
 
 from ringsum.checkpoints import Checkpoints, News
 from ringsum.core.buffers import Buffer
@@ -17,6 +17,7 @@ from ringsum.core.launchers import place
 from ringsum.core.reporting import report_finished, report_paused
 from ringsum.core.step import Step
 from ringsum.job.errors import JobError, Paused
+from ringsum.job.ledger import seat_of
 from ringsum.job.loaders import Loaders
 from ringsum.job.machine import Machine
 from ringsum.job.notes import Flag, Format, Note, Notes
@@ -24,6 +25,9 @@ from ringsum.job.requests import Requests
 from ringsum.job.tasks import is_due
 from ringsum.job.watchdog import FINAL, PAUSED, Watchdog
 from ringsum.torch.exchange import Exchange, Outcome
+
+if TYPE_CHECKING:
+    from ringsum.job.replica.replica import Replica
 
 logger = logging.getLogger("ringsum")
 
@@ -38,11 +42,19 @@ _ALONE = {"rank": 0, "workers": 1}
 
 
 class Rounds:
-    def __init__(self, machine: Machine, checkpoints: Checkpoints, requests: Requests) -> None:
+    def __init__(
+        self,
+        machine: Machine,
+        checkpoints: Checkpoints,
+        requests: Requests,
+        replica: "Replica | None" = None,
+    ) -> None:
+        self._replica = replica
         self._machine, self._checkpoints, self._requests = machine, checkpoints, requests
         self._recipe = recipe = machine.recipe
         self._course = machine.course
-        self._format = Format(0 if recipe.catalogue.data.is_indexed else recipe.micro_batches)
+        draws = 0 if recipe.catalogue.data.is_indexed else recipe.micro_batches
+        self._format = Format(draws, recipe.processes)
         self._watchdog = Watchdog(checkpoints, recipe, requests)
         self._loaders: dict[str, Loaders] = {}
         self._exchange: Exchange | None = None
@@ -81,6 +93,7 @@ class Rounds:
     def _take_part(self, quorum_timeout: float, options: Mapping[str, Any]) -> None:
         sizes = {name: size for name, (size,) in self._checkpoints.shapes.items()}
         recipe, sizes = self._recipe, sizes | self._machine.training.sizes
+        replica = self._replica
         with ExitStack() as stack:
             # Loaders are forked first, while this process has none of the ring's threads.
             for each in (recipe.catalogue, *(task.catalogue for task in recipe.tasks.values())):
@@ -89,19 +102,20 @@ class Rounds:
             stack.enter_context(self._watchdog)
             stack.callback(self._machine.log.close)
             own = {"state": self, "same_start": True, "cancel": self._watchdog.gives_up}
-            if _is_alone(options):
+            if (replica.is_alone and not replica.rank) if replica else _is_alone(options):
                 logger.warning("no launcher has started this script, so it trains as one worker")
                 own |= {"coordinator": stack.enter_context(Coordinator()).url, **_ALONE}
-            self._exchange = exchange = Exchange(
-                recipe.objects["model"],
-                recipe.parameters,
-                sizes,
-                quorum_timeout,
-                {**options, **own},
+            joining = sizes, quorum_timeout, {**options, **own}
+            self._exchange = exchange = (
+                cast(Exchange, replica.connect(recipe, *joining))
+                if replica
+                else Exchange(recipe.objects["model"], recipe.parameters, *joining)
             )
             stack.enter_context(exchange.ring)
             stack.callback(lambda: self._checkpoints.close(is_over=self._ends_for_all))
             stack.enter_context(self._requests.hearing_sigterm())
+            if replica:
+                stack.enter_context(replica.failing_together())
             self._watchdog.cancel = exchange.ring.cancel
             self._checkpoints.open(exchange.ring)
             while not self._ending:
@@ -127,6 +141,8 @@ class Rounds:
         note.flags |= self._requests.flags()
         if note.flags & Flag.SIGNALLED and "failed" in note.details:
             del note.details["failed"]  # The signal may have killed a process that was reading.
+        if self._replica:
+            note, exact = self._replica.exchange.settle(note, exact, self._checkpoints.is_ready)
         self._note = self._format.write(note, self._checkpoints.note())
         return exchange.finish(lambda: exact, lambda: self._note)
 
@@ -172,7 +188,7 @@ class Rounds:
         self._follow_requests(exchange, notes, len(crew))
         self._follow_saves(news)
         course.round += 1
-        machine.log.follow(ring.name, notes)
+        machine.log.follow(seat_of(ring.name, self._recipe.rank), notes)
         if self._checkpoints.is_due and not self._ending:
             # A score may swap an average in for the weights, and then back, on all workers alike.
             info, is_scoring = machine.before_save(ring), bool(course.agenda)

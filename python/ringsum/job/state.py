@@ -19,6 +19,8 @@ from ringsum.torch.tensor_bytes import buffer_of
 
 
 class State:
+    packer = Packer
+
     def __init__(self, objects: Mapping[str, Any]) -> None:
         self._objects = objects
         self._incoming: Unpacking | None = None
@@ -26,14 +28,19 @@ class State:
     def tensors(self) -> tuple[bytes, Sequence[checkpoints.Tensor]]:
         codes, listed = {}, []
         for name, each in self._objects.items():
-            codes[name], packer = encoded(name, each)
-            for path, tensor in packer.tensors.items():
-                is_exposed = isinstance(tensor, nn.Parameter)
-                is_weight = is_exposed or isinstance(each, Optimizer)
-                form = dtype_name(tensor), tuple(tensor.shape), buffer_of(tensor)
-                aliases = tuple(packer.aliases.get(path, ()))
-                listed.append(checkpoints.Tensor(path, *form, is_weight, aliases, is_exposed))
+            codes[name], packer = encoded(name, each, self.packer)
+            is_moment = isinstance(each, Optimizer)
+            listed += [self.listed(path, packer, is_moment=is_moment) for path in packer.tensors]
         return json.dumps(codes).encode(), listed
+
+    def listed(self, path: str, packer: Packer, *, is_moment: bool) -> checkpoints.Tensor:
+        is_exposed = isinstance(tensor := packer.tensors[path], nn.Parameter)
+        form = dtype_name(tensor), tuple(tensor.shape), buffer_of(tensor)
+        aliases = tuple(packer.aliases.get(path, ()))
+        return checkpoints.Tensor(path, *form, is_exposed or is_moment, aliases, is_exposed)
+
+    def check(self) -> None:
+        """After the first step, when the optimizers have made their tensors."""
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
         ours = {name: state_of(each) for name, each in self._objects.items()}
@@ -87,8 +94,8 @@ def check_declared(name: object, each: object) -> None:
     encoded(name, each)
 
 
-def encoded(name: str, each: Any) -> tuple[Any, Packer]:
+def encoded(name: str, each: Any, kind: type[Packer] = Packer) -> tuple[Any, Packer]:
     """One object's state. Other kinds may untie tensors as they load, so their ties are ignored."""
-    packer = Packer(is_strict=True, keeps_ties=isinstance(each, nn.Module | dict | list))
+    packer = kind(is_strict=True, keeps_ties=isinstance(each, nn.Module | dict | list))
     with blaming(f"{name}.state_dict()"):
         return packer.encode(state_of(each), name), packer

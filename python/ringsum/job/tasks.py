@@ -92,10 +92,11 @@ class Tasks:
         """A unit stays its seat's, unless that worker is late or has failed on it."""
         seats, present = ledger.seats, list(compress(ledger.seats, ledger.present))
         suspects = self._failures.suspects(catalogue.name)
+        back = ledger.processes if len(present) > ledger.processes else 1
 
         def owner(unit: int) -> str:
             if unit in suspects and suspects[unit] in present:
-                return present[present.index(suspects[unit]) - 1]
+                return present[present.index(suspects[unit]) - back]
             seat = unit % len(seats)
             return seats[seat] if ledger.present[seat] else present[unit % len(present)]
 
@@ -168,7 +169,7 @@ class Tasks:
         for unit, totals in scores:
             self._results.setdefault(unit, totals)
         good = any(totals for _, totals in scores)
-        self._failures.judge(catalogue, notes.details("failed"), has_good_ones=good)
+        self._failures.judge(catalogue, notes.failures(), has_good_ones=good)
 
     def run_those_ready(self) -> None:
         while agenda := self._course.agenda:

@@ -18,7 +18,7 @@ from ringsum.job.course import Course
 from ringsum.job.data import BatchFailed, BatchId
 from ringsum.job.errors import JobError, blaming
 from ringsum.job.failures import Failures, trying
-from ringsum.job.ledger import Ledger
+from ringsum.job.ledger import Ledger, seat_of
 from ringsum.job.loaders import Loaders, Read
 from ringsum.job.log import Log
 from ringsum.job.modes import frozen
@@ -60,7 +60,11 @@ class Training:
         self._recipe, self._course, self._buffers = recipe, course, buffers
         self._failures, self._log, self._catalogue = failures, log, recipe.catalogue
         self.ledger = Ledger(
-            self._catalogue, recipe.micro_batches, len(recipe.turns), recipe.epochs
+            self._catalogue,
+            recipe.micro_batches,
+            len(recipe.turns),
+            recipe.epochs,
+            recipe.processes,
         )
         self.sums = Sums(recipe.max_added, next(iter(recipe.parameters.values())).device)
         self.sizes = {"(loss)": 1, **buffers.sizes, **self.sums.sizes}
@@ -78,9 +82,10 @@ class Training:
 
         After any trouble this worker abstains, so its batches stay due, and its note says why.
         """
-        name = exchange.ring.name
+        name = seat_of(exchange.ring.name, self._recipe.rank)
         try:
             batches = self._draw(name, loaders, note)
+            note.is_idle = batches is None
             if batches is not None:
                 loss = self._compute(exchange, batches)
                 if batches:
@@ -147,15 +152,7 @@ class Training:
         turn, self.batch = self._recipe.turns[self._course.turn], batch
         try:
             with trying(batch), frozen(turn.others), torch.enable_grad():
-                values = read.batch()
-                seed_everything(self._recipe.seed, self._catalogue.name, *batch)
-                before = _marks_of_gradients(turn.parameters)
-                loss, own_weight = _loss_and_weight(turn.loss(values))
-                if _marks_of_gradients(turn.parameters) != before:
-                    raise JobError(
-                        "loss() has changed a .grad, where the job adds up its micro-batches. Take "
-                        "zero_grad() and backward() out of it. It may use torch.autograd.grad()"
-                    )
+                loss, own_weight = self._forward(batch, read)
                 weight += own_weight
                 if exchange:
                     exchange.begin(weight, scale, is_sum=True, unscaled=True)
@@ -166,18 +163,32 @@ class Training:
             self.batch = None
             self._buffers.put_back()
 
+    def _forward(self, batch: BatchId, read: Read) -> tuple[Tensor, float]:
+        turn, values = self._recipe.turns[self._course.turn], read.batch()
+        seed_everything(self._recipe.seed, self._catalogue.name, *batch)
+        before = marks_of_gradients(turn.parameters)
+        result = _loss_and_weight(turn.loss(values))
+        if marks_of_gradients(turn.parameters) != before:
+            raise JobError(
+                "loss() has changed a .grad, where the job adds up its micro-batches. Take "
+                "zero_grad() and backward() out of it. It may use torch.autograd.grad()"
+            )
+        return result
+
     def _examine(self, batch: BatchId, read: Read) -> None:
-        parameters = self._recipe.turns[self._course.turn].parameters
-        if not _are_finite([*self._buffers.changes.values(), *self.sums.added()]):
+        if not are_finite([*self._buffers.changes.values(), *self.sums.added()]):
             raise BatchFailed(batch, "what it gave to a buffer or to job.add() is not finite")
-        if _are_finite(each.grad for each in parameters):
+        if self._has_finite_gradients():
             return
         if self._recipe.loss_scale and self._course.loss_scale > _LEAST_SCALE:
             self._clear_gradients()
             self._backward(batch, read, _LEAST_SCALE, 0.0, None)
-            if _are_finite(each.grad for each in parameters):
+            if self._has_finite_gradients():
                 raise _Overflow
         raise BatchFailed(batch, "its gradient is not finite")
+
+    def _has_finite_gradients(self) -> bool:
+        return are_finite(each.grad for each in self._recipe.turns[self._course.turn].parameters)
 
     def _repeat(self, loaders: Loaders, batch: BatchId) -> None:
         self._begin_sums()
@@ -203,7 +214,7 @@ class Training:
             self._update(exchange, outcome, epoch, counted)
         self._clear_gradients()
 
-        failed, overflows, kinds = map(notes.details, ("failed", "overflow", "kinds"))
+        failed, overflows, kinds = notes.failures(), *map(notes.details, ("overflow", "kinds"))
         for each in kinds.values():
             self.sums.announce(each)
         is_last_turn = course.turn == len(self._recipe.turns) - 1
@@ -223,7 +234,7 @@ class Training:
         ledger, is_skipping = self.ledger, self.ledger.to_skip > 0
         played = notes.having(Flag.PLAYED)
         assert set(played) == set(step.members), "a note and a gradient count together"
-        seats = ledger.seats_of(played)
+        seats = ledger.all_seats_of(played)
         when = self._course.step, self._course.turn
         counted = ledger.count(seats, notes.ended(), *when, notes.checksums())
         for batches in notes.details("missing").values():
@@ -289,11 +300,12 @@ def _loss_and_weight(result: Any) -> tuple[Tensor, float]:
     )
 
 
-def _marks_of_gradients(parameters: Iterable[Tensor]) -> list[tuple[int, int]]:
-    return [(id(g), private.version(g)) for each in parameters if (g := each.grad) is not None]
+def marks_of_gradients(parameters: Iterable[Tensor]) -> list[tuple[int, int] | None]:
+    gradients = (each.grad for each in parameters)
+    return [g if g is None else (id(g), private.version(private.local(g))) for g in gradients]
 
 
-def _are_finite(tensors: Iterable[Tensor | None]) -> bool:
+def are_finite(tensors: Iterable[Tensor | None]) -> bool:
     """So must their squares be, for the codec."""
     dense = (each.to_dense() for each in tensors if each is not None)
     return all(each.float().square().sum().isfinite() for each in dense)

@@ -1,6 +1,7 @@
 """All that replicas read of `fully_shard`'s private parts, which a new PyTorch may change."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import torch
@@ -46,6 +47,40 @@ def reshard(sharded: Any) -> None:
 
 def has_own_divisor(sharded: Any) -> bool:
     return any(group.gradient_divide_factor is not None for group in _groups_of(sharded))
+
+
+def reset(sharded: Any) -> None:
+    """After an exception in a pass. A root does it for all its layers."""
+    if sharded._get_fsdp_state()._is_root:
+        sharded.reset_iter_state()
+
+
+Announce = Callable[[torch.Tensor, int], None]
+"""Is given a collective's input, and the number of processes in it."""
+
+
+@contextmanager
+def announcing(sharded: Any, gather: Announce, scatter: Announce) -> Iterator[None]:
+    """Calls those before each all-gather and reduce-scatter of one module."""
+    usual = [(g._all_gather_comm, g._reduce_scatter_comm) for g in _groups_of(sharded)]
+    for gathers, scatters in usual:
+        sharded.set_custom_all_gather(_Announced(gathers, gather))
+        sharded.set_custom_reduce_scatter(_Announced(scatters, scatter))
+    try:
+        yield
+    finally:
+        for gathers, scatters in usual:
+            sharded.set_custom_all_gather(gathers)
+            sharded.set_custom_reduce_scatter(scatters)
+
+
+class _Announced:
+    def __init__(self, collective: Any, announce: Announce) -> None:
+        self._collective, self._announce, self.allocate = collective, announce, collective.allocate
+
+    def __call__(self, output_tensor: Any, input_tensor: Any, group: Any, **options: Any) -> Any:
+        self._announce(input_tensor, group.size())
+        return self._collective(output_tensor, input_tensor, group, **options)
 
 
 def _groups_of(sharded: Any) -> Iterable[Any]:

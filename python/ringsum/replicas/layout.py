@@ -31,13 +31,7 @@ class Layout:
         for optimizer in self.zero:
             _check_zero(optimizer, ranks, bool(self.sharded))
         self.check_options()
-        for name, layer in module.named_modules():
-            if type(layer).__name__ == "FullyShardedDataParallel":
-                raise Unsupported("a replica cannot use the first FSDP; shard with fully_shard")
-            if isinstance(layer, nn.Embedding | nn.EmbeddingBag) and layer.sparse:
-                raise Unsupported(
-                    f"a replica cannot sum sparse gradients; give {name} sparse=False"
-                )
+        check_layers(module)
 
     def check_options(self) -> None:
         """Also at the first step, since a script may set FSDP's after wrapping."""
@@ -46,6 +40,14 @@ class Layout:
                 "ringsum averages over all the processes, so leave out "
                 "set_gradient_divide_factor(), and scale the loss or use model.weigh()"
             )
+
+
+def check_layers(module: nn.Module) -> None:
+    for name, layer in module.named_modules():
+        if type(layer).__name__ == "FullyShardedDataParallel":
+            raise Unsupported("a replica cannot use the first FSDP; shard with fully_shard")
+        if isinstance(layer, nn.Embedding | nn.EmbeddingBag) and layer.sparse:
+            raise Unsupported(f"a replica cannot sum sparse gradients; give {name} sparse=False")
 
 
 def check_shards(parameters: Mapping[str, Any]) -> None:

@@ -5,6 +5,8 @@ They talk over Unix sockets, which unlike a process group tell at once of a deat
 
 import atexit
 import logging
+import math
+import mmap
 import os
 import queue
 import secrets
@@ -29,21 +31,32 @@ logger = logging.getLogger("ringsum")
 
 _SECONDS_BETWEEN_LOOKS = 0.25
 _SECONDS_TO_FLUSH = 1.0
+_SECONDS_TO_FAIL = 10.0
 T = TypeVar("T")
 
 
 class Processes:
-    """If one dies, or is stopped for `patience` seconds, all exit."""
+    """If one dies, or is stopped for `patience` seconds, all exit with `code`.
 
-    def __init__(self, name: str, place: Place, patience: float) -> None:
-        self.name, self.place = name, place
+    So they do if one has kept the others waiting at a call for `hang` seconds.
+    """
+
+    def __init__(
+        self, name: str, place: Place, patience: float, hang: float = math.inf, code: int = LOST
+    ) -> None:
+        self.name, self.place, self._code = name, place, code
         self.rank, self.size = dist.get_rank(place.group), place.size
         self.group = place.new_group("gloo")
         """For tensors on the CPU."""
         self._is_closed = self._is_lost = False
+        self._shared_bytes = 0
         self._links: dict[int, Any] = {}
         """The first process has one to each of the others, and they have only that."""
         pids = self._connect()
+        self._calls = self.share(8 * self.size).cast("q")
+        """How many each process has come to."""
+        self._has_failed = {rank: threading.Event() for rank in self._links}
+        self._has_left = {rank: threading.Event() for rank in self._links}
         self._inboxes = {rank: queue.SimpleQueue[tuple[str, Any]]() for rank in self._links}
         self._reports = {rank: queue.SimpleQueue[tuple[str, Any]]() for rank in self._links}
         self._sending = threading.Lock()
@@ -52,7 +65,14 @@ class Processes:
         for rank in self._links:
             threading.Thread(target=self._listen, args=(rank,), daemon=True).start()
         watched = {rank: psutil.Process(pids[rank]) for rank in self._links}
-        threading.Thread(target=self._watch, args=(watched, patience), daemon=True).start()
+        threading.Thread(target=self._watch, args=(watched, patience, hang), daemon=True).start()
+
+    def share(self, nbytes: int) -> memoryview:
+        """New memory that all of them see. All ask for the same, in the same order."""
+        start, pages = self._shared_bytes, nbytes // mmap.PAGESIZE + 1
+        self._shared_bytes += pages * mmap.PAGESIZE
+        os.pwrite(self._scratch, b"\0", self._shared_bytes - 1)  # A truncation might shrink it.
+        return memoryview(mmap.mmap(self._scratch, pages * mmap.PAGESIZE, offset=start))[:nbytes]
 
     def call(
         self, what: str, work: Callable[[list[Any]], T], own: object = None, servant: object = None
@@ -61,10 +81,13 @@ class Processes:
         that returns or raises. Meanwhile it may `ask` for the methods of their `servant`."""
         if self._is_closed:
             raise Error(f"{self.name} has closed its model, or was interrupted; restart it")
+        self._calls[self.rank] += 1
         try:
             result = self._follow(what, own, servant) if self.rank else self._lead(what, work, own)
-        except BaseException:
-            self.close()  # Nobody can tell how far the others have come.
+        except BaseException as error:
+            # Nobody can tell how far the others have come.
+            is_anothers = any(each.is_set() for each in self._has_failed.values())
+            self.fail(error) if is_anothers and isinstance(error, Error) else self.close()
             raise
         self._is_lost |= isinstance(result[1], WorkerLost)
         value: T = _unwrap(result)
@@ -89,6 +112,22 @@ class Processes:
         results += [self._receive(rank)[1] for rank in others]
         return [*map(_unwrap, results)]
 
+    def fail(self, error: Error) -> None:
+        """Has the others raise it too, at their next call, and closes.
+
+        It first hears from them all, since a death among them makes any collective raise.
+        """
+        if self._is_closed:
+            return
+        for rank in self._links:
+            self._send(rank, "error", error)
+        deadline = time.monotonic() + _SECONDS_TO_FAIL
+        for rank in self._links:
+            while time.monotonic() < deadline and not self._has_left[rank].wait(0.01):
+                if rank and self._has_failed[rank].is_set():
+                    break
+        self.close()
+
     def close(self, word: str = "goodbye") -> None:
         """The others go on until they need this process. After a loss they exit with it."""
         if not (self._is_closed or self._is_lost):
@@ -107,7 +146,7 @@ class Processes:
         with suppress(RuntimeError):  # An interpreter that is ending starts no thread.
             (saying := threading.Thread(target=say, daemon=True)).start()
             saying.join(_SECONDS_TO_FLUSH)
-        os._exit(LOST)
+        os._exit(self._code)
 
     def end_with_the_script(self) -> None:
         """One that has failed says so, since an interpreter may be slow to end."""
@@ -149,9 +188,10 @@ class Processes:
 
     def _receive(self, rank: int, *, is_report: bool = False) -> tuple[str, Any]:
         inbox = (self._reports if is_report else self._inboxes)[rank]
-        if (message := inbox.get())[0] == "goodbye":
+        if (message := inbox.get())[0] in ("goodbye", "error"):
             inbox.put(message)  # Whoever catches the error must not wait the next time.
-            raise Error(f"process {rank} of {self.name} has ended or was interrupted, so all must")
+            why = f"process {rank} of {self.name} has ended or was interrupted, so all must"
+            raise message[1] or Error(why)
         return message
 
     def _listen(self, rank: int) -> None:
@@ -159,7 +199,11 @@ class Processes:
             while (message := self._links[rank].recv())[0] != "goodbye":
                 if message[0] == "failure":
                     raise EOFError
+                if message[0] == "error":
+                    self._has_failed[rank].set()
+                    self._reports[rank].put(message)
                 (self._reports if message[0] == "report" else self._inboxes)[rank].put(message)
+            self._has_left[rank].set()
             self._inboxes[rank].put(message)
             self._reports[rank].put(message)
         except Exception as error:
@@ -167,12 +211,12 @@ class Processes:
                 is_dead = isinstance(error, EOFError | OSError)
                 self.exit(f"process {rank} {'died' if is_dead else f'sent {error!r}'}")
 
-    def _watch(self, watched: dict[int, psutil.Process], patience: float) -> None:
+    def _watch(self, watched: dict[int, psutil.Process], patience: float, hang: float) -> None:
         """The ring hears only the first process, and would take a stopped one for a slow one.
 
         It counts looks and not seconds, so a replica that is stopped and continued whole lives on.
         """
-        looks = dict.fromkeys(watched, 0)
+        looks, waits = dict.fromkeys(watched, 0), dict.fromkeys(watched, (0, 0))
         while not self._is_closed:
             time.sleep(_SECONDS_BETWEEN_LOOKS)
             for rank, process in watched.items():
@@ -182,6 +226,13 @@ class Processes:
                     if looks[rank] * _SECONDS_BETWEEN_LOOKS > patience:
                         logger.error("%s: process %d is stopped, and so is killed", self.name, rank)
                         process.kill()
+                calls = self._calls[rank]
+                is_awaited = calls == waits[rank][0] and calls < max(self._calls)
+                waits[rank] = calls, waits[rank][1] + 1 if is_awaited else 0
+                if waits[rank][1] * _SECONDS_BETWEEN_LOOKS > hang and not self._is_closed:
+                    with suppress(psutil.Error):
+                        process.kill()
+                    self.exit(f"process {rank} has hung for {hang:g} s")
 
     def _connect(self) -> list[int]:
         address, key = f"\0ringsum-{secrets.token_hex(16)}", secrets.token_bytes(32)
@@ -192,17 +243,20 @@ class Processes:
             if len(set(places)) > 1:
                 raise Unsupported(
                     "a replica's processes share memory, so they must lie on one machine, in one "
-                    "container. Give DataParallel replica=, the subgroup of this machine's"
+                    "container. Give replica= a group of this machine's processes"
                 )
             if self.rank == 0:
                 self.memory = os.memfd_create("ringsum")
+                self._scratch = os.memfd_create("ringsum")
                 for link in (listener.accept() for _ in pids[1:]):
                     self._links[link.recv()] = link
                     reduction.send_handle(link, self.memory, None)
+                    reduction.send_handle(link, self._scratch, None)
             else:
                 self._links[0] = link = connection.Client(addresses[0], "AF_UNIX", keys[0])
                 link.send(self.rank)
                 self.memory = reduction.recv_handle(link)
+                self._scratch = reduction.recv_handle(link)
         return list(pids)
 
 

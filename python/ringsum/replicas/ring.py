@@ -9,7 +9,7 @@ from typing import Any, TypeVar, cast
 
 from ringsum.core.errors import BadInput
 from ringsum.core.ring import Ring
-from ringsum.core.step import Array, Step
+from ringsum.core.step import Array, Report, Step
 from ringsum.replicas.processes import Processes
 
 _FIXED = ("name", "bits", "tensor_bits", "shapes", "members", "run_id")
@@ -76,7 +76,11 @@ class SharedRing:
         if (outcome := self.real.last_outcome) is self.last_outcome:
             return seen
         if isinstance(outcome, Step):
-            raw = outcome.report._raw  # It is native, and cannot be pickled.
-            fields = {key: getattr(raw, key) for key in dir(raw) if key[0] != "_"}
-            outcome.report._raw = cast(Any, SimpleNamespace(**fields))
+            make_portable(outcome.report)
         return seen | {"last_outcome": outcome}
+
+
+def make_portable(report: Report) -> None:
+    """Its figures are native, and cannot be pickled."""
+    fields = {key: getattr(report._raw, key) for key in dir(report._raw) if key[0] != "_"}
+    report._raw = cast(Any, SimpleNamespace(**fields))

@@ -1,0 +1,192 @@
+"""A round as a replica takes it: one gradient and one note go out, and all get the outcome."""
+
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import replace
+from typing import Any, cast
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from ringsum.core.ring import Ring
+from ringsum.core.state import SharedState
+from ringsum.core.step import Array, Step
+from ringsum.job.notes import Flag, Note, joined
+from ringsum.job.recipe import Recipe
+from ringsum.job.replica.ring import ReplicaRing
+from ringsum.replicas import fsdp
+from ringsum.replicas.gradients import Gradients
+from ringsum.replicas.processes import Processes
+from ringsum.replicas.ring import make_portable
+from ringsum.torch.autograd import GradientHooks
+from ringsum.torch.exchange import Metadata, Outcome
+
+_Exact = dict[str, Array]
+_ZERO = np.float32(0)
+
+
+class ReplicaExchange:
+    """As much of an `Exchange` as a job uses. Its gradients are always sums, and unscaled.
+
+    In a round every process calls `begin` at least once, and then `settle` and `finish`.
+    """
+
+    def __init__(
+        self,
+        processes: Processes,
+        sharded: Sequence[Any],
+        recipe: Recipe,
+        sizes: Mapping[str, int],
+        quorum_timeout: float,
+        settings: Mapping[str, Any],
+    ) -> None:
+        self._processes, self._sharded, self._recipe = processes, sharded, recipe
+        self._real: Any = None
+        self._gradients = Gradients(processes, recipe.parameters)
+        self.lacking = self._gradients.lacking
+        self._hooks = GradientHooks(recipe.parameters.values(), self._on_gradient)
+        self._arrived: set[int] | None = None
+        """While a backward pass hands its gradients in."""
+        self._overlaps = True
+        self._has_begun = self._is_spoilt = self._takes_back = False
+        self._sums = {
+            name: np.frombuffer(values, np.float32)
+            for name, values in _cut(processes, {**sizes, "(weight)": 1}).items()
+        }
+        self._outcome: Outcome | None = None
+
+        def join(state: SharedState) -> Ring:
+            # The name of this tensor has `join` refuse a replica of another kind.
+            kind = f"(a replica of {processes.size} processes{', sharded' * bool(sharded)})"
+            self._real = self._gradients.connect(
+                recipe.objects["model"],
+                {**sizes, kind: 1},
+                quorum_timeout,
+                {**settings, "state": state},
+            )
+            return cast(Ring, self._real.ring)
+
+        self.ring = ReplicaRing(processes, settings["state"], join, is_sharded=bool(sharded))
+
+    def begin(self, weight: float | None, loss_scale: float = 1.0, **_: bool) -> None:
+        """A second call in a round does nothing. The process's note says that it has given up."""
+
+        def begin(weights: list[float | None]) -> list[int] | None:
+            given = [each for each in weights if each is not None]
+            # FSDP has divided by the number of processes.
+            scale = loss_scale / self._processes.size if self._sharded else loss_scale
+            self._real.begin(sum(given) if given else None, scale, is_sum=True, unscaled=True)
+            return self._gradients.open() if sum(given) else None
+
+        if not self._has_begun:
+            self._has_begun = True
+            if (order := self.ring.call("a round's start", begin, weight)) is not None:
+                self._gradients.begin(order, 1.0)
+
+    @contextmanager
+    def handing_in(self) -> Iterator[None]:
+        self._hooks.refresh()
+        self._arrived = set() if self._overlaps else None
+        try:
+            yield
+        finally:
+            self._arrived = None
+        for parameter in self.lacking():
+            self.add(parameter, parameter.grad)
+
+    def add(self, parameter: Tensor, gradient: Tensor | None) -> None:
+        self._gradients.add(parameter, gradient)
+
+    def settle(self, note: Note, exact: _Exact, is_ready: bool) -> tuple[Note, _Exact]:
+        """On the first process, returns the replica's. Until the job `is_ready`, none plays."""
+
+        def settle(parts: list[tuple[Note, Metadata]]) -> None:
+            nonlocal note, exact
+            draws, is_sharded = self._recipe.micro_batches, bool(self._sharded)
+            note = joined([each for each, _ in parts], draws, is_sharded=is_sharded)
+            self._takes_back = is_ready and not note.flags & Flag.PLAYED
+            exact = _added([each for _, each in parts])
+
+        if self._is_spoilt:
+            note.flags, note.is_idle, self._is_spoilt = note.flags & ~Flag.PLAYED, False, False
+        self._processes.call("a round's notes", settle, (note, exact))
+        return (Note(), {}) if self._processes.rank else (note, exact)
+
+    def finish(self, metadata: Callable[[], Metadata], note: Callable[[], bytes]) -> Outcome:
+        def finish() -> Outcome:
+            if self._takes_back:
+                self._real.begin(None)
+            return cast(Outcome, self._real.finish(metadata, note))
+
+        self._gradients.flush()
+        self._has_begun = False
+        return cast(Outcome, self._shared("a round's end", finish))
+
+    def next_missed(self) -> Outcome | None:
+        for each in self._sharded:
+            fsdp.reshard(each)  # A task's forward pass would leave weights that go stale.
+        return self._shared("a round", lambda: self._real.next_missed())
+
+    def averages(self, step: Step) -> dict[Tensor, Tensor]:
+        used = self.ring.call("an update", lambda _: self._gradients.decode(step, 1.0))
+        return self._gradients.take(used)
+
+    def set_gradients(self, gradients: Mapping[Tensor, Tensor]) -> None:
+        for parameter, gradient in gradients.items():
+            parameter.grad = gradient
+
+    def abandon(self) -> None:
+        if self._real:
+            self._real.abandon()
+
+    def withdraw(self) -> None:
+        if self._real:
+            self._real.withdraw()
+
+    @torch.compiler.disable
+    def _on_gradient(self, parameter: Tensor) -> None:
+        """FSDP reduces a layer once for each time that it ran, so the first may not be all."""
+        if self._arrived is None or not self._hooks.is_final(parameter):
+            return
+        if id(parameter) in self._arrived:
+            self._overlaps, self._is_spoilt = False, True
+        else:
+            self._arrived.add(id(parameter))
+            self.add(parameter, parameter.grad)
+
+    def _shared(self, what: str, get: Callable[[], Outcome | None]) -> Outcome | None:
+        """The sums go through shared memory, since a resume's are large."""
+
+        def lead(_: object) -> Outcome | None:
+            self._outcome = outcome = get()
+            if not isinstance(outcome, Step):
+                return outcome
+            for name in self._sums.keys() - outcome.absent:
+                self._sums[name][:] = outcome.sums[name]
+            make_portable(outcome.report)
+            return replace(outcome, sums={})
+
+        outcome = self.ring.call(what, lead)
+        if not self._processes.rank:
+            return self._outcome
+        if isinstance(outcome, Step):
+            for name, values in self._sums.items():
+                is_absent = name in outcome.absent
+                outcome.sums[name] = np.broadcast_to(_ZERO, values.shape) if is_absent else values
+        return outcome
+
+
+def _cut(processes: Processes, sizes: Mapping[str, int]) -> dict[str, memoryview]:
+    memory, parts = processes.share(4 * sum(sizes.values())), {}
+    for name, size in sizes.items():
+        parts[name], memory = memory[: 4 * size], memory[4 * size :]
+    return parts
+
+
+def _added(parts: Sequence[Metadata]) -> dict[str, Array]:
+    total: dict[str, Array] = {}
+    for part in parts:
+        for name, values in part.items():
+            total[name] = total[name] + values if name in total else values
+    return total

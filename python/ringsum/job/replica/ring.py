@@ -1,0 +1,123 @@
+"""What every process of a replica sees of the ring, which only the first one has."""
+
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, TypeVar
+
+import numpy as np
+import torch
+import torch.distributed as dist
+
+from ringsum.checkpoints import Shard
+from ringsum.core.buffers import Buffer, Concatenation
+from ringsum.core.ring import Ring
+from ringsum.core.state import SharedState
+from ringsum.core.step import Step
+from ringsum.replicas.processes import Processes
+from ringsum.replicas.state import Shares
+
+_FIXED = "name", "bits", "tensor_bits", "min_workers", "run_id"
+_CHANGING = "next_step", "bytes_sent"
+_PIECE_BYTES = 16 << 20
+T = TypeVar("T")
+
+
+class ReplicaRing:
+    """As much of a `Ring` as a job uses. All processes make the same calls, in the same order."""
+
+    def __init__(
+        self,
+        processes: Processes,
+        state: SharedState,
+        join: Callable[[SharedState], Ring],
+        *,
+        is_sharded: bool,
+    ) -> None:
+        self._processes = processes
+        self.real: Any = None
+        _start_alike(processes, state)
+        self._shares = Shares(processes, _Own(state), 0 if is_sharded else None)
+
+        def start(_: object) -> dict[str, Any]:
+            self.real = join(self._shares)
+            return {key: getattr(self.real, key) for key in _FIXED}
+
+        vars(self).update(self.call("the start", start))
+
+    def call(self, what: str, work: Callable[[list[Any]], T], own: object = None) -> T:
+        """As `Processes.call`. In any call of the first's ring, a copy may be given or taken."""
+
+        def lead(parts: list[Any]) -> tuple[T, dict[str, int]]:
+            return work(parts), {key: getattr(self.real, key) for key in _CHANGING}
+
+        try:
+            result, seen = self._processes.call(what, lead, own, self._shares)
+        finally:
+            self._shares.release()
+        vars(self).update(seen)
+        return result
+
+    def state_dict(self) -> dict[str, Any]:
+        return self.call("the ring's state", lambda _: dict(self.real.state_dict()))
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        self.call("a load", lambda _: self.real.load_state_dict(state))
+
+    def discard(self, step: Step) -> None:
+        self.call("job.discard()", lambda _: self.real.discard(step))
+
+    def take_copy(self) -> None:
+        self.call("a copy", lambda _: self.real.take_copy())
+
+    def leave(self, timeout: float) -> None:
+        self.call("leaving", lambda _: self.real.leave(timeout))
+
+    def request_flush(self, step: int) -> None:
+        if self.real:
+            self.real.request_flush(step)
+
+    def cancel(self) -> None:
+        if self.real:
+            self.real.cancel()
+
+    def is_replaced(self) -> Any:
+        return self.real.is_replaced()
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, *error: object) -> None:
+        if self.real:
+            self.real.__exit__(*error)
+
+
+class _Own:
+    """A state with only this process's part of each sharded tensor."""
+
+    def __init__(self, state: SharedState) -> None:
+        self._state, self.loaded = state, state.loaded
+
+    def describe(self) -> tuple[bytes, Sequence[Buffer]]:
+        header, buffers = self._state.describe()
+        return header, _own(buffers)
+
+    def prepare(self, header: bytes, /) -> Sequence[Buffer]:
+        return _own(self._state.prepare(header))
+
+
+def _own(buffers: Sequence[Buffer]) -> list[Buffer]:
+    return [each.own if isinstance(each, Shard) else each for each in buffers]
+
+
+def _start_alike(processes: Processes, state: SharedState) -> None:
+    """All take the first one's state, as under DDP, but keep their shards."""
+    header, buffers = state.describe()
+    header = processes.call("the first state", lambda _: header)
+    buffers = state.prepare(header) if processes.rank else buffers
+    whole = Concatenation([each for each in buffers if not isinstance(each, Shard)])
+    for start in range(0, whole.nbytes, _PIECE_BYTES):
+        piece = np.concatenate(whole.read(start, min(start + _PIECE_BYTES, whole.nbytes)))
+        dist.broadcast(torch.from_numpy(piece), 0, processes.group)
+        if processes.rank:
+            whole.write(start, piece)
+    if processes.rank:
+        state.loaded()

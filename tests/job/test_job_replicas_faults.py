@@ -1,0 +1,151 @@
+"""One process's fault ends its replica alone, and costs the job nothing but time."""
+
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+from crews import Crew
+from job_scripts import check_against_plain_pytorch, check_each_item_once, history, variant
+from replica_crews import LAYOUTS, Full, OnReplicas, check_full, replicas  # noqa: F401
+from ringsum.checkpoints import Folder
+from ringsum.checkpoints.storage import Disk
+from support import until
+
+HANG = 0
+"""In place of a signal."""
+
+
+class Struck(Full):
+    epochs = None
+
+    def add_tasks(self):
+        super().add_tasks()
+
+        def create(storage, path, data, usual=Disk.create):
+            if "slice" in path:
+                self.at("save")
+            return usual(storage, path, data)
+
+        Disk.create = create
+
+    def at(self, place):
+        for seat, where, step, number in self.faults:
+            is_due = (seat, where, number) == (self.name, place, HANG) and self.job.step >= step
+            if is_due and self.once("hang"):
+                time.sleep(1000)
+        super().at(place)
+
+
+@pytest.mark.parametrize(
+    "layout, seat, place, number",
+    [
+        ("whole", "w1.1", "loss", signal.SIGKILL),
+        ("whole", "w0", "score", signal.SIGSTOP),
+        ("whole", "w0.1", "save", signal.SIGSTOP),
+        ("sharded", "w0.1", "update", signal.SIGKILL),
+        ("sharded", "w1.1", "score", signal.SIGKILL),
+        ("sharded", "w2", "save", signal.SIGKILL),
+        ("sharded", "w1.1", "loss", signal.SIGSTOP),
+    ],
+)
+def test_a_replica_ends_with_any_of_its_processes_and_comes_back_alone(
+    replicas, layout, seat, place, number
+):
+    crew = replicas(variant(Struck, faults=[(seat, place, 4, number)]), layout)
+    check_a_return(crew, seat)
+
+
+@pytest.mark.parametrize("layout, seat", [("whole", "w1"), ("sharded", "w1.1")])
+def test_a_process_that_hangs_ends_its_replica(replicas, layout, seat):
+    script = variant(Struck, faults=[(seat, "loss", 4, HANG)], options={"step_timeout": 20})
+    check_a_return(crew := replicas(script, layout), seat)
+    assert "has hung for 20 s" in crew.output("w1")
+
+
+def check_a_return(crew, seat):
+    name = seat.partition(".")[0]
+    codes = {each: crew.code(each) for each in crew.seats(name)}
+    assert codes == dict.fromkeys(codes, 1) | {seat: -signal.SIGKILL}, crew.output()
+    crew.start(name)
+    crew.wait_until_it_counts(seat)
+    crew.release()
+    check_each_item_once(crew.ends())
+    check_full(crew)
+
+
+@LAYOUTS
+def test_a_replica_that_is_frozen_whole_catches_up(replicas, layout):
+    crew = replicas(Struck, layout)
+    crew.reach(3)
+    for number in signal.SIGSTOP, signal.SIGCONT:
+        for seat in crew.seats("w2"):
+            crew.signal(seat, number)
+        crew.reach(history(crew)[-1]["step"] + 8)
+    crew.wait_until_it_counts("w2.1")
+    crew.release()
+    check_each_item_once(crew.ends())
+    check_full(crew)
+
+
+@LAYOUTS
+def test_a_flipped_bit_in_one_process_has_its_replica_take_a_copy(replicas, layout):
+    class Flipped(OnReplicas):
+        epochs = 1
+
+        def update(self):
+            super().update()
+            if (self.name, self.job.step) == ("w1.1", 2) and self.once("flip"):
+                weight = self.model[0].weight.detach()
+                getattr(weight, "_local_tensor", weight).numpy().view("i4")[0, 0] ^= 1 << 22
+
+    crew = replicas(Flipped, layout).ends()
+    assert {each["differs"] for each in crew.events("log") if "differs" in each} == {"w1"}
+    check_each_item_once(crew, 1)
+    check_against_plain_pytorch(crew)
+
+
+def test_sigterm_to_one_process_of_each_replica_saves_and_pauses(replicas, tmp_path):
+    crew = replicas(variant(OnReplicas, epochs=None, options={"bits": 4}), "sharded", 2)
+    crew.reach(3)
+    for seat in "w0.1", "w1":
+        crew.signal(seat, signal.SIGTERM)
+    crew.ends(75, 75, 75, 75)
+    paused = Folder(tmp_path / "exp").find("paused")
+    assert paused.step == history(crew)[-1]["step"] + 1
+
+
+SCRIPT = """
+import signal, sys
+sys.path[:0] = {path!r}
+from job_scripts import variant
+from test_job_replicas_faults import Struck
+faults = [("w1.1", "loss", 4, signal.SIGKILL)]
+variant(Struck, layout="sharded", faults=faults)().main()
+"""
+
+
+def test_ringsum_run_restarts_a_sharded_replica_alone(tmp_path):
+    (tmp_path / "train.py").write_text(SCRIPT.format(path=sys.path))
+    options = "-n", "3", "--processes", "2", "--restarts", "1"
+    command = sys.executable, "-m", "ringsum", "run", *options, "--", sys.executable, "train.py"
+    crew = Crew.__new__(Crew)
+    crew.folder, crew.script = tmp_path, Struck
+    crew.processes = [f"w{at}{rank}" for at in range(3) for rank in ("", ".1")]
+
+    def has_come_back():
+        assert launcher.poll() is None
+        pids = {path.stem for path in tmp_path.glob("loss-*.jsonl")}
+        return len(pids) == 8
+
+    with subprocess.Popen(command, cwd=tmp_path) as launcher:
+        try:
+            until(has_come_back)
+            crew.release()
+            assert launcher.wait() == 0
+        finally:
+            launcher.terminate()
+    assert len([*tmp_path.glob("update-*.jsonl")]) == 8
+    check_each_item_once(crew)
+    check_full(crew)

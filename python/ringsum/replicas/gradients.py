@@ -139,7 +139,7 @@ class Gradients:
         """Into `.grad`, where there is one, unless autograd has given its memory to several."""
         plain = [p.grad for p in self._parameters if p.grad is not None and not self.is_sharded]
         sharers = Counter(gradient.untyped_storage().data_ptr() for gradient in plain)
-        averages = {}
+        averages: dict[Tensor, Tensor] = {}
         for index in indices:
             parameter = self._parameters[index]
             if (

@@ -105,3 +105,11 @@ def test_a_killed_run_holds_its_folder_no_longer_than_its_lease(launch, location
 def test_a_location_that_is_no_folder_is_refused(where):
     with pytest.raises(Refused, match="URL"):
         Folder(where)
+
+
+def test_a_worker_whose_probe_was_too_slow_still_removes_it(launch, location):
+    run = launch(deadline=1)
+    run[0].mount.hang(lambda verb, name: verb == "read" and "/probes/" in name)
+    assert run.start().any.state_dict()["ledger"]["sick"] == ["w0"]
+    run[0].mount.heal()
+    run.until(lambda: not Folder(location).storage.children("_ringsum/probes"))

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Set
 from dataclasses import asdict, dataclass
 from typing import Any, NamedTuple
 
-from ringsum.checkpoints import lease
+from ringsum.checkpoints import background, lease
 from ringsum.checkpoints.errors import Changed, Refused, Unavailable
 from ringsum.checkpoints.identity import accepted_changes
 from ringsum.checkpoints.layout import digest_of
@@ -64,6 +64,10 @@ class Survey(Poll):
 
 @dataclass
 class Probing(Survey):
+    def advance(self) -> None:
+        super().advance()
+        self.member.probing = self._future
+
     def perform(self) -> Sight:
         member, storage = self.member, self.member.folder.storage
         last = member.folder.log.last()
@@ -172,8 +176,11 @@ class Claiming(Poll):
 
 
 def remove_probe(member: Member) -> None:
+    remove = member.folder.storage.remove, _probe(member, member.name)
     if member.name not in member.ledger.sick:
-        member.tidy(member.folder.storage.remove, _probe(member, member.name))
+        member.tidy(*remove)
+    elif member.probing:  # Its mount may never answer, so the job's end does not wait for this.
+        member.probing.add_done_callback(lambda _: background.start(*remove))
 
 
 def differing_identity(workers: str) -> Changed:

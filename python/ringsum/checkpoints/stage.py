@@ -105,6 +105,7 @@ class Member:
     snapshot: Snapshot | None = None
     files: list[File] = field(default_factory=list)
     """All those of the snapshot, once this member has given its hash."""
+    probing: Future[bytes] | None = None
     tidying: list[Future[None]] = field(default_factory=list)
 
     @property

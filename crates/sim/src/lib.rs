@@ -66,6 +66,11 @@ pub fn catch<T>(seed: u64, run: impl FnOnce() -> T + panic::UnwindSafe) -> Resul
     })
 }
 
+/// As many threads as a sweep can keep busy.
+pub fn cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
+}
+
 /// Runs all `seeds`, or as many as it takes to collect `enough` failures, lowest seed first.
 pub fn sweep(
     seeds: Range<u64>,

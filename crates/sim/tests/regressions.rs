@@ -3,7 +3,7 @@
 
 use std::fs;
 
-use ringsum_sim::{Script, sweep};
+use ringsum_sim::{Script, cores, sweep};
 
 const SEEDS: u64 = 200;
 
@@ -13,7 +13,7 @@ fn every_script_reaches_its_marks_and_breaks_no_promise() {
     let mut complaints = Vec::new();
     for path in files.map(|file| file.unwrap().path()) {
         let script: Script = fs::read_to_string(&path).unwrap().parse().unwrap();
-        let (stats, failures) = sweep(0..SEEDS, Some(&script), 4, 1);
+        let (stats, failures) = sweep(0..SEEDS, Some(&script), cores(), 1);
         // Some marks lie in races, which not every seed wins.
         let finished = stats.schedules - stats.missed_marks.values().sum::<u64>();
         if let Some(failure) = failures.first() {
@@ -34,20 +34,20 @@ fn script(name: &str) -> Script {
 #[test]
 fn a_leaver_stays_until_its_acknowledgement_has_been_heard() {
     let script = script("a_leaver_tells_its_neighbours_that_the_view_has_taken_effect");
-    assert_eq!(sweep(0..3000, Some(&script), 4, 1).1, []);
+    assert_eq!(sweep(0..3000, Some(&script), cores(), 1).1, []);
 }
 
 #[test]
 fn a_stale_gradient_that_has_counted_is_said_to_have() {
     let script = script("a_worker_that_is_given_a_copy_hears_that_its_gradient_counted");
-    let (stats, failures) = sweep(0..SEEDS, Some(&script), 4, 1);
+    let (stats, failures) = sweep(0..SEEDS, Some(&script), cores(), 1);
     assert!(failures.is_empty() && stats.counted_before_a_copy > 0, "{failures:?}");
 }
 
 #[test]
 fn a_worker_is_back_in_the_ring_when_it_hears_that_and_no_step_follows_its_copy() {
     let script = script("a_call_that_owes_a_stale_gradient_first_brings_its_worker_back");
-    let (stats, failures) = sweep(0..SEEDS, Some(&script), 4, 1);
+    let (stats, failures) = sweep(0..SEEDS, Some(&script), cores(), 1);
     assert!(failures.is_empty() && stats.counted_before_a_copy > 0, "{failures:?}");
     assert_eq!(stats.told_while_behind, 0);
 }
@@ -55,7 +55,7 @@ fn a_worker_is_back_in_the_ring_when_it_hears_that_and_no_step_follows_its_copy(
 /// About one seed in 1,000 has the member hang with a slice of the snapshot to copy.
 #[test]
 fn a_joiner_waits_only_once_for_a_holder_that_hangs() {
-    assert_eq!(sweep(0..2500, Some(&script("a_donor_that_hangs_is_given_up")), 4, 1).1, []);
+    assert_eq!(sweep(0..2500, Some(&script("a_donor_that_hangs_is_given_up")), cores(), 1).1, []);
 }
 
 /// A holder that hangs gives no digests, so the joiner turns to its spare and does not wait 30 s.
@@ -64,7 +64,7 @@ fn a_joiner_seldom_waits_for_a_holder_that_hangs() {
     let text = include_str!("scripts/a_donor_that_hangs_is_given_up.txt");
     assert!(text.contains("within 42s"));
     let script: Script = text.replace("within 42s", "within 12s").parse().unwrap();
-    let (_, failures) = sweep(0..1000, Some(&script), 4, 20);
+    let (_, failures) = sweep(0..1000, Some(&script), cores(), 20);
     assert!(failures.len() < 20, "{failures:?}");
 }
 
@@ -72,7 +72,7 @@ fn a_joiner_seldom_waits_for_a_holder_that_hangs() {
 #[test]
 fn a_member_whose_only_neighbour_is_cut_off_is_found_in_time() {
     let script = "ring 5 min 3\nawait all counts\ncut w0 from w1-w4 for 850ms\nfor 1s w1-w4 member";
-    assert_eq!(sweep(0..1000, Some(&script.parse().unwrap()), 4, 1).1, []);
+    assert_eq!(sweep(0..1000, Some(&script.parse().unwrap()), cores(), 1).1, []);
 }
 
 /// Expected to fail, in about one seed in 300: see journal/bugs/a-cut-evicts-a-healthy-neighbour.md.
@@ -80,14 +80,14 @@ fn a_member_whose_only_neighbour_is_cut_off_is_found_in_time() {
 #[should_panic(expected = "for 1s w1-w8 member")]
 fn a_member_that_nobody_hears_does_not_write_out_a_healthy_one() {
     let script = "ring 9 min 5\nawait all counts\nmute w0 to w1-w8 for 850ms\nfor 1s w1-w8 member";
-    assert_eq!(sweep(0..10_000, Some(&script.parse().unwrap()), 4, 1).1, []);
+    assert_eq!(sweep(0..10_000, Some(&script.parse().unwrap()), cores(), 1).1, []);
 }
 
 #[test]
 fn workers_that_miss_the_last_commit_end_though_the_others_have_closed() {
     let script = "ring 5 min 3\nawait all counts\nawait w2 votes\nawait w4 votes\nclose w1-w4\n\
                   mute w0 to w2 w4\nawait w1 w3 dead\nkill w0\nheal\nwithin 20s w2 w4 dead";
-    assert_eq!(sweep(0..SEEDS, Some(&script.parse().unwrap()), 4, 1).1, []);
+    assert_eq!(sweep(0..SEEDS, Some(&script.parse().unwrap()), cores(), 1).1, []);
 }
 
 /// A namesake takes its place in a ring that it never sees, and has left by the next.

@@ -1,12 +1,13 @@
 //! A share of the schedules. `make simulate` runs a million.
 
 use ringsum_sim::{
-    FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_WIDE_SEED, Harm, Ordeal, Trace, simulate, sweep,
+    FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_WIDE_SEED, Harm, Ordeal, Trace, cores, simulate,
+    sweep,
 };
 
 #[test]
 fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
-    let (stats, failures) = sweep(0..20_000, None, 4, 1);
+    let (stats, failures) = sweep(0..20_000, None, cores(), 1);
     assert_eq!(failures, []);
     assert!(stats.faults.keys().eq(&Harm::ALL));
     let paths =
@@ -24,14 +25,14 @@ fn twenty_thousand_schedules_reach_every_fault_and_break_no_promise() {
 
 #[test]
 fn jobs_heal_though_firewalls_refuse() {
-    let (stats, failures) = sweep(FIRST_WIDE_SEED..FIRST_WIDE_SEED + 4_000, None, 4, 1);
+    let (stats, failures) = sweep(FIRST_WIDE_SEED..FIRST_WIDE_SEED + 4_000, None, cores(), 1);
     assert_eq!(failures, []);
     assert!(stats.faults[&Harm::Split] > 1_000, "{stats:?}");
 }
 
 #[test]
 fn no_promise_is_broken_though_work_is_late_or_stuck_and_residuals_rot() {
-    let (stats, failures) = sweep(FIRST_ROUGH_SEED..FIRST_ROUGH_SEED + 4_000, None, 4, 1);
+    let (stats, failures) = sweep(FIRST_ROUGH_SEED..FIRST_ROUGH_SEED + 4_000, None, cores(), 1);
     assert_eq!(failures, []);
     assert!(stats.stuck.len() == 3 && stats.stuck.values().all(|&count| count > 10), "{stats:?}");
     assert!(stats.late_work > 100_000 && stats.rings_beyond_workers > 10_000, "{stats:?}");
@@ -40,7 +41,8 @@ fn no_promise_is_broken_though_work_is_late_or_stuck_and_residuals_rot() {
 
 #[test]
 fn a_job_in_lockstep_waits_a_fault_out_or_ends_with_one_true_culprit() {
-    let (stats, failures) = sweep(FIRST_LOCKSTEP_SEED..FIRST_LOCKSTEP_SEED + 4_000, None, 4, 1);
+    let (stats, failures) =
+        sweep(FIRST_LOCKSTEP_SEED..FIRST_LOCKSTEP_SEED + 4_000, None, cores(), 1);
     assert_eq!(failures, []);
     assert!(Ordeal::ALL.iter().all(|ordeal| stats.ordeals[ordeal] > 100), "{stats:?}");
     assert!(stats.collectives > 50_000 && stats.relaunches > 1_000, "{stats:?}");

@@ -56,7 +56,12 @@ We chose it for the reference job, which has 256 workers. The version with notes
 
 A resume then has up to 1,500 rounds, and under PyTorch each wrote a model's worth of zeros as the averages. A worker with no gradient now makes no room for those, which is the 53.7 s and 9.5 s above.
 
-The tensor is small because a step is cut into chunks by all its tensors, absent ones too. A launch also copies one worker's first weights to all before it resumes, which is wasted, and has not been removed.
+The tensor is small because a step is cut into chunks by all its tensors, absent ones too. For the same reason each round of a resume sends an empty chunk for every 256,000 gradient values, at about 35 µs each.
+At first the tensor was sized by the state alone, which lacks AdamW's moments at the launch. So 2.4 GB on 8 workers took 1,540 rounds and 97 to 111 s, on an idle machine. It is now also sized by the gradient, and is four times as large
+for a model that is all trained. On four workers, 1.2 GB then loaded in 13 s and not 26, with 12 core-seconds a worker and not 34 (one run each, on a busy machine). By count, a healthy step gets 12% to 25% of empty chunks,
+which is about 0.5% of its CPU; that was not measured. Sending nothing for an empty chunk would remove the trade.
+
+A launch also copies one worker's first weights to all before it resumes, which is wasted, and has not been removed.
 
 ## Starting from a script's checkpoint
 

@@ -55,6 +55,7 @@ class Checkpoints:
             part. By default `RINGSUM_SAVE_DEADLINE`, or 10.
         overdue: Seconds after which a save that is not confirmed fails the job. It warns at each
             tenth of that. By default `RINGSUM_SAVE_OVERDUE`, or 900.
+        summed: How many other values the ring has. Knowing that makes a resume faster.
         replica: The processes of this member, if it has several.
     """
 
@@ -69,6 +70,7 @@ class Checkpoints:
         keep_older: bool = True,
         deadline: float | None = None,
         overdue: float | None = None,
+        summed: int = 0,
         replica: Replica | None = None,
     ) -> None:
         if keep < 1:
@@ -77,6 +79,7 @@ class Checkpoints:
         given = accept if isinstance(accept, str) else ",".join(accept)
         names = f"{given},{os.getenv('RINGSUM_ACCEPT', '')}".split(",")
         leaves = flatten(identity or {})
+        nbytes = sum(each.buffer.nbytes for each in state.tensors()[1])
         self._member = Member(
             self.folder,
             state,
@@ -85,7 +88,7 @@ class Checkpoints:
             keep=keep,
             keep_older=keep_older,
             deadline=_seconds(deadline, "RINGSUM_SAVE_DEADLINE", 10.0),
-            carrier_size=carrier_size(sum(each.buffer.nbytes for each in state.tensors()[1])),
+            carrier_size=carrier_size(nbytes, summed),
             ledger=Ledger(digest_of([json.dumps(leaves).encode()])),
             replica=replica,
         )

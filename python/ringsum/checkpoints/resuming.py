@@ -25,9 +25,13 @@ _READ_AHEAD = 4
 _WITNESSES = 3
 
 
-def carrier_size(nbytes: int) -> int:
-    """Under 1% of the state, since even an absent tensor adds empty chunks to every step."""
-    return max(_FEWEST_VALUES, 1 << (nbytes >> 11).bit_length())
+def carrier_size(nbytes: int, summed: int) -> int:
+    """About 1% of the ring's other values, since even an absent tensor's chunks travel.
+
+    A larger carrier would add empty chunks to every step. With a smaller one, a resume would be
+    spent on the gradients' empty chunks.
+    """
+    return max(_FEWEST_VALUES, 1 << max(nbytes >> 11, summed >> 7).bit_length())
 
 
 @dataclass

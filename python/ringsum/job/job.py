@@ -244,6 +244,7 @@ class Job:
                 identity={"config": self._config, **machine.identity()},
                 accept=self._accept,
                 keep=self._keep,
+                summed=sum(each.numel() for each in self._parameters.values()),
                 replica=replica.processes if replica else None,
             )
             rounds = Rounds(machine, checkpoints, self._requests, replica)

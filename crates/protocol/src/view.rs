@@ -13,6 +13,8 @@ pub struct Incarnation(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Peer {
     pub name: String,
+    /// Its machine, as people name it. No decision depends on it.
+    pub host: String,
     pub rack: String,
     pub address: SocketAddr,
     pub incarnation: Incarnation,

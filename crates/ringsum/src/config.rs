@@ -30,6 +30,7 @@ pub struct Config {
     pub name: String,
     /// A launcher has numbered this worker.
     pub has_launcher: bool,
+    pub host: String,
     pub rack: String,
     /// By default, any port of the address that routes to the coordinator.
     pub listen: Option<SocketAddr>,

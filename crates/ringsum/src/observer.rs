@@ -34,6 +34,7 @@ impl Observer {
         let registry = Registry::open(coordinator, job, &secret, Launch::default())?;
         let me = Peer {
             name: "an observer".to_owned(),
+            host: String::new(),
             rack: String::new(),
             address: SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
             incarnation: Incarnation(random()),
@@ -136,13 +137,14 @@ impl Observer {
 
 fn ring_status(view: &View, may_be_rolled_back: bool) -> RingStatus {
     let members = view.members.iter().map(|member| {
-        let Peer { name, rack, address, .. } = member.worker.clone();
-        MemberStatus { name, rack, address, slow: member.slow }
+        let Peer { name, host, rack, address, .. } = member.worker.clone();
+        MemberStatus { name, host, rack, address, slow: member.slow }
     });
     let absent = view.absent.iter().map(|absentee| {
-        let Peer { name, rack, address, .. } = absentee.worker.clone();
+        let Peer { name, host, rack, address, .. } = absentee.worker.clone();
         AbsenteeStatus {
             name,
+            host,
             rack,
             address,
             reason: absentee.reason,

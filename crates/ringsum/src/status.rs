@@ -43,6 +43,7 @@ pub struct RingStatus {
 #[derive(Serialize)]
 pub struct MemberStatus {
     pub name: String,
+    pub host: String,
     pub rack: String,
     pub address: SocketAddr,
     pub slow: bool,
@@ -51,6 +52,7 @@ pub struct MemberStatus {
 #[derive(Serialize)]
 pub struct AbsenteeStatus {
     pub name: String,
+    pub host: String,
     pub rack: String,
     pub address: SocketAddr,
     pub reason: Reason,

@@ -179,6 +179,7 @@ impl World {
     fn new_peer(&mut self, name: usize) -> Peer {
         Peer {
             name: format!("w{name}"),
+            host: String::new(),
             rack: String::new(),
             address: SocketAddr::from((Ipv4Addr::LOCALHOST, name as u16)),
             incarnation: Incarnation(self.rng.bits() << 16 | name as u64),

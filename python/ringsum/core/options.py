@@ -30,6 +30,8 @@ class Network(TypedDict, total=False):
     """Tells apart jobs that share a coordinator."""
     secret: str | None
     """Shared by the job's workers and coordinator. Beyond loopback, at least 16 characters."""
+    host: str | None
+    """This machine, as the status and the report name it. By default its host name."""
     rack: str | None
     """Workers of one rack keep most of their traffic inside it."""
     listen: str | None

@@ -2,6 +2,7 @@
 
 import math
 import os
+import socket
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -30,6 +31,7 @@ class Settings:
     """The script's, the launcher's, or that of a name like w3."""
     has_launcher: bool
     workers: int
+    host: str
     rack: str
     bits: int
     compression: float | None
@@ -140,6 +142,7 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         rank=place.rank,
         has_launcher="rank" in said or launchers.has_given_a_rank(),
         workers=workers,
+        host=setting("host", str, socket.gethostname()),
         rack=setting("rack", str, ""),
         bits=bits,
         compression=compression,

@@ -18,7 +18,7 @@ const READY: Progress = Progress::Ready(SUM);
 pub(crate) fn candidate(name: &str, incarnation: u64, holds: &[ResidualVersion]) -> Candidate {
     let (name, incarnation) = (name.to_owned(), Incarnation(incarnation));
     let address = ([127, 0, 0, 1], 0).into();
-    let worker = Peer { name, rack: String::new(), address, incarnation };
+    let worker = Peer { name, host: String::new(), rack: String::new(), address, incarnation };
     Candidate { worker, holds: holds.to_vec() }
 }
 

@@ -86,7 +86,14 @@ mod tests {
 
     fn founder(name: &str, incarnation: u64) -> Founder {
         let (name, address) = (name.to_owned(), ([127, 0, 0, 1], 1).into());
-        Peer { name, rack: String::new(), address, incarnation: Incarnation(incarnation) }.into()
+        Peer {
+            name,
+            host: String::new(),
+            rack: String::new(),
+            address,
+            incarnation: Incarnation(incarnation),
+        }
+        .into()
     }
 
     #[test]

@@ -25,7 +25,7 @@ fn first_view() -> View {
     let founders = Vec::from_iter((0..MEMBERS).map(|rank| {
         let (name, incarnation) = (format!("w{rank}"), Incarnation(rank as _));
         let address = ([127, 0, 0, 1], 0).into();
-        Peer { name, rack: String::new(), address, incarnation }.into()
+        Peer { name, host: String::new(), rack: String::new(), address, incarnation }.into()
     }));
     bootstrap(&founders, Quorum { workers: MEMBERS, min_workers: MEMBERS }, 0)
 }
@@ -43,6 +43,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> Member {
         quorum: view.quorum,
         name: view.members[rank].worker.name.clone(),
         has_launcher: false,
+        host: String::new(),
         rack: String::new(),
         listen: None,
         advertise: None,

@@ -111,7 +111,13 @@ async fn ask(
         Ok(Err(_)) | Err(_) => return Sign::Silent,
     }
     // A later job may listen on the same port.
-    let worker = Peer { name: String::new(), rack: String::new(), address, incarnation };
+    let worker = Peer {
+        name: String::new(),
+        host: String::new(),
+        rack: String::new(),
+        address,
+        incarnation,
+    };
     let identity = Identity {
         job: roster.job.clone(),
         secret: config.secret.clone(),

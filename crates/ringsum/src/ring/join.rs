@@ -199,11 +199,11 @@ async fn open(
         return Err(refused(&BindError::WeakSecret(address)));
     }
 
-    let (name, rack) = (config.name.clone(), config.rack.clone());
+    let (name, host, rack) = (config.name.clone(), config.host.clone(), config.rack.clone());
     let identity = Identity {
         job: config.job.clone(),
         secret: config.secret.clone(),
-        me: Peer { name, rack, address, incarnation: Incarnation(random()) },
+        me: Peer { name, host, rack, address, incarnation: Incarnation(random()) },
         source: config.listen.map(|listen| listen.ip()).filter(|ip| !ip.is_unspecified()),
         patience: Patience::new(config.dial_timeout()),
     };

@@ -34,6 +34,7 @@ impl World {
         self.ring.lives += 1;
         Peer {
             name: format!("w{host:04}"),
+            host: String::new(),
             rack: format!("r{:04}", host / self.scenario.rack_size),
             address: ([10, 0, (host >> 8) as u8, host as u8], 1).into(),
             incarnation: Incarnation(self.ring.lives * self.workers.len() as u64 + host as u64),

@@ -133,6 +133,7 @@ impl World {
         let machine = host / self.env.scenario.hosts_per_machine;
         Peer {
             name: format!("{name:?}"),
+            host: String::new(),
             rack: format!("r{}", name.0 % self.env.scenario.racks),
             address: SocketAddr::from((Ipv4Addr::from(machine as u32), host as u16)),
             incarnation: self.env.new_incarnation(host),

@@ -44,6 +44,7 @@ class Finding:
 @dataclass(frozen=True)
 class Worker:
     name: str
+    host: str
     rack: str
     address: str
 

@@ -10,7 +10,7 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
-from ringsum.checkpoints.storage import storage_at
+from ringsum.core.storage import storage_at
 
 ROOT = Path(__file__).parents[1]
 KEY, SECRET = "tests", "only-for-tests"

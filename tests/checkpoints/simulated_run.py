@@ -11,7 +11,7 @@ from types import SimpleNamespace
 
 import numpy as np
 from ringsum.checkpoints import Checkpoints, Folder, NamedArrays
-from ringsum.checkpoints.storage import storage_at
+from ringsum.core.storage import storage_at
 
 WRITES = ("create", "replace", "remove", "remove_folder")
 _run_ids = itertools.count(1)

@@ -8,7 +8,7 @@ import threading
 import numpy as np
 import pytest
 from ringsum.checkpoints import Diverged, Folder, NotFinite, Refused, Unavailable
-from ringsum.checkpoints.storage import Disk
+from ringsum.core.storage import Disk
 from simulated_run import WRITES, assert_at, assert_readable, warnings_in
 
 

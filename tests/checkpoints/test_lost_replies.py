@@ -3,7 +3,7 @@
 import errno
 import os
 
-from ringsum.checkpoints.storage import Disk
+from ringsum.core.storage import Disk
 
 
 def test_a_lease_is_renewed_though_its_rename_is_reported_as_failed(tmp_path, monkeypatch):

@@ -11,7 +11,7 @@ import obstore
 import pytest
 from obstore.exceptions import AlreadyExistsError
 from ringsum.checkpoints import Folder, InUse, Refused, lease
-from ringsum.checkpoints.storage import storage_at
+from ringsum.core.storage import storage_at
 from simulated_run import assert_readable
 
 both_kinds = pytest.mark.parametrize("location", ["disk", "s3"], indirect=True)

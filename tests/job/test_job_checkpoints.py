@@ -16,10 +16,11 @@ from job_scripts import (
     history,
     variant,
 )
-from ringsum.checkpoints import Folder, lease, snapshot, storage
+from ringsum.checkpoints import Folder, lease, snapshot
 from ringsum.checkpoints.resuming import Loading
 from ringsum.checkpoints.snapshot import Snapshot
 from ringsum.checkpoints.stage import Note
+from ringsum.core import storage
 from ringsum.core.errors import BROKEN
 from ringsum.job import load_checkpoint
 from ringsum.tools.cli import app

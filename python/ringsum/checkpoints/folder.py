@@ -12,8 +12,9 @@ from ringsum.checkpoints.errors import Damaged, InUse, Refused
 from ringsum.checkpoints.layout import File, Layout, digest_of
 from ringsum.checkpoints.log import LOG, Checkpoint, Entry, Log
 from ringsum.checkpoints.state import State, Tensor
-from ringsum.checkpoints.storage import Storage, storage_at
 from ringsum.core.buffers import Buffer
+from ringsum.core.errors import SettingError
+from ringsum.core.storage import Storage, storage_at
 
 _NAME = re.compile(r"step-\d{8,}-run-(\d+)-save-(\d+)")
 _READERS = 4
@@ -28,7 +29,10 @@ class Folder:
 
     def __init__(self, location: str | os.PathLike[str], storage: Storage | None = None) -> None:
         self.location = os.fspath(location)
-        self.storage = storage or storage_at(self.location)
+        try:
+            self.storage = storage or storage_at(self.location)
+        except SettingError as error:
+            raise Refused(str(error)) from None
         self.log = Log(self.storage, self.location)
 
     def checkpoints(self) -> list[Checkpoint]:

@@ -7,7 +7,7 @@ import uuid
 from collections.abc import Callable
 from contextlib import suppress
 
-from ringsum.checkpoints.storage import Storage
+from ringsum.core.storage import Storage
 
 SECONDS = 6.0
 _CLOCK_STEP = 1.0  # S3 gives times in whole seconds.

@@ -7,7 +7,7 @@ from typing import Any
 
 from ringsum.checkpoints.errors import Damaged, Refused
 from ringsum.checkpoints.layout import FORMAT, File, digest_of
-from ringsum.checkpoints.storage import Storage
+from ringsum.core.storage import Storage
 
 LOG = "_ringsum/log"
 

@@ -12,8 +12,8 @@ from ringsum.checkpoints.identity import accepted_changes
 from ringsum.checkpoints.layout import digest_of
 from ringsum.checkpoints.resuming import Loading
 from ringsum.checkpoints.stage import LATE, Member, News, Note, Poll, Stage, Start, half_say
-from ringsum.checkpoints.storage import Storage
 from ringsum.core.launchers import is_restart
+from ringsum.core.storage import Storage
 
 NEW_FOLDER = "new-folder"
 _MARK = "_ringsum/README"

@@ -8,8 +8,8 @@ import numpy as np
 from ringsum.checkpoints import background, state
 from ringsum.checkpoints.errors import Refused
 from ringsum.checkpoints.layout import DTYPES, File, Layout, Spec, digest_of
-from ringsum.checkpoints.storage import Storage
 from ringsum.core.buffers import Buffer, Bytes, read
+from ringsum.core.storage import Storage
 
 _THREADS = 4
 _SMALL_BYTES = 64 << 20

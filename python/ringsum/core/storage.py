@@ -12,7 +12,7 @@ import obstore
 from obstore.exceptions import AlreadyExistsError, BaseError
 from obstore.store import from_url
 
-from ringsum.checkpoints.errors import Refused
+from ringsum.core.errors import SettingError
 from ringsum.core.files import is_url, rename, sync
 
 _ATTEMPTS = 6
@@ -43,7 +43,7 @@ def storage_at(location: str) -> Storage:
     if "://" in path:
         return Bucket(location)
     if not path or is_url(path):
-        raise Refused(f"{location!r} is no folder. Give a path, or a URL as a plain str")
+        raise SettingError(f"{location!r} is no folder. Give a path, or a URL as a plain str")
     return Disk(Path(path).expanduser().absolute())
 
 
@@ -113,13 +113,13 @@ class Bucket:
 
     def __init__(self, url: str) -> None:
         if not url.startswith(("s3://", "gs://", "az://")):
-            raise Refused(f"checkpoints need a path, or an s3://, gs:// or az:// URL, not {url}")
+            raise SettingError(f"{url} is no folder. Give a path, or an s3://, gs:// or az:// URL")
         try:
             self._store = from_url(
                 url.rstrip("/"), client_options={"allow_http": True, "timeout": "600s"}
             )
         except (BaseError, ValueError) as error:
-            raise Refused(f"{url} cannot hold checkpoints: {_brief(error)}") from None
+            raise SettingError(f"{url} cannot be used as a folder: {_brief(error)}") from None
 
     def create(self, name: str, data: bytes | memoryview) -> bool:
         for attempt in range(_ATTEMPTS):

@@ -226,7 +226,7 @@ def test_a_transfer_may_outlast_join_timeout_and_shows_its_progress(
         observer = Observer(job.coordinator.url, "default")
         status = look_until(observer, lambda s: any(t.done_bytes for t in s.transfers))
         assert [(t.worker, t.total_bytes) for t in status.transfers] == [("x0", joiner.nbytes)]
-    assert "x0: fetching the model of step" in caplog.text
+    assert "x0: fetching the model: " in caplog.text
 
 
 def test_a_joiner_that_gets_no_further_gives_up_and_warns_of_its_model(job: Job) -> None:

@@ -10,7 +10,7 @@ from crews import Crew
 from job_scripts import check_against_plain_pytorch, check_each_item_once, history, variant
 from replica_crews import LAYOUTS, Full, OnReplicas, check_full, replicas  # noqa: F401
 from ringsum.checkpoints import Folder
-from ringsum.checkpoints.storage import Disk
+from ringsum.core.storage import Disk
 from support import until
 
 HANG = 0

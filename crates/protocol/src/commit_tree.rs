@@ -6,10 +6,12 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::numbering::Mark;
 use crate::outlier::Gradients;
 use crate::traffic::{Flow, Traffic};
 use crate::transfer::Demand;
 use crate::view::ResultDigest;
+use crate::work::Work;
 
 /// A hop costs more than a message, so the tree is wide: two levels reach 273 members.
 const FAN_OUT: usize = 16;
@@ -48,6 +50,8 @@ pub struct Summary {
     pub non_finite: usize,
     pub leavers: usize,
     pub gradients: Gradients,
+    pub work: Work,
+    pub mark: Option<Mark>,
 }
 
 impl Summary {
@@ -69,6 +73,8 @@ impl Summary {
             non_finite: self.non_finite.saturating_add(other.non_finite),
             leavers: self.leavers.saturating_add(other.leavers),
             gradients: self.gradients.add(other.gradients),
+            work: self.work.add(other.work),
+            mark: self.mark.max(other.mark),
             ..last
         }
     }

@@ -20,6 +20,7 @@
 //! - `roll`: who added no gradient to a round, and whether the next step is a flush.
 //! - `notes`: what each member's caller tells the others in a round.
 //! - `traffic`, `slow_link`: which flow, if any, held a round up, and whether our link is to blame.
+//! - `numbering`, `work`: the model's step, and how long each caller worked, for people to read.
 //! - [`Consensus`] joins these, and leaves by a flush.
 //! - [`CatchUp`] brings a worker back into the ring, from the members' [`History`].
 //! - [`lockstep`]: a run that waits for every worker, or ends. [`gather`] is its collective.
@@ -49,6 +50,7 @@ mod names;
 mod non_finite;
 mod norms;
 mod notes;
+mod numbering;
 mod outlier;
 mod refusal;
 pub mod rendezvous;
@@ -64,6 +66,7 @@ mod traffic;
 pub mod transfer;
 mod view;
 mod view_change;
+mod work;
 mod worker;
 
 pub use backend::{Backend, BadValue, Encoded, Sums};
@@ -84,6 +87,7 @@ pub use message::Message;
 pub use names::some_of;
 pub use non_finite::NON_FINITE_LIMIT;
 pub use notes::{NOTES_BYTES, Notes};
+pub use numbering::{Numbering, Purpose};
 pub use outlier::Gradients;
 pub use refusal::{Grounds, Refusal};
 pub use reports::Fault;

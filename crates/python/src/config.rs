@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::mpsc::Receiver;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
@@ -45,6 +45,7 @@ pub struct Settings {
     lockstep: bool,
     patience: f64,
     exit_on_loss: bool,
+    record: Option<String>,
     /// The fields of a [`Launch`].
     start: (u64, u64, u64),
 }
@@ -115,6 +116,7 @@ impl Config {
             state_dir: settings.state_dir,
             threads: settings.threads,
             log: log.writer.lock().take().ok_or_else(|| invalid("this log is in use"))?,
+            record_from: settings.record.map(|_| Instant::now()),
         }))
     }
 }

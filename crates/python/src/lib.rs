@@ -11,6 +11,7 @@ mod observer;
 mod outputs;
 mod panics;
 mod plan;
+mod record;
 mod ring;
 mod state;
 mod store;
@@ -37,6 +38,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<coordinator::Coordinator>()?;
     module.add_class::<observer::Observer>()?;
     module.add_class::<store::Store>()?;
+    module.add_class::<record::Recorder>()?;
     module.add_class::<ring::RawError>()?;
     module.add_class::<outputs::Outputs>()?;
     module.add_class::<ring::Ring>()

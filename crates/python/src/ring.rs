@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyTuple};
 use pyo3::{PyTraverseError, PyVisit};
-use ringsum::{Caller, Checkpoint, Error, Floats, Gradient, Report, Step};
+use ringsum::{Caller, Checkpoint, Error, Floats, Gradient, Purpose, Report, Step};
 use ringsum_protocol::Round;
 use ringsum_protocol::gather::{Contribution, Fold, MOST_BYTES};
 
@@ -17,6 +17,7 @@ use crate::arrays::{Borrowed, plain_bytes};
 use crate::caller::{Callbacks, to_python};
 use crate::config::{Config, invalid, seconds};
 use crate::fork::Threaded;
+use crate::record::Recorder;
 use crate::timeline::{RawEvent, raw_events};
 
 /// Keeps the sums' memory for as long as any array looks at it.
@@ -26,6 +27,7 @@ struct Sums(#[expect(dead_code)] Arc<Floats>);
 #[pyclass(frozen, get_all)]
 struct RawStep {
     number: u64,
+    model_step: u64,
     members: Py<PyTuple>,
     skipped: Vec<String>,
     notes: Py<PyDict>,
@@ -211,6 +213,26 @@ impl Ring {
         py.detach(|| self.ring.next_step())
     }
 
+    fn model_step(&self, py: Python<'_>) -> u64 {
+        py.detach(|| self.ring.model_step())
+    }
+
+    fn number(&self, py: Python<'_>, model_step: u64, purpose: &str) -> PyResult<()> {
+        let purpose = match purpose {
+            "training" => Purpose::Training,
+            "evaluating" => Purpose::Evaluating,
+            "saving" => Purpose::Saving,
+            "starting" => Purpose::Starting,
+            _ => return Err(invalid(format!("a round cannot be for {purpose:?}"))),
+        };
+        py.detach(|| self.ring.number(model_step, purpose));
+        Ok(())
+    }
+
+    fn recorder(&self) -> Option<Recorder> {
+        self.ring.recorder().map(Recorder)
+    }
+
     fn rounds_seen(&self, py: Python<'_>) -> u64 {
         py.detach(|| self.ring.rounds_seen())
     }
@@ -353,7 +375,7 @@ impl Ring {
     fn raw(
         &self,
         py: Python<'_>,
-        Step { number, round, notes, flushed, absent, report }: Step,
+        Step { number, model_step, round, notes, flushed, absent, report }: Step,
     ) -> PyResult<Py<PyAny>> {
         let notes = notes.by_name(&round).into_py_dict(py)?.unbind();
         let Round { members, skipped, refusal, .. } = round;
@@ -381,6 +403,7 @@ impl Ring {
         });
         let step = RawStep {
             number,
+            model_step,
             members: tuple,
             skipped,
             notes,

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ringsum_codec::{Settings, TensorSpec};
 use ringsum_plan::Schedule;
@@ -53,6 +53,8 @@ pub struct Config {
     /// Threads that encode and decode. By default as many as the model's size calls for.
     pub threads: Option<usize>,
     pub log: Log,
+    /// When the job's record begins, if it keeps one.
+    pub record_from: Option<Instant>,
 }
 
 /// Every step and collective has all the workers. `quorum` must need them all.

@@ -9,6 +9,7 @@
 //! - `net` is connections, and the frames that a step sends on them.
 //! - `residual` keeps the residual where it outlives the process.
 //! - `observer` looks at a job from outside, and `status` is what it sees.
+//! - `record` keeps each round and fault, for `ringsum report`.
 //! - `watchdog` ends the process after a loss.
 //! - `timeline` records what the threads do, when asked to.
 
@@ -24,6 +25,7 @@ mod net;
 mod node;
 mod observer;
 mod orders;
+mod record;
 mod registry;
 mod rendezvous;
 mod replaced;
@@ -41,9 +43,10 @@ pub use config::{Config, Lockstep};
 pub use floats::Floats;
 pub use log::Log;
 pub use observer::Observer;
+pub use record::Recorder;
 pub use report::Report;
 pub use ring::{Caller, Cancelled, Description, NoState, Ring, SharedState, Sink, Step};
-pub use ringsum_protocol::{CallerError, Checkpoint, Error, Level, NOTES_BYTES, Refusal};
+pub use ringsum_protocol::{CallerError, Checkpoint, Error, Level, NOTES_BYTES, Purpose, Refusal};
 pub use status::Status;
 pub use timeline::{Activity, Event, Timeline};
 

@@ -74,6 +74,7 @@ impl Observer {
             if status.metrics.is_some() {
                 status.transfers = self.transfers(view).await;
             }
+            status.renumber();
         }
         // A view whose members have all gone may be that of an earlier run.
         // With fixed ports, the next run's host listens where one of them did.

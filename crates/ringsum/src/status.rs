@@ -1,4 +1,4 @@
-//! A job as seen from outside. python/ringsum/watch/status.py mirrors these types, and explains
+//! A job as seen from outside. python/ringsum/tools/watch/status.py mirrors these types, and explains
 //! them.
 //!
 //! Each commit tells every member the whole ring's figures. So an observer needs one read of the
@@ -18,6 +18,18 @@ pub struct Status {
     pub rendezvous: Option<RendezvousStatus>,
     pub transfers: Vec<TransferStatus>,
     pub unanswered: Vec<Unanswered>,
+}
+
+impl Status {
+    /// The view has the ring's step numbers, and people know the model's.
+    pub(crate) fn renumber(&mut self) {
+        let (Some(ring), Some(metrics)) = (&mut self.ring, &self.metrics) else { return };
+        let ends = ring.absent.iter_mut().map(|absentee| &mut absentee.since_step);
+        for step in ends.chain(ring.write_offs.iter_mut().map(|lost| &mut lost.step)) {
+            // The member may have yet to enter the view that names it.
+            *step = metrics.model_steps.get(step).copied().unwrap_or(metrics.step);
+        }
+    }
 }
 
 /// A worker that is fetching the model.
@@ -88,6 +100,8 @@ pub struct RendezvousStatus {
 #[derive(Serialize, Deserialize)]
 pub struct Metrics {
     pub step: u64,
+    /// The model's number for each step that the view names.
+    pub model_steps: BTreeMap<u64, u64>,
     pub refusals: u64,
     pub seconds_since_commit: f32,
     pub schedule: String,

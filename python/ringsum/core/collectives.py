@@ -54,6 +54,7 @@ class Collectives:
         """They differ only where a worker is several processes."""
         self.writer = Writer(self.name, self.calls.is_replaced, store_timeout=timeout / 2)
         """For a save that this worker makes alone."""
+        self.writer.note_save = self.calls.note_save
         self._lost_result: str | None = None
 
     @property

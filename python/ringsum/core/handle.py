@@ -10,13 +10,14 @@ from typing import NoReturn, cast
 
 from ringsum import _core
 from ringsum.core.errors import Error
+from ringsum.core.record import Scribe
 
 _FORKED = "a ring does not survive a fork; call join() in the child"
 
 
 class Handle:
-    def __init__(self, core: _core.Ring, name: str) -> None:
-        self.core, self.name = core, name
+    def __init__(self, core: _core.Ring, name: str, scribe: Scribe | None) -> None:
+        self.core, self.name, self._scribe = core, name, scribe
         self.pending: object | None = None
         """Stands for the step that has begun. Any other call takes that step back."""
         self._calling, self._detaching = threading.Lock(), threading.RLock()
@@ -44,12 +45,18 @@ class Handle:
     def close(self) -> None:
         if os.getpid() == self._pid:
             self.core.close(not is_failure(sys.exc_info()[1]))
+            self._finish_record()
 
     def detach(self) -> None:
         """Ends this worker as a kill would, and so keeps its residual."""
         if os.getpid() == self._pid:
             with self._detaching:  # A second thread must not go on to exit before it is done.
                 self.core.detach()
+            self._finish_record()
+
+    def _finish_record(self) -> None:
+        if self._scribe:
+            self._scribe.finish()
 
 
 def is_failure(error: BaseException | None) -> bool:

@@ -15,10 +15,12 @@ from ringsum import _core
 from ringsum.core import launchers
 from ringsum.core.errors import JoinError, RingDead, SettingError
 from ringsum.core.options import Options
+from ringsum.core.record import Scribe
 from ringsum.core.reporting import report_formed, report_joining, report_lockstep
 from ringsum.core.ring import Ring
 from ringsum.core.settings import Settings, resolve
 from ringsum.core.state import Access, Arrays, Serialized, SharedState
+from ringsum.core.storage import storage_at
 from ringsum.core.widths import WIDTHS, is_compression_off, wider_tensors
 
 if TYPE_CHECKING:
@@ -90,6 +92,7 @@ def join(
         raise SettingError(f"divisor must name one exact value, and not {divisor!r}")
     divisor_index = None if divisor is None else sorted(checked).index(divisor)
 
+    record = storage_at(settings.record) if settings.record else None
     log = _core.Log()
     try:
         config = _core.Config(tensors, divisor_index, settings, log)
@@ -122,7 +125,10 @@ def join(
                 "the job's. Restart this worker, or set the state anew before the next join()"
             )
         report_formed()
-        return Ring(core, checked, settings, widths | dict.fromkeys(exact, 32), watched)
+        scribe = None
+        if record and (recorder := core.recorder()):
+            _thread.start_new_thread((scribe := Scribe(recorder, record, settings.name)).start, ())
+        return Ring(core, checked, settings, widths | dict.fromkeys(exact, 32), watched, scribe)
     except BaseException:
         # After Ctrl-C, the traceback would keep this worker alive, and its name from the retry.
         core.detach()

@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Callable, Mapping
-from typing import TypedDict
+from typing import Literal, TypedDict
 
 
 class Compression(TypedDict, total=False):
@@ -70,6 +70,8 @@ class Recovery(TypedDict, total=False):
     """Fewer than this refuse to go on. By default a majority of `workers`."""
     state_dir: str | os.PathLike[str] | None
     """Where the residual outlives this process. By default shared memory."""
+    record: str | os.PathLike[str] | Literal[False] | None
+    """A folder or an object store's URL, in which the job keeps a record for `ringsum report`."""
     history: int | None
     """At least this many steps are kept for an evicted worker, whatever their size. By default as
     many as fit in one gradient's size."""

@@ -47,7 +47,7 @@ class Outcomes:
         self._measured = self._measured | measured
         report = Report(raw, self._measured, time.perf_counter() - began)
         self._growth.note(report, raw.waiting_share)
-        self._outliers.note(raw.number, report)
+        self._outliers.note(raw.model_step, report)
         absent, skipped = frozenset(names[number] for number in raw.absent), tuple(raw.skipped)
         sums = self._tensors.sums.deliver(set() if raw.flushed else absent)
         return Step(raw.number, raw.members, sums, report, skipped, raw.flushed, raw.notes, absent)

@@ -1,6 +1,7 @@
 """`Ring`, the calls that a worker makes on its job."""
 
 import logging
+import operator
 import time
 from collections.abc import Iterable, Iterator, Mapping, Set
 from contextlib import contextmanager
@@ -11,6 +12,7 @@ from ringsum.core.errors import BadInput, Error
 from ringsum.core.handle import Handle, is_failure
 from ringsum.core.outputs import Outputs
 from ringsum.core.pending import Pending, as_note
+from ringsum.core.record import Scribe
 from ringsum.core.rounds import Rounds
 from ringsum.core.settings import Settings
 from ringsum.core.state import Access
@@ -19,6 +21,8 @@ from ringsum.core.tensors import Tensors
 from ringsum.core.timeline import Event
 
 logger = logging.getLogger("ringsum")
+
+Purpose = Literal["training", "evaluating", "saving", "starting"]
 
 
 class WriteOff(NamedTuple):
@@ -42,6 +46,7 @@ class Ring:
         settings: Settings,
         own_bits: dict[str, int],
         state: Access | None = None,
+        scribe: Scribe | None = None,
     ) -> None:
         self.name = settings.name
         self.min_workers = settings.min_workers
@@ -58,7 +63,7 @@ class Ring:
         """The same on every worker of this run, and unlike that of any other run of the job."""
         self._has_state, self._state = settings.shares_model, state
         self._schedule = settings.schedule
-        self._handle = Handle(core, self.name)
+        self._handle = Handle(core, self.name, scribe)
         self._tensors = Tensors(self._handle, shapes)
         self._rounds = Rounds(self._handle, self._tensors, state)
 
@@ -110,6 +115,21 @@ class Ring:
         if step is not None and step < 0:
             raise ValueError(f"steps are numbered from 0, so there is no step {step} to flush")
         self._core.request_flush(step)
+
+    def set_model_step(self, step: int, purpose: Purpose = "training") -> None:
+        """Says that the model has made so many steps, as after a resume. Call it between steps.
+
+        The status, the log and the record count on from there. `Step.number` does not change. With
+        another `purpose`, the ring's steps are not the model's until the next call.
+        """
+        if (step := operator.index(step)) < 0:
+            raise ValueError(f"a model cannot have made {step} steps")
+        self._core.number(step, purpose)
+
+    def note_save(self, name: str, seconds: float) -> None:
+        """Adds a save that has just ended to the record. Every worker calls it, or the first."""
+        if recorder := self._core.recorder():
+            recorder.note_save(name, seconds)
 
     def cancel(self) -> None:
         """Has the call under way, or else the next, raise `Cancelled`. Any thread may call this."""
@@ -198,6 +218,11 @@ class Ring:
         """The number of the next step that this worker will be given."""
         unclaimed = self._handle.unclaimed_step
         return self._core.next_step() if unclaimed is None else unclaimed.number
+
+    @property
+    def model_step(self) -> int:
+        """The steps that the model has made. It is `next_step`, but for `set_model_step`."""
+        return self._core.model_step()
 
     @property
     def members(self) -> tuple[str, ...]:

@@ -54,6 +54,8 @@ class Writer:
         store_timeout: float = 900.0,
     ) -> None:
         self.name, self.store_timeout, self._is_replaced = name, store_timeout, is_replaced
+        self.note_save: Callable[[str, float], None] = lambda name, seconds: None
+        """For the job's record."""
         self._began = time.monotonic()
         self._written: dict[Path, files.Stamp] = {}
         """What this run last put under each name."""
@@ -69,7 +71,7 @@ class Writer:
     @contextmanager
     def drafting(self, path: PathLike, *, merge: bool = False) -> Iterator[str]:
         """Gives the path to write at. What is there when the block ends is put in place."""
-        draft = Draft(Path(local_path(path)), merge=merge)
+        draft, began = Draft(Path(local_path(path)), merge=merge), time.monotonic()
         with self._attempt(f"save of {path}", draft):
             if draft.path.is_symlink():
                 raise FileExistsError(
@@ -83,6 +85,7 @@ class Writer:
             draft.seal()
             draft.check_nothing_is_lost()
             self._publish(draft, taken)
+        self.note_save(draft.path.name, time.monotonic() - began)
 
     def remove(
         self, paths: Iterable[PathLike], *, spare_last_save: bool = False

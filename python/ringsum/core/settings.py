@@ -5,7 +5,7 @@ import os
 import socket
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, cast
 
 from ringsum.core import launchers
 from ringsum.core.addresses import socket_address
@@ -18,6 +18,8 @@ from ringsum.core.widths import (
     bits_for,
     narrows_first_hops,
 )
+
+_YES, _NO = ("1", "true", "yes", "on"), ("0", "false", "no", "off")
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -56,6 +58,7 @@ class Settings:
     lockstep: bool
     patience: float
     exit_on_loss: bool
+    record: str | None
     start: launchers.Start
 
     def __post_init__(self) -> None:
@@ -165,6 +168,7 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         lockstep=lockstep,
         patience=patience,
         exit_on_loss=setting("exit_on_loss", _switch, True),
+        record=setting("record", _record),
         start=launchers.start(setting("generation", _count, 0), lockstep=lockstep),
     )
 
@@ -209,9 +213,16 @@ def _count(value: str | float) -> int:
 
 def _switch(value: object) -> bool:
     word = str(value).strip().lower()
-    if word not in ("1", "true", "yes", "on", "0", "false", "no", "off"):
+    if word not in _YES + _NO:
         raise ValueError("it must be 1 or 0")
-    return word in ("1", "true", "yes", "on")
+    return word in _YES
+
+
+def _record(place: str | os.PathLike[str] | bool) -> str | None:
+    word = str(place).strip().lower()
+    if word in _YES:
+        raise ValueError("give the folder or the URL that is to hold it")
+    return None if word in _NO else os.fspath(cast(str, place))
 
 
 def _folder(path: str | os.PathLike[str]) -> str:

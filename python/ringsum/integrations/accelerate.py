@@ -76,7 +76,7 @@ class Accelerator(accelerate.Accelerator):
         # With no scaler of Accelerate's the hook is not told, and so refuses one of the script's.
         found = {} if self.scaler is None else {"scaler": self.scaler}
         found["optimizer"] = [*filter(is_its, self._given_optimizers)]
-        self.ringsum.attach(prepared, count_step, **found)
+        self.ringsum.attach(prepared, count_step, lambda: names["step"], **found)
         for state in self.ringsum.states[count:]:
             assert isinstance(state, HookState)
             names.update(step=0, ring=state.ring, save=state.save, collectives=state.collectives)

@@ -48,11 +48,17 @@ class Hooks:
         """The framework itself skips a step whose gradient is not finite."""
         self._updates = Updates()
 
-    def attach(self, model: nn.Module, saves_after_next: Callable[[], bool], **found: Any) -> None:
+    def attach(
+        self,
+        model: nn.Module,
+        saves_after_next: Callable[[], bool],
+        step: Callable[[], int] | None = None,
+        **found: Any,
+    ) -> None:
         """Hooks every DDP in `model`. `found` is the framework's `optimizer` and `scaler`.
 
         As a step's sum begins, `saves_after_next` says whether a checkpoint follows the next step,
-        since workers agree on a flush one step ahead.
+        since workers agree on a flush one step ahead. `step` gives the framework's count of steps.
         """
         if needless := sorted(self.settings.keys() & _OF_THE_WRAPPER):
             raise Unsupported(
@@ -62,7 +68,7 @@ class Hooks:
         for ddp in model.modules():
             if isinstance(ddp, DistributedDataParallel) and ddp not in _hooked:
                 self.states.append(state := HookState(ddp, **found | self.next_settings()))
-                ddp.register_comm_hook(state, self._hook(ddp.module, saves_after_next))
+                ddp.register_comm_hook(state, self._hook(ddp.module, saves_after_next, step))
                 _hooked.add(ddp)
         self._updates.watch(model, as_list(found.get("optimizer", ())))
 
@@ -75,6 +81,8 @@ class Hooks:
             return self.settings | {"job": _jobs[0]}
         _jobs.append(f"{_jobs[0]}-model{number}")
         settings = self.settings | {"job": _jobs[-1]}
+        if self.states:
+            settings["record"] = False  # The first ring's record has the same steps.
         for key in ("listen", "advertise"):
             address = settings.get(key) or os.environ.get(f"RINGSUM_{key.upper()}") or None
             settings[key] = later_port(address, _PORTS_OF_GROUPS + number)
@@ -98,7 +106,12 @@ class Hooks:
         elif ours and not all(saved[key]["exact"] for key in theirs):
             logger.warning("the checkpoint followed no flush, so its residuals are written off")
 
-    def _hook(self, module: nn.Module, saves_after_next: Callable[[], bool]) -> Any:
+    def _hook(
+        self,
+        module: nn.Module,
+        saves_after_next: Callable[[], bool],
+        step: Callable[[], int] | None,
+    ) -> Any:
         summed = frozenset(each for each in module.parameters() if each.requires_grad)
 
         def refuse(refusal: BadInput) -> None:
@@ -106,6 +119,8 @@ class Hooks:
             raise BadInput(*refusal.args)
 
         def hook(state: HookState, bucket: GradBucket) -> Future[Tensor]:
+            if bucket.index() == 0 and step:
+                state.ring.set_model_step(step())
             if bucket.index() == 0 and saves_after_next():
                 state.ring.request_flush(state.ring.next_step + 1)
             result = ddp_hook(state, bucket)

@@ -45,7 +45,11 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
             self.ringsum.close()  # Each fit has a new DDP.
             found = {"scaler": getattr(self.precision_plugin, "scaler", None)}
             self.ringsum.attach(
-                self.model, self._saves_after_next, optimizer=self.optimizers, **found
+                self.model,
+                self._saves_after_next,
+                lambda: trainer.global_step,
+                optimizer=self.optimizers,
+                **found,
             )
             is_slurm = fabric.plugins.environments.SLURMEnvironment.detect()
             if self.broadcast(is_slurm) and _Requeuing not in map(type, trainer.callbacks):

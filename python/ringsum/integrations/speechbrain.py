@@ -102,7 +102,9 @@ class Brain(sb.Brain):
         held = [*vars(self).values(), *(self.optimizers_dict or {}).values()]
         optimizers = [*{each: None for each in held if isinstance(each, Optimizer)}]
         found = {"optimizer": optimizers, "scaler": self.scaler}
-        self.ringsum.attach(self.modules, self._saves_after_next, **found)
+        self.ringsum.attach(
+            self.modules, self._saves_after_next, lambda: self.optimizer_step, **found
+        )
         saved, self._recovered = self._recovered, {}
         self.ringsum.load_state_dict(saved)
         if old_place(saved) and not saved["end_of_epoch"]:

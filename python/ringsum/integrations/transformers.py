@@ -147,7 +147,12 @@ class _Events(transformers.TrainerCallback):
         if trainer.model_wrapped is not self._model:
             hooks.close()
         found = {"optimizer": trainer.optimizer, "scaler": trainer.accelerator.scaler}
-        hooks.attach(trainer.model_wrapped, self._saves_after_next, **found)
+        hooks.attach(
+            trainer.model_wrapped,
+            self._saves_after_next,
+            lambda: trainer.state.global_step,
+            **found,
+        )
         if self._folder and (path := Path(self._folder, FILE)).exists():
             hooks.load_state_dict(saved := torch.load(path, weights_only=True))
             old_place(saved)  # For its warning. Trainer finds the place from its own step.

@@ -15,6 +15,7 @@ from ringsum.core.coordinator import Coordinator
 from ringsum.core.errors import LOST, Cancelled, Error
 from ringsum.core.launchers import place
 from ringsum.core.reporting import report_finished, report_paused
+from ringsum.core.ring import Purpose
 from ringsum.core.step import Step
 from ringsum.job.errors import JobError, Paused
 from ringsum.job.ledger import seat_of
@@ -63,6 +64,7 @@ class Rounds:
         self._is_new = True
         """It says so before it works, since its batch may be what killed its forerunner."""
         self._copies = 0
+        self._save_began = time.monotonic()
         self._ending: str | None = None
         self._ends_for_all = False
         self.is_applying = False
@@ -102,6 +104,8 @@ class Rounds:
             stack.enter_context(self._watchdog)
             stack.callback(self._machine.log.close)
             own = {"state": self, "same_start": True, "cancel": self._watchdog.gives_up}
+            if options.get("record") is None and not os.getenv("RINGSUM_RECORD"):
+                own["record"] = f"{self._checkpoints.folder.location}/"
             if (replica.is_alone and not replica.rank) if replica else _is_alone(options):
                 logger.warning("no launcher has started this script, so it trains as one worker")
                 own |= {"coordinator": stack.enter_context(Coordinator()).url, **_ALONE}
@@ -119,6 +123,7 @@ class Rounds:
             self._watchdog.cancel = exchange.ring.cancel
             self._checkpoints.open(exchange.ring)
             while not self._ending:
+                exchange.ring.set_model_step(self._course.step, self._purpose)
                 self._apply(exchange, exchange.next_missed() or self._work(exchange))
                 self._watchdog.note_round()
 
@@ -126,6 +131,12 @@ class Rounds:
     def _is_held(self) -> bool:
         """The next round carries notes only."""
         return self._checkpoints.holds_training or self._machine.is_done
+
+    @property
+    def _purpose(self) -> Purpose:
+        if not self._checkpoints.is_ready:
+            return "starting"
+        return "saving" if self._is_held else "evaluating" if self._course.agenda else "training"
 
     def _work(self, exchange: Exchange) -> Outcome:
         note, exact = Note(), {}
@@ -186,12 +197,15 @@ class Rounds:
         if is_due(self._recipe.save_every, step, course.step):
             self._checkpoints.want()
         self._follow_requests(exchange, notes, len(crew))
+        if news.confirmed:
+            ring.note_save(news.confirmed.name, time.monotonic() - self._save_began)
         self._follow_saves(news)
         course.round += 1
         machine.log.follow(seat_of(ring.name, self._recipe.rank), notes)
         if self._checkpoints.is_due and not self._ending:
             # A score may swap an average in for the weights, and then back, on all workers alike.
             info, is_scoring = machine.before_save(ring), bool(course.agenda)
+            self._save_began = time.monotonic()
             self._checkpoints.begin(course.step, info, wait=is_scoring)
 
     def _take_copy(self, exchange: Exchange, why: str) -> None:

@@ -27,6 +27,7 @@ class ReplicaCollectives(Collectives):
         super().__init__(Calls(cast(Ring, every), every.names))
         self.leads = ring.name == self.leader
         self.writer = ReplicaWriter(ring.processes, every.is_replaced, failure_timeout)
+        self.writer.note_save = every.note_save
 
 
 class _EveryProcess:
@@ -43,6 +44,9 @@ class _EveryProcess:
 
     def is_replaced(self) -> bool | None:
         return self._ring.real.is_replaced()
+
+    def note_save(self, name: str, seconds: float) -> None:
+        self._ring.real.note_save(name, seconds)
 
     def all_gather(
         self, part: bytes, timeout: float, fold: Fold = None, values: bytes = b""

@@ -48,6 +48,10 @@ class SharedRing:
         if self.real is not None:
             self.real.request_flush(step)
 
+    def set_model_step(self, step: int) -> None:
+        if self.real is not None:
+            self.real.set_model_step(step)
+
     def discard(self, step: Step | int, tensors: Iterable[str] | None = None) -> None:
         if self.real is not None:
             self.real.discard(step, tensors)

@@ -64,7 +64,7 @@ class RingsumState:
             )
         state = self._ring.state_dict()
         return {
-            "step": self._progress.steps_applied if self._progress else state["step"],
+            "step": self._progress.steps_applied if self._progress else self._ring.model_step,
             "weights": self._digest(),
             # As text, since not every `torch.load` accepts bytes.
             "codec": base64.b64encode(state["codec"]).decode(),
@@ -80,6 +80,7 @@ class RingsumState:
             if (fitted := self._fitted(codec)) is None:
                 raise
             self._ring.load_state_dict({**state, "codec": fitted})
+        self._ring.set_model_step(state["step"])
         self._owner, self._awaits_state = state["weights"], False
         self._awaits_weights = self._has_other_weights()
         if self._progress:

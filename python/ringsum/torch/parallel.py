@@ -322,7 +322,13 @@ class DataParallel(nn.Module):
 
     def _before_loop(self) -> None:
         self.ringsum_state.check_step()
+        self._tell_step()
         self._discards.begin_loop(is_resumed=self.progress.steps_applied > 0)
+
+    def _tell_step(self) -> None:
+        """`step` counts a turn from its first pass, and the ring once it is over."""
+        if self.progress.source != "nowhere":
+            self.ring.set_model_step(max(self.step - bool(self.progress.passes), 0))
 
     def _has_accumulated(self) -> bool:
         """A script that gives up on a turn clears `.grad`."""
@@ -384,6 +390,7 @@ class DataParallel(nn.Module):
             return
         weight = self.follower.before_step()
         self.ringsum_state.check_weights()
+        self._tell_step()
         self._flushes.request(self.ring, self.progress.step_after_next_pass)
         self._discards.request_flush()
         if weight and self._weight is not None:

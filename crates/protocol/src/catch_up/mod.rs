@@ -266,7 +266,7 @@ impl<S: Kept> CatchUp<S> {
     pub fn cannot_replay(&mut self, worker: &Consensus, why: Unreplayable) {
         let Position { round, step, .. } = worker.position();
         if self.shares_model {
-            self.outbox.warn(format!("fetching a copy of the model, since {why} step {step}"));
+            self.outbox.warn(format!("fetching a copy of the model, since {why} its next step"));
             self.outrun_snapshots += u32::from(self.base == Base::Snapshot);
             if self.outrun_snapshots == MOST_OUTRUN_SNAPSHOTS {
                 let line = "the members keep fewer steps than pass while the model is fetched, so \

@@ -14,6 +14,7 @@ const POLL_EVERY: Duration = Duration::from_millis(100);
 /// A stalled ring may be a minority that the rest have left behind, so the store is asked too.
 const DOUBT_STALLED_RING_EVERY: Duration = Duration::from_secs(2);
 
+#[expect(clippy::large_enum_variant, reason = "a worker has only one")]
 enum Stage {
     Resting {
         until: Duration,

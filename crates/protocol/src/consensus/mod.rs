@@ -355,6 +355,11 @@ impl Consensus {
         self.lateness.as_ref().map_or(Vec::new(), |late| self.names(&late.laggards().silent))
     }
 
+    /// Those, and the members that a ring which has stopped has found dead.
+    pub fn missing(&self) -> Vec<&str> {
+        [self.silent(), self.names(&self.dead())].concat()
+    }
+
     fn names(&self, ranks: &MemberSet) -> Vec<&str> {
         ranks.iter().map(|rank| self.view.name(rank)).collect()
     }

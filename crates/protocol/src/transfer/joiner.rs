@@ -189,10 +189,7 @@ impl Joiner {
         let (id, progress) = (download.manifest.id, download.progress());
         if *now >= reports.next_log && !download.is_complete() {
             reports.next_log = *now + LOG_EVERY;
-            outbox.notify(Notice::Progress {
-                step: download.manifest.outline.position.step,
-                progress,
-            });
+            outbox.notify(Notice::Progress { progress });
         }
         let Some(sponsor) = download.sponsor().filter(|_| *now >= reports.next) else { return };
         reports.next = *now + REPORT_EVERY;

@@ -93,7 +93,7 @@ pub enum Output {
 /// For the log.
 #[derive(Debug)]
 pub enum Notice {
-    Progress { step: u64, progress: Progress },
+    Progress { progress: Progress },
     Corrupt { source: String },
     StartingOver { members_differ: bool },
     Outvoted { names: Vec<String> },

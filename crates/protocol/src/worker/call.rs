@@ -627,6 +627,7 @@ impl WaitLimit {
         let Position { step, round, .. } = worker.delivery.seen;
         let version = consensus.view().find(&consensus.me().name).map(|(_, version)| version);
         let has_counted = version.and_then(|v| v.counted).is_some_and(|sum| sum.round >= round);
+        let step = worker.numbering().of(step);
         Some(if consensus.has_lost_its_last_round() {
             Error::RingDead(format!(
                 "every member that had step {step} has died, so this ring cannot go on; start the \

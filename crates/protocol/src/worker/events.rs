@@ -15,6 +15,7 @@ use crate::error::Error;
 use crate::frame::Frame;
 use crate::history::shard::Shard;
 use crate::message::Message;
+use crate::numbering::{Mark, Numbering, Purpose};
 use crate::refusal::{Grounds, Refusal};
 use crate::rendezvous::RunNote;
 use crate::reports::Fault;
@@ -271,6 +272,11 @@ impl<B: Backend> Worker<B> {
         self.consensus.request_flush(step);
     }
 
+    /// The caller's model has made so many steps, and its next round is for this.
+    pub fn number(&mut self, model_step: u64, purpose: Purpose) {
+        self.watch.numbering.tell(Mark { ring_step: self.delivery.seen.step, model_step, purpose });
+    }
+
     /// Logs and lists a loss that only the caller knows of.
     pub fn write_off(&mut self, worker: String, norm: f64, why: &str) {
         self.write_off_at(self.delivery.seen.step, worker, norm, why);
@@ -321,6 +327,10 @@ impl<B: Backend> Worker<B> {
     /// `None` while we are not a member.
     pub fn routing(&self) -> Option<&Routing> {
         self.exchange.membership.as_ref().map(|membership| &*membership.routing)
+    }
+
+    pub fn numbering(&self) -> &Numbering {
+        &self.watch.numbering
     }
 
     pub fn failure(&self) -> Option<&Error> {

@@ -72,6 +72,7 @@ use crate::skipping::Role;
 use crate::traffic::Traffic;
 use crate::transfer::{Context, Transfer};
 use crate::view::{Peer, Reason, ResidualVersion, RingId, Split, View, WriteOff};
+use crate::work::Stopwatch;
 
 /// However short `step_timeout` is, a busy machine may keep a thread from its work for a while.
 const LEAST_STUCK_AFTER: Duration = Duration::from_secs(6);
@@ -106,6 +107,7 @@ pub struct Worker<B: Backend> {
     inquiry: Inquiry,
     watch: Watch,
     watchdog: Watchdog,
+    stopwatch: Stopwatch,
     outbox: Outbox,
     ticked: Duration,
     advanced: Duration,
@@ -162,6 +164,7 @@ impl<B: Backend> Worker<B> {
             inquiry: Inquiry::default(),
             watch: Watch::default(),
             watchdog: Watchdog::default(),
+            stopwatch: Stopwatch::default(),
             outbox: Outbox::default(),
             ticked: now,
             advanced: now,
@@ -244,6 +247,7 @@ impl<B: Backend> Worker<B> {
         self.consensus.wake(pause, now);
         if pause >= LEAST_PAUSE {
             self.gatherer.postpone(pause);
+            self.stopwatch.note_pause(pause);
         }
         self.advanced = now;
     }
@@ -393,7 +397,11 @@ impl<B: Backend> Worker<B> {
             self.consensus.meet(routing.sinks().into_iter().chain(routing.sources()));
             warning = routing.warning.as_deref();
         }
+        if rank.is_some() {
+            self.watch.numbering.enter_ring(view.start.step);
+        }
         self.watch.enter_ring(&view, warning, &mut self.outbox, now);
+        self.stopwatch.enter_ring(rank.is_some(), now);
         self.settling.enter_ring();
         self.exchange.enter_ring(&view, membership);
         self.outbox.push(Output::Ring { view, sinks });
@@ -416,7 +424,8 @@ impl<B: Backend> Worker<B> {
         };
         let counted = self.delivery.submission.as_ref().filter(|given| given.has_gradient());
         let counted = counted.filter(|_| consensus.role() == Role::Contributes);
-        let wait_s = counted.and_then(|given| given.finished).map(|at| (now - at).as_secs_f32());
+        let handed_in = counted.and_then(|given| given.finished);
+        let wait_s = handed_in.map(|at| (now - at).as_secs_f32());
         let summary = Summary {
             keep_history: self.snapshots.machine.wants_history() || self.catch_up.has_joiner(now),
             snapshots: self.snapshots.machine.demand(now),
@@ -424,6 +433,8 @@ impl<B: Backend> Worker<B> {
             longest_wait_s: wait_s.unwrap_or(0.0),
             total_wait_s: wait_s.unwrap_or(0.0),
             traffic: traffic(consensus),
+            work: self.stopwatch.vote(consensus.rank().unwrap_or(0), handed_in),
+            mark: self.watch.numbering.latest(),
             ..values
         };
         let Ready { at, round, roll, .. } = exchange.ready.as_ref().expect("it has just finished");
@@ -472,9 +483,22 @@ impl<B: Backend> Worker<B> {
         self.catch_up.history.commit(&commit, (&view, rank), cut, now);
         let Commit { skipped: late, mut summary, .. } = commit;
         let gradients = if is_step { round.members.len() } else { 0 };
-        let (step, sum_energy) = (at.step, sums.energy());
-        let record = Record { step, names, late, gradients, sum_energy, summary };
-        self.outbox.push(Output::Committed(record));
+        self.stopwatch.commit(now);
+        self.watch.numbering.commit(at.step, summary.and_then(|summary| summary.mark));
+        self.outbox.push(Output::Committed(Record {
+            round: at.round,
+            step: at.step,
+            model_step: self.watch.numbering.of(at.step),
+            purpose: self.watch.numbering.purpose(),
+            is_refusal: !is_step,
+            is_flush: at.is_flush(),
+            view,
+            names,
+            late,
+            gradients,
+            sum_energy: sums.energy(),
+            summary,
+        }));
         if let Some(summary) = summary.filter(|summary| !summary.traffic.disturbed)
             && self.inquiry.link.note_round(&self.consensus, summary.bottleneck(), now)
         {

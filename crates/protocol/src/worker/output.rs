@@ -10,6 +10,7 @@ use crate::frame::Frame;
 use crate::gather;
 use crate::lockstep::Loss;
 use crate::message::Message;
+use crate::numbering::Purpose;
 use crate::slow_link::Probe;
 use crate::transfer::{Request, Response};
 use crate::view::{Incarnation, Peer, View};
@@ -95,7 +96,7 @@ pub enum Output {
     /// A caller that waits may have something to do.
     Wake,
     Log(Level, String),
-    /// For the status.
+    /// For the status and the record.
     Committed(Record),
     /// For a fault that lies in wait, at this step.
     Reached(Milestone, u64),
@@ -106,7 +107,14 @@ pub enum Output {
 /// A round that has committed.
 #[derive(Debug)]
 pub struct Record {
+    pub round: u64,
     pub step: u64,
+    /// The model's steps before it.
+    pub model_step: u64,
+    pub purpose: Purpose,
+    pub is_refusal: bool,
+    pub is_flush: bool,
+    pub view: Arc<View>,
     /// The ring's members, by rank.
     pub names: Arc<Vec<String>>,
     /// The ranks of those that were late.

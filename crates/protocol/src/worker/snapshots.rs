@@ -52,9 +52,9 @@ impl Snapshots {
 
 fn log(notice: Notice) -> Output {
     let (level, line) = match notice {
-        Notice::Progress { step, progress: Progress { done_bytes, total_bytes } } => {
+        Notice::Progress { progress: Progress { done_bytes, total_bytes } } => {
             let [done, total] = [done_bytes, total_bytes].map(|bytes| bytes as f64 / 1e6);
-            (Level::Info, format!("fetching the model of step {step}: {done:.0} of {total:.0} MB"))
+            (Level::Info, format!("fetching the model: {done:.0} of {total:.0} MB"))
         }
         Notice::Corrupt { source } => (
             Level::Warning,

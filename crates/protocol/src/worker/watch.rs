@@ -7,6 +7,7 @@ use super::output::{Level, Outbox, Output};
 use crate::consensus::Consensus;
 use crate::decide::Proposal;
 use crate::names::some_of;
+use crate::numbering::Numbering;
 use crate::skipping::Role;
 use crate::view::{Incarnation, Reason, View, WriteOff};
 
@@ -20,6 +21,7 @@ const MOST_WRITE_OFFS_LOGGED: usize = 4;
 #[derive(Default)]
 pub(super) struct Watch {
     pub write_offs: VecDeque<WriteOff>,
+    pub numbering: Numbering,
     last_ring: Option<u32>,
     absent_since: BTreeMap<Incarnation, Duration>,
     /// The first member, which alone hears who is returning, and since when it has been.
@@ -55,7 +57,7 @@ impl Watch {
         outbox: &mut Outbox,
         now: Duration,
     ) {
-        let (step, awaited) = (consensus.position().step, consensus.awaited());
+        let (step, awaited) = (self.numbering.of(consensus.position().step), consensus.awaited());
         let silent = consensus.silent();
         let complaint = match consensus.blocked() {
             // At the end of a job the others close while we may still be busy, and that is no
@@ -85,7 +87,7 @@ impl Watch {
             return self.told_of_replay = Some(now);
         };
         if is_due(&mut self.told_of_replay, REMIND_EVERY, now) {
-            outbox.say(Level::Info, format!("catching up: at step {step}, and the ring at {goal}"));
+            outbox.say(Level::Info, format!("catching up: {} steps behind", goal - step));
         }
     }
 
@@ -103,7 +105,7 @@ impl Watch {
             let line = format!(
                 "this worker keeps being skipped for being late, so step {} waits for it; look at \
                  its data loader and accelerator, and apply ring.catch_up() before each gradient",
-                consensus.position().step
+                self.numbering.of(consensus.position().step)
             );
             outbox.say(Level::Warning, line);
         }
@@ -162,8 +164,11 @@ impl Watch {
                 None => evicted.push((reason, vec![&worker.name])),
             }
         }
-        let (number, members, step) = (view.ring.number, view.members.len(), view.start.step);
-        outbox.say(Level::Info, format!("ring {number} has {members} members from step {step}"));
+        let (number, members) = (view.ring.number, view.members.len());
+        let step = self.numbering.of_start(view.start.step);
+        // In its first ring, a worker has yet to learn which step its model resumes at.
+        let since = last.map_or(String::new(), |_| format!(" from step {step}"));
+        outbox.say(Level::Info, format!("ring {number} has {members} members{since}"));
         for (reason, names) in evicted.into_iter().filter(|_| last.is_some()) {
             outbox.say(
                 Level::Warning,
@@ -192,7 +197,8 @@ impl Watch {
         }
         for lost in view.write_offs.iter().filter(|lost| lost.ring > known_up_to) {
             if !is_summed_up && (last.is_some() || lost.ring == number) {
-                let (worker, norm, step) = (&lost.worker, lost.norm, lost.step);
+                let (worker, norm, step) =
+                    (&lost.worker, lost.norm, self.numbering.of_start(lost.step));
                 let when = match lost.ring {
                     1 => "since an earlier run left it, and this is a new one".to_owned(),
                     _ => format!("at step {step}"),

@@ -62,6 +62,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> Member {
         state_dir: Some(dir.into()),
         threads: None,
         log: Log::channel().0,
+        record_from: None,
     };
     let workspace = Arc::new(RwLock::new(Workspace::open(&config).unwrap()));
     let me = view.members[rank].worker.clone();

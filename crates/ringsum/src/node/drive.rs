@@ -42,6 +42,7 @@ impl Node {
                     *deadline = Duration::MAX;
                     worker.tick(|_, is_flushing| links.samples(is_flushing), now);
                     transfer.hang_up_if_idle();
+                    self.recorder.iter().for_each(|it| it.look(worker.consensus()));
                 });
             }
         }
@@ -72,7 +73,8 @@ impl Node {
                 }
             }
             Output::Disconnect(peer) => links.disconnect(peer),
-            Output::Ring { sinks, .. } => {
+            Output::Ring { view, sinks } => {
+                self.recorder.iter().for_each(|it| it.enter_ring(&view));
                 self.pool.clear();
                 self.roster.lock().follow(consensus.view());
                 links.enter_ring(sinks.into_iter().collect());
@@ -172,6 +174,7 @@ impl Node {
             Output::Committed(record) => {
                 self.timeline.mark(Activity::Commit);
                 self.note_commit(consensus);
+                self.recorder.iter().for_each(|it| it.commit(&record, state.worker.numbering()));
                 state.recent_steps.note(record, self.now());
                 // While the caller computes. A small model's codec is not worth a thread's waking.
                 if self.compute_threads > 1 {
@@ -186,6 +189,7 @@ impl Node {
             }
             Output::Failed => {
                 links.sever();
+                self.recorder.iter().for_each(|it| it.fail(state.worker.failure()));
                 self.exit_if_lost(state.worker.failure());
                 self.stop(state);
             }

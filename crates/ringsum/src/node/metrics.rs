@@ -47,7 +47,9 @@ struct Kept {
 
 impl RecentSteps {
     pub fn note(&mut self, record: Record, now: Duration) {
-        let Record { step, names: members, late, gradients, sum_energy, summary } = record;
+        let Record {
+            model_step: step, names: members, late, gradients, sum_energy, summary, ..
+        } = record;
         let skipped = Vec::from_iter(late.iter().map(|&rank| members[rank].clone()));
         for name in &skipped {
             *self.skips.entry(name.clone()).or_default() += 1;
@@ -155,8 +157,12 @@ impl Node {
         let values = tensors.map(|tensor| self.layout.tensor_values(tensor).len()).sum();
         let schedule = state.worker.routing().map_or(self.config.schedule, |r| r.schedule);
         let owned = |names: Vec<&str>| names.into_iter().map(str::to_owned).collect();
+        let (numbering, view) = (state.worker.numbering(), worker.view());
+        let ends = view.absent.iter().map(|absentee| absentee.ended.step);
+        let named = ends.chain(view.write_offs.iter().map(|lost| lost.step));
         Metrics {
-            step: position.step,
+            step: numbering.of(position.step),
+            model_steps: named.map(|step| (step, numbering.of_start(step))).collect(),
             refusals: position.round - position.step,
             seconds_since_commit: (now - recent_steps.last_commit).as_secs_f32(),
             schedule: schedule.to_string(),

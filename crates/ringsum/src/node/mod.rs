@@ -34,6 +34,7 @@ use crate::backend::{Outputs, Workspace};
 use crate::config::Config;
 use crate::job_config::JobConfig;
 use crate::net::{Acceptor, Inbound, Links};
+use crate::record::Recorder;
 use crate::registry::Registry;
 use crate::residual::Roster;
 use crate::rpc::RpcClient;
@@ -54,6 +55,7 @@ pub struct Node {
     /// Of chunks and background traffic.
     pub bytes_received: AtomicU64,
     pub timeline: Timeline,
+    pub recorder: Option<Arc<Recorder>>,
     pub slice_memory: SliceMemory,
     pub inbox: Inbox,
     pub outputs: Arc<Outputs>,
@@ -147,6 +149,9 @@ impl Node {
         roster.lock().follow(&view);
         let workspace = Arc::new(RwLock::new(workspace));
 
+        let record = |from| Recorder::new(&config.job, rpc.identity.me.clone(), view.clone(), from);
+        let recorder = config.record_from.map(record).map(Arc::new);
+
         let node = Arc::new_cyclic(|this: &Weak<Self>| {
             let state = State {
                 worker: new_worker(&config, rpc.identity.me.clone(), view, &workspace),
@@ -171,6 +176,7 @@ impl Node {
                 background_bytes_sent: AtomicU64::new(0),
                 bytes_received: AtomicU64::new(0),
                 timeline: Timeline::default(),
+                recorder,
                 slice_memory: SliceMemory::default(),
                 inbox: Inbox::default(),
                 outputs,

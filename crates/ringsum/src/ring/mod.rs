@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use ringsum_codec::Layout;
 use ringsum_plan::Schedule;
-use ringsum_protocol::{Call, Goal, Outcome, Performed, Task, Turn, Worker, WriteOff};
+use ringsum_protocol::{Call, Goal, Outcome, Performed, Purpose, Task, Turn, Worker, WriteOff};
 use tokio::runtime::Runtime;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -24,6 +24,7 @@ use crate::backend::{StepResult, Sums, Workspace};
 use crate::descriptors::note_shortage;
 use crate::floats::Floats;
 use crate::node::{Node, State};
+use crate::record::Recorder;
 use crate::residual::Residual;
 use crate::timeline::Timeline;
 use crate::{CallerError, Error};
@@ -65,6 +66,21 @@ impl Ring {
     /// The number of the next step that the caller will be given.
     pub fn next_step(&self) -> u64 {
         self.node.state.lock().worker.seen().step
+    }
+
+    /// How many steps the caller's model has made. Unless someone has said, that is `next_step`.
+    pub fn model_step(&self) -> u64 {
+        let worker = &self.node.state.lock().worker;
+        worker.numbering().of(worker.seen().step)
+    }
+
+    /// See [`Worker::number`].
+    pub fn number(&self, model_step: u64, purpose: Purpose) {
+        self.node.state.lock().worker.number(model_step, purpose);
+    }
+
+    pub fn recorder(&self) -> Option<Arc<Recorder>> {
+        self.node.recorder.clone()
     }
 
     /// The rounds that the caller's model has seen: its steps, and the refusals among them.
@@ -155,6 +171,7 @@ impl Ring {
     /// A script that closes on its way to a crash has not `finished`.
     pub fn close_as(&self, finished: bool) {
         self.await_verdict(!finished);
+        self.node.recorder.iter().for_each(|it| it.end(finished));
         self.node.note_closing(finished);
         let healthy = self.node.update(|state, now| {
             state.worker.close(now);
@@ -171,6 +188,7 @@ impl Ring {
     /// Ends this worker as a crash would: the residual waits for the next worker of this name.
     pub fn detach(&self) {
         self.await_verdict(true);
+        self.node.recorder.iter().for_each(|it| it.end(false));
         self.end(|_| {});
     }
 

@@ -12,6 +12,8 @@ use crate::timeline::Activity;
 /// A committed round. Unless that is a refusal, its sums are in [`Ring::sums`].
 pub struct Step {
     pub number: u64,
+    /// As people know it.
+    pub model_step: u64,
     pub round: Round,
     pub notes: Notes,
     /// It left the residuals of its `members` and its `skipped` exactly zero.
@@ -74,6 +76,7 @@ impl Ring {
         let tensors = tensors.iter().copied().filter(is_compressed);
         let is_first = self.node.workspace.read().discard.lock().add(step, tensors);
         if is_first {
+            let step = self.node.state.lock().worker.numbering().of(step);
             let why = format!("step {step} was discarded");
             self.write_off(WriteOff::EVERYONE.to_owned(), f64::NAN, &why);
         }
@@ -104,6 +107,7 @@ impl Ring {
         *self.last_result.lock() = sums.as_ref().and_then(|sums| sums.result.clone());
         let absent = sums.as_ref().map(|sums| sums.absent.clone()).unwrap_or_default();
         let report = sums.map(|sums| Report::new(sums, summary, at.step, attempts));
-        Step { number: at.step, round, notes, flushed: at.is_flush(), absent, report }
+        let model_step = self.node.state.lock().worker.numbering().of(at.step);
+        Step { number: at.step, model_step, round, notes, flushed: at.is_flush(), absent, report }
     }
 }

@@ -9,7 +9,7 @@ import torch.distributed as dist
 
 from ringsum.checkpoints import Shard
 from ringsum.core.buffers import Buffer, Concatenation
-from ringsum.core.ring import Ring
+from ringsum.core.ring import Purpose, Ring
 from ringsum.core.state import SharedState
 from ringsum.core.step import Step
 from ringsum.replicas.processes import Processes
@@ -74,6 +74,14 @@ class ReplicaRing:
     def request_flush(self, step: int) -> None:
         if self.real:
             self.real.request_flush(step)
+
+    def set_model_step(self, step: int, purpose: Purpose) -> None:
+        if self.real:
+            self.real.set_model_step(step, purpose)
+
+    def note_save(self, name: str, seconds: float) -> None:
+        if self.real:
+            self.real.note_save(name, seconds)
 
     def cancel(self) -> None:
         if self.real:

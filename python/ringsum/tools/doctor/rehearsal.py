@@ -25,7 +25,13 @@ def rehearse(coordinator: str, job: str) -> Iterator[Check]:
     name = os.environ.get("RINGSUM_NAME") or (f"w{replica}" if replica else None)
     try:
         ring = ringsum.join(
-            {"ones": (_VALUES,)}, coordinator, name=name, job=job, bits=32, join_timeout=wait
+            {"ones": (_VALUES,)},
+            coordinator,
+            name=name,
+            job=job,
+            bits=32,
+            join_timeout=wait,
+            record=False,
         )
         # Closed even if it fails, since no restart will want its residual.
         with closing(ring):

@@ -81,5 +81,6 @@ def _ring(fields: dict[str, Any]) -> Ring:
 
 
 def _metrics(fields: dict[str, Any]) -> Metrics:
+    del fields["model_steps"]  # The ring's fields have them already.
     fields["recent"] = [Sample(**each) for each in fields["recent"]]
     return Metrics(**fields)

@@ -69,6 +69,7 @@ fn with_two_workers(test: impl FnOnce(&Ring, &dyn Fn() -> bool)) {
             state_dir: Some(dir.path().into()),
             threads: None,
             log: Log::channel().0,
+            record_from: None,
         };
         Ring::join(&config, &mut Script(NoState)).unwrap()
     };

@@ -1,0 +1,75 @@
+//! How long the members' callers worked on a round, for the job's record.
+//!
+//! Each member times its own caller, from the last commit to the gradient, so no two clocks are
+//! compared. The rest of a round's time is the sum's. Waits would not do: a slow link, too, makes
+//! some members wait longer than others.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Over the members whose gradients count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Work {
+    /// The rank of the member that took longest, and its seconds.
+    pub longest: Option<(usize, f32)>,
+    pub shortest_s: Option<f32>,
+    pub total_s: f32,
+    /// Of all members, the one whose whole process stood still for longest.
+    pub frozen: Option<(usize, f32)>,
+}
+
+impl Work {
+    pub(crate) fn add(self, other: Self) -> Self {
+        let most = |each: [Option<(usize, f32)>; 2]| {
+            each.into_iter().flatten().max_by(|a, b| a.1.total_cmp(&b.1))
+        };
+        Self {
+            longest: most([self.longest, other.longest]),
+            shortest_s: self.shortest_s.into_iter().chain(other.shortest_s).reduce(f32::min),
+            total_s: self.total_s + other.total_s,
+            frozen: most([self.frozen, other.frozen]),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Stopwatch {
+    /// The last commit. `None` while we are no member.
+    since: Option<Duration>,
+    frozen: Duration,
+    /// How much of that our last vote told of.
+    told: Duration,
+}
+
+impl Stopwatch {
+    pub fn enter_ring(&mut self, is_member: bool, now: Duration) {
+        match is_member {
+            true => _ = self.since.get_or_insert(now),
+            false => *self = Self::default(),
+        }
+    }
+
+    pub fn note_pause(&mut self, pause: Duration) {
+        self.frozen += pause;
+    }
+
+    /// `handed_in` is `None` unless our gradient counts.
+    pub fn vote(&mut self, rank: usize, handed_in: Option<Duration>) -> Work {
+        self.told = self.frozen;
+        let seconds = handed_in.zip(self.since).map(|(at, since)| at.saturating_sub(since));
+        let seconds = seconds.map(|it| it.as_secs_f32());
+        Work {
+            longest: seconds.map(|it| (rank, it)),
+            shortest_s: seconds,
+            total_s: seconds.unwrap_or(0.0),
+            frozen: (!self.frozen.is_zero()).then_some((rank, self.frozen.as_secs_f32())),
+        }
+    }
+
+    /// A pause since our vote is told of in the next round.
+    pub fn commit(&mut self, now: Duration) {
+        self.frozen -= std::mem::take(&mut self.told);
+        self.since = Some(now);
+    }
+}

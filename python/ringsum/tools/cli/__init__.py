@@ -20,6 +20,7 @@ from ringsum.tools.cli import (
     hosts,
     lab,
     plan,
+    report,
     run,
     status,
 )
@@ -41,6 +42,7 @@ app.command()(coordinator.coordinator)
 app.command()(status.status)
 app.command()(hosts.hosts)
 app.command()(hosts.drain)
+app.command()(report.report)
 app.command()(checkpoints.checkpoints)
 app.command()(checkpoints.rollback)
 app.command()(checkpoints.export)

@@ -1,0 +1,30 @@
+"""What a job's time can go to."""
+
+from enum import Enum
+
+
+class Cause(Enum):
+    """The first three are goodput. Each has its label and its colour."""
+
+    COMPUTE = "Computing", "#7fbf96"
+    UNEVEN = "The usual wait for the last worker", "#a9d6b8"
+    SUM = "The usual wait for the sum", "#cfe8d7"
+    SLOW = "Waiting for a slow worker", "#e69f00"
+    SKIPPED = "Late workers that were skipped", "#f0d264"
+    NETWORK = "Slow sums, as over a slow link", "#9c27b0"
+    FAULT = "A worker died, froze or joined", "#d62728"
+    ABSENT = "Training with fewer workers", "#f4a6a0"
+    REPEATED = "Steps that were repeated or refused", "#8c564b"
+    RESTART = "Down after a failure", "#6d0f1c"
+    STOPPED = "Paused, or between launches", "#7b8494"
+    STALLED = "All workers busy with something else", "#17a2b0"
+    SAVING = "Saving", "#2563c9"
+    EVALUATING = "Evaluating", "#9ec1f5"
+    STARTING = "Starting and ending", "#b8bec9"
+    UNRECORDED = "Not in the record", "#e3dccb"
+
+    def __init__(self, label: str, colour: str) -> None:
+        self.label, self.colour, self.key = label, colour, self.name.lower()
+
+
+USEFUL = Cause.COMPUTE, Cause.UNEVEN, Cause.SUM

@@ -65,11 +65,19 @@ impl Traffic {
         }
     }
 
+    /// How many times longer the busiest flow was busy than the typical one.
+    pub fn unevenness(&self) -> Option<f32> {
+        self.busiest.map(|flow| flow.busy_s / self.typical_s())
+    }
+
+    fn typical_s(&self) -> f32 {
+        (self.weighted_log_busy / self.weight).exp()
+    }
+
     /// The flow that held up a round in which even the last member to hand in waited `exposed_s`.
     /// Either end's link may be at fault, or something between them.
     pub fn bottleneck(&self, exposed_s: f32) -> Option<Flow> {
-        let typical_s = (self.weighted_log_busy / self.weight).exp();
-        let least_s = LEAST_BUSY_S.max(STANDS_OUT * typical_s).max(exposed_s / 2.0);
+        let least_s = LEAST_BUSY_S.max(STANDS_OUT * self.typical_s()).max(exposed_s / 2.0);
         let is_telling = !self.disturbed && exposed_s >= LEAST_BUSY_S / 2.0;
         self.busiest.filter(|flow| is_telling && flow.busy_s >= least_s)
     }

@@ -38,6 +38,12 @@ impl Observer {
         serde_json::to_string(&status.map_err(to_python)?).map_err(invalid)
     }
 
+    /// Every member's flows, as JSON.
+    fn survey(&self, py: Python<'_>) -> PyResult<String> {
+        let flows = py.detach(|| self.runtime.block_on(self.observer.survey()));
+        serde_json::to_string(&flows.map_err(to_python)?).map_err(invalid)
+    }
+
     fn try_a_write(&self, py: Python<'_>) -> PyResult<()> {
         py.detach(|| self.runtime.block_on(self.observer.try_a_write())).map_err(to_python)
     }

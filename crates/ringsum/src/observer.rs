@@ -4,6 +4,7 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use futures_util::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use ringsum_protocol::{Incarnation, Launch, Member, Peer, ResidualVersion, Stored, View};
 use ringsum_secure::{Secret, random};
@@ -14,10 +15,12 @@ use crate::net::{DialError, Identity, Patience};
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, first_response, shuffled};
 use crate::status::{
-    AbsenteeStatus, MemberStatus, RingStatus, Status, TransferStatus, Unanswered, WriteOffStatus,
+    AbsenteeStatus, FlowStatus, MemberStatus, RingStatus, Status, TransferStatus, Unanswered,
+    WriteOffStatus,
 };
 
 const MEMBERS_TRIED: usize = 8;
+const CALLS_AT_ONCE: usize = 64;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A member that is silent is not worth waiting for, just to hear of its joiners.
 const TRANSFERS_TIMEOUT: Duration = Duration::from_millis(300);
@@ -89,6 +92,20 @@ impl Observer {
             self.request(vec![&host], &mut status).await;
         }
         Ok(status)
+    }
+
+    /// Every member's flows. Unlike a look, this costs a call for each. One that is silent has none.
+    pub async fn survey(&self) -> Result<Vec<FlowStatus>, StoreError> {
+        let Some(view) = self.registry.inspect_view().await?.view else { return Ok(Vec::new()) };
+        let ask =
+            async |member: &Member| match self.rpc.call(&member.worker, &Request::Status).await {
+                Ok(Response::Metrics(metrics)) => metrics.flows,
+                _ => Vec::new(),
+            };
+        let flows =
+            stream::iter(&view.members).map(ask).buffer_unordered(CALLS_AT_ONCE).concat().await;
+        self.rpc.hang_up();
+        Ok(flows)
     }
 
     /// Joiners report to the first member. The last is about the last to get the first model.

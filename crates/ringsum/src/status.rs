@@ -115,6 +115,17 @@ pub struct Metrics {
     pub stragglers_s: f64,
     /// Oldest first.
     pub recent: Vec<Sample>,
+    /// Its own, in its latest step.
+    pub flows: Vec<FlowStatus>,
+}
+
+/// What one member sent to another on another machine.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FlowStatus {
+    pub sender: String,
+    pub receiver: String,
+    pub bytes: f32,
+    pub busy_s: f32,
 }
 
 /// One step, over all its members.
@@ -131,4 +142,5 @@ pub struct Sample {
     pub skipped: Vec<String>,
     pub stragglers_s: f32,
     pub bottleneck: Option<(String, String)>,
+    pub unevenness: Option<f32>,
 }

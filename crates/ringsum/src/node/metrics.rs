@@ -10,7 +10,7 @@ use ringsum_protocol::{Consensus, Flow, Peer, Record, Summary, Traffic, View};
 
 use super::{Node, State};
 use crate::net::Links;
-use crate::status::{Metrics, Sample};
+use crate::status::{FlowStatus, Metrics, Sample};
 
 const STEPS_KEPT: usize = 32;
 /// A step or a flow with fewer bytes than this takes the time of its hops, and says nothing of
@@ -26,6 +26,9 @@ pub struct RecentSteps {
     recent: VecDeque<Kept>,
     last_commit: Duration,
     last_bottleneck: Option<Flow>,
+    /// Our own, in the latest step that was large enough, by the ranks of this view.
+    flows: Vec<Flow>,
+    flows_view: Option<Arc<View>>,
     /// The bytes sent for the ring, and as background traffic, that earlier votes have told of.
     bytes_told: [u64; 2],
     /// Since we joined: the steps that each worker was skipped in, and what stragglers have cost.
@@ -79,6 +82,15 @@ impl RecentSteps {
         });
     }
 
+    fn flows(&self) -> Vec<FlowStatus> {
+        let Some(view) = &self.flows_view else { return Vec::new() };
+        let named = self.flows.iter().map(|&Flow { from, to, bytes, busy_s }| {
+            let [sender, receiver] = [from, to].map(|rank| view.name(rank).to_owned());
+            FlowStatus { sender, receiver, bytes, busy_s }
+        });
+        named.collect()
+    }
+
     fn usual_exposed_s(&self) -> Option<f32> {
         let mut exposed =
             Vec::from_iter(self.recent.iter().map(|kept| kept.summary.shortest_wait_s));
@@ -104,6 +116,7 @@ impl Kept {
             skipped: self.skipped.clone(),
             stragglers_s: self.stragglers_s,
             bottleneck: summary.bottleneck().map(|flow| (name(flow.from), name(flow.to))),
+            unevenness: summary.traffic.unevenness(),
         }
     }
 }
@@ -138,14 +151,18 @@ impl Node {
         };
         let readings = links.readings().filter(|(_, sent)| sent.bytes >= METERED_BYTES);
         let (view, last) = (consensus.view(), recent_steps.last_bottleneck);
-        let flows = readings.filter_map(|(peer, sent)| {
-            let to = view.rank_of(peer)?;
-            let ends = [self.me(), &view.members[to].worker];
-            let shared = last.map_or(0, |last| shared_ends(view, last, ends));
-            let busy_s = SHARED_END_WEIGHT.powi(shared) * sent.busy_us as f32 / 1e6;
+        recent_steps.flows_view = Some(view.clone());
+        recent_steps.flows.clear();
+        recent_steps.flows.extend(readings.filter_map(|(peer, sent)| {
+            let (to, busy_s) = (view.rank_of(peer)?, sent.busy_us as f32 / 1e6);
             // Beside the flows inside a machine, any that leaves it would stand out.
-            let leaves_machine = ends[0].address.ip() != ends[1].address.ip();
+            let leaves_machine = self.me().address.ip() != view.members[to].worker.address.ip();
             leaves_machine.then_some(Flow { from, to, bytes: sent.bytes as f32, busy_s })
+        }));
+        let flows = recent_steps.flows.iter().map(|&flow| {
+            let ends = [self.me(), &view.members[flow.to].worker];
+            let shared = last.map_or(0, |last| shared_ends(view, last, ends));
+            Flow { busy_s: SHARED_END_WEIGHT.powi(shared) * flow.busy_s, ..flow }
         });
         Traffic::new(sent_bytes, background_bytes, flows)
     }
@@ -175,6 +192,7 @@ impl Node {
             skips: recent_steps.skips.clone(),
             stragglers_s: recent_steps.stragglers_s,
             recent: recent_steps.recent.iter().map(|kept| kept.sample(values)).collect(),
+            flows: recent_steps.flows(),
         }
     }
 }

@@ -81,6 +81,6 @@ def _ring(fields: dict[str, Any]) -> Ring:
 
 
 def _metrics(fields: dict[str, Any]) -> Metrics:
-    del fields["model_steps"]  # The ring's fields have them already.
+    del fields["model_steps"], fields["flows"]  # The ring's fields and a survey have those.
     fields["recent"] = [Sample(**each) for each in fields["recent"]]
     return Metrics(**fields)

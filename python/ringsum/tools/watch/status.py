@@ -105,6 +105,8 @@ class Sample:
     skipped: list[str] = field(default_factory=list)
     stragglers_s: float | None = None
     """How much longer the average member waited than if nobody had been late."""
+    unevenness: float | None = None
+    """How many times longer the busiest flow between machines was busy than the typical one."""
 
 
 @dataclass(frozen=True)

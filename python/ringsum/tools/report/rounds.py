@@ -85,8 +85,7 @@ def time_saving(run: Run, edges: Column) -> Column:
     saves = np.array([(e.time - e.seconds, e.time) for e in run.events if e.what == "saved"])
     knots = np.maximum.accumulate(np.append(saves.ravel(), [edges[-1]] * 2))
     so_far = np.cumsum(np.diff(knots, prepend=0) * (np.arange(len(knots)) % 2))
-    overlaps: Column = np.diff(np.interp(edges, knots, so_far))
-    return overlaps
+    return np.diff(np.interp(edges, knots, so_far))
 
 
 def _of_steps(
@@ -140,7 +139,7 @@ def _but_for_the_usual_suspect(run: Run, sample: Column, culprits: Culprits) -> 
     slowest = run.rounds["slowest"]
     last = hosts[slowest] if hosts.any() else slowest
     others: Column = sample & (last != np.bincount(last[sample]).argmax())
-    return others & (others.sum() > (1 - _ALWAYS_LAST_SHARE) * sample.sum())
+    return others if others.sum() > (1 - _ALWAYS_LAST_SHARE) * sample.sum() else sample & False
 
 
 def _median(values: Column) -> float:

@@ -14,8 +14,31 @@ from ringsum import checkpoints
 from ringsum.core.buffers import Buffer
 from ringsum.job.errors import JobError, blaming
 from ringsum.torch.packing import Packer, Unpacking, dtype_name
-from ringsum.torch.states import load_into, state_of
+from ringsum.torch.states import Keys, form_of, load_into, mutable_parts, state_of
 from ringsum.torch.tensor_bytes import buffer_of
+
+_ORIGINS = "(origins)"
+
+
+class Origins:
+    """The lists, dicts and tensors that the script has declared within a dict or a list.
+
+    A variable may name one, so a load must fill it. But one that a task has since replaced may be a
+    constant, as in `{"stage": STAGES[0]}`, so a load must leave it alone. The state says which.
+    """
+
+    def __init__(self, declared: Any) -> None:
+        self._declared = declared
+        self._parts = dict(mutable_parts(declared))
+        self._keys = {(id(part), form_of(part)): keys for keys, part in self._parts.items()}
+
+    def now(self) -> dict[Keys, Keys]:
+        """Where each of them is, and where it was at first."""
+        found = ((at, (id(part), form_of(part))) for at, part in mutable_parts(self._declared))
+        return {at: self._keys[mark] for at, mark in found if mark in self._keys}
+
+    def homes(self, origins: Mapping[Keys, Keys]) -> dict[Keys, Any]:
+        return {at: self._parts[first] for at, first in origins.items() if first in self._parts}
 
 
 class State:
@@ -23,6 +46,12 @@ class State:
 
     def __init__(self, objects: Mapping[str, Any]) -> None:
         self._objects = objects
+        self._origins = {
+            name: Origins(each)
+            for name, each in objects.items()
+            if isinstance(each, dict | list) and not hasattr(each, "state_dict")
+        }
+        self._homes: dict[str, dict[Keys, Any]] = {}
         self._incoming: Unpacking | None = None
 
     def tensors(self) -> tuple[bytes, Sequence[checkpoints.Tensor]]:
@@ -31,7 +60,8 @@ class State:
             codes[name], packer = encoded(name, each, self.packer)
             is_moment = isinstance(each, Optimizer)
             listed += [self.listed(path, packer, is_moment=is_moment) for path in packer.tensors]
-        return json.dumps(codes).encode(), listed
+        origins = {name: each.now() for name, each in self._origins.items()}
+        return json.dumps(codes | {_ORIGINS: Packer().encode(origins)}).encode(), listed
 
     def listed(self, path: str, packer: Packer, *, is_moment: bool) -> checkpoints.Tensor:
         is_exposed = isinstance(tensor := packer.tensors[path], nn.Parameter)
@@ -42,9 +72,19 @@ class State:
     def check(self) -> None:
         """After the first step, when the optimizers have made their tensors."""
 
+    def rooms(self, header: bytes) -> dict[str, Any]:
+        """The tensors of the script's that the state with this header may be written into."""
+        origins = Unpacking(json.dumps(json.loads(header)[_ORIGINS]).encode()).state()
+        self._homes = {k: each.homes(origins.get(k, {})) for k, each in self._origins.items()}
+        ours = {k: state_of(each) for k, each in self._objects.items() if k not in self._homes}
+        for name, homes in self._homes.items():
+            rooms = (item for item in homes.items() if isinstance(item[1], Tensor | np.ndarray))
+            ours[name] = {"/".join(map(str, keys)): room for keys, room in rooms}
+        return ours
+
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
-        ours = {name: state_of(each) for name, each in self._objects.items()}
-        self._incoming = Unpacking(header, ours, next(self._objects["model"].parameters()).device)
+        device = next(self._objects["model"].parameters()).device
+        self._incoming = Unpacking(header, self.rooms(header), device)
         return self._incoming.buffers
 
     def loaded(self) -> None:
@@ -53,7 +93,7 @@ class State:
         for name, each in self._objects.items():
             if name in incoming:
                 with blaming(f"loading the job's {name} into this script's"):
-                    load_into(each, incoming[name])
+                    load_into(each, incoming[name], self._homes.get(name))
 
 
 def load_checkpoint(

@@ -1,14 +1,20 @@
 """Reads the state of a script's object, and loads one into it in place."""
 
 from collections import OrderedDict, deque
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from copy import copy
+from itertools import count
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from ringsum.torch.optimizers import parameters_of
+
+Keys = tuple[Any, ...]
+"""The way to a part of a dict or a list."""
 
 
 def state_of(each: Any) -> Any:
@@ -24,7 +30,8 @@ def state_of(each: Any) -> Any:
 
 
 @torch.no_grad()
-def load_into(each: Any, value: Any) -> None:
+def load_into(each: Any, value: Any, homes: Mapping[Keys, Any] | None = None) -> None:
+    """The parts of a dict or a list go into `homes`, which by default are its present ones."""
     if isinstance(each, nn.Module):
         # Without the versions that its own state_dict carries, a layer takes this for an old one.
         versioned = OrderedDict(value)
@@ -35,11 +42,58 @@ def load_into(each: Any, value: Any) -> None:
         _undo_casts(each, value.get("state", {}))
     elif hasattr(each, "load_state_dict"):
         each.load_state_dict(value)
-    elif isinstance(each, dict):
-        each.clear()
-        each.update(value)
-    elif value is not each:
-        each[slice(None) if isinstance(each, list) else ...] = value
+    else:
+        homes = dict(mutable_parts(each)) if homes is None else homes
+        _fill(each, _with_parts_at_home(value, (), homes))
+
+
+def mutable_parts(value: Any, keys: Keys = ()) -> Iterator[tuple[Keys, Any]]:
+    """All within a dict or a list that a variable of the script's may also name."""
+    if isinstance(value, dict | list | tuple | deque):
+        for key, part in value.items() if isinstance(value, dict) else enumerate(value):
+            if isinstance(part, dict | list | deque | set) or _is_writable(part):
+                yield (*keys, key), part
+            if isinstance(part, dict | list | tuple | deque):
+                yield from mutable_parts(part, (*keys, key))
+
+
+def form_of(part: Any) -> tuple[Any, ...]:
+    """What a part must share with another to be loaded into it."""
+    kind = Tensor if isinstance(part, Tensor) else type(part)
+    return kind, *(getattr(part, name, None) for name in ("shape", "dtype", "maxlen"))
+
+
+def _is_writable(part: Any) -> bool:
+    if isinstance(part, np.ndarray):
+        return part.flags.writeable
+    return isinstance(part, Tensor) and part.layout is torch.strided and 0 not in part.stride()
+
+
+def _with_parts_at_home(value: Any, keys: Keys, homes: Mapping[Keys, Any]) -> Any:
+    def placed(key: Any, part: Any) -> Any:
+        if not isinstance(part, dict | list | tuple | deque | set | Tensor | np.ndarray):
+            return part
+        part, home = _with_parts_at_home(part, (*keys, key), homes), homes.get((*keys, key))
+        return _fill(home, part) if form_of(home) == form_of(part) else part
+
+    if isinstance(value, dict):
+        return _fill(copy(value), {key: placed(key, part) for key, part in value.items()})
+    if type(value) in (list, tuple):
+        return type(value)(map(placed, count(), value))
+    return deque(map(placed, count(), value), value.maxlen) if type(value) is deque else value
+
+
+def _fill(home: Any, value: Any) -> Any:
+    if value is home:
+        return home
+    if isinstance(home, Tensor):
+        home.copy_(torch.as_tensor(value))
+    elif isinstance(home, np.ndarray):
+        home[...] = value
+    else:
+        home.clear()
+        home.update(value) if isinstance(home, dict | set) else home.extend(value)
+    return home
 
 
 def _undo_casts(optimizer: Optimizer, saved: Mapping[int, Any]) -> None:

@@ -28,9 +28,9 @@ def one_worker_rounds_up(f, exchange, gradients):
     f(exchange, {parameter: each * factor for parameter, each in gradients.items()})
 
 
-def load_skips_the_scheduler(f, each, state):
+def load_skips_the_scheduler(f, each, state, *homes):
     if "last_epoch" not in getattr(state, "keys", list)():
-        f(each, state)
+        f(each, state, *homes)
 
 
 def lose_a_score(f, tasks):

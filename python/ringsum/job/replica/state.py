@@ -64,9 +64,8 @@ class ShardedState(State):
         )
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
-        ours = {name: state_of(each) for name, each in self._objects.items()}
         device = next(self._objects["model"].parameters()).device
-        self._incoming = incoming = _WholeUnpacking(header, ours, device, self._like)
+        self._incoming = incoming = _WholeUnpacking(header, self.rooms(header), device, self._like)
         return [
             buffer if whole is None else self._shard(whole, buffer)
             for whole, buffer in zip(incoming.sharded.values(), incoming.buffers, strict=True)

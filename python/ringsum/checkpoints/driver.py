@@ -14,7 +14,7 @@ from typing import Any
 from ringsum.checkpoints import background, lease, opening
 from ringsum.checkpoints.errors import Refused, Unavailable
 from ringsum.checkpoints.folder import Folder, name_of
-from ringsum.checkpoints.identity import flatten
+from ringsum.checkpoints.identity import accepted_names, flatten
 from ringsum.checkpoints.layout import digest_of
 from ringsum.checkpoints.log import Checkpoint
 from ringsum.checkpoints.opening import Claiming, Comparing, Gathering, Probing
@@ -76,15 +76,13 @@ class Checkpoints:
         if keep < 1:
             raise Refused(f"keep must be at least 1, and is {keep}")
         self.folder = location if isinstance(location, Folder) else Folder(location)
-        given = accept if isinstance(accept, str) else ",".join(accept)
-        names = f"{given},{os.getenv('RINGSUM_ACCEPT', '')}".split(",")
         leaves = flatten(identity or {})
         nbytes = sum(each.buffer.nbytes for each in state.tensors()[1])
         self._member = Member(
             self.folder,
             state,
             leaves,
-            accept=[name.strip() for name in names],
+            accept=accepted_names(accept),
             keep=keep,
             keep_older=keep_older,
             deadline=_seconds(deadline, "RINGSUM_SAVE_DEADLINE", 10.0),

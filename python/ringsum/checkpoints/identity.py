@@ -4,7 +4,7 @@ import dataclasses
 import json
 import os
 from argparse import Namespace
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 from enum import Enum
 from types import SimpleNamespace
 from typing import Any
@@ -23,6 +23,12 @@ def flatten(value: Any, name: str = "") -> dict[str, str]:
         return {name: json.dumps(value, sort_keys=True, default=lambda each: _plain(each, name))}
     parts = (flatten(each, f"{name}.{key}" if name else key) for key, each in value.items())
     return dict(sorted(leaf for part in parts for leaf in part.items()))
+
+
+def accepted_names(accept: Iterable[str]) -> list[str]:
+    """Those, and the names in `RINGSUM_ACCEPT`."""
+    given = accept if isinstance(accept, str) else ",".join(accept)
+    return [name.strip() for name in f"{given},{os.getenv('RINGSUM_ACCEPT', '')}".split(",")]
 
 
 def accepted_changes(

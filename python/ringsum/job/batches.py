@@ -15,6 +15,8 @@ from ringsum.torch import private
 
 Order = Callable[[int, int], Iterable[Any]]
 
+_ITEMS_READ = 6
+
 
 class Batches(Data):
     """A map-style dataset, in batches.
@@ -53,7 +55,9 @@ class Batches(Data):
         self._size = size if callable(size) else whole("the size of a batch", size)
         self.num_workers = whole("num_workers", num_workers, 0)
         facts = {"items": len(dataset) if is_sized else None, "values": digest_of(_glance(dataset))}
-        self.sources = [Source(self._list, self._read, facts)]
+        places = np.linspace(0, len(dataset) if is_sized else 0, _ITEMS_READ + 2, dtype=int)[1:-1]
+        sample = places[:, None].tolist() if is_sized and not _is_container(dataset) else []
+        self.sources = [Source(self._list, self._read, facts, sample=sample)]
 
     @classmethod
     @exiting_if_broken()
@@ -124,11 +128,17 @@ class _Buckets:
         return Computed(count, batch)
 
 
+def _is_container(dataset: Any) -> bool:
+    if type(dataset) is Subset:
+        return _is_container(dataset.dataset)
+    return type(dataset) in (TensorDataset, torch.Tensor, np.ndarray, list, tuple, range)
+
+
 def _glance(dataset: Any) -> object:
     """A few values of a dataset that is only a container. Any other's may be augmented."""
     if type(dataset) is Subset:
         return [spread(dataset.indices, 16), _glance(dataset.dataset)]
-    if type(dataset) not in (TensorDataset, torch.Tensor, np.ndarray, list, tuple, range):
+    if not _is_container(dataset):
         return None
     return [_roughly(leaf) for leaf in private.leaves(spread(dataset, 8))]
 

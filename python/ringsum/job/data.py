@@ -47,6 +47,8 @@ class Source:
     is_endless: bool = False
     key: Callable[[Any], Any] | None = None
     """Names a batch's items, if the order in which they come is to be checked."""
+    sample: Sequence[Any] = ()
+    """Units to read at a launch, where `facts` do not tell other data from this."""
 
 
 class Data:

@@ -12,6 +12,7 @@ from torch.optim import LBFGS, Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from ringsum.checkpoints import Checkpoints
+from ringsum.checkpoints.identity import accepted_names
 from ringsum.core.options import Options
 from ringsum.job.data import BatchId, Catalogue, Data
 from ringsum.job.drill import Drill
@@ -131,9 +132,10 @@ class Job:
             "max_dropped": whole("max_dropped", max_dropped, 0),
             "max_added": whole("max_added", max_added),
             "start_from": start_from,
+            "accept": accepted_names(accept),
         }
         self._location, self._config = checkpoints, {} if config is None else config
-        self._accept, self._keep = accept, whole("keep", keep)
+        self._keep = whole("keep", keep)
         self._sinks, self._shows_progress = sinks_for(log), progress
         self._quorum_timeout, self._options = quorum_timeout, options
         self._tasks: dict[str, Task] = {}
@@ -242,7 +244,7 @@ class Job:
                 self._location,
                 machine.state,
                 identity={"config": self._config, **machine.identity()},
-                accept=self._accept,
+                accept=recipe.accept,
                 keep=self._keep,
                 summed=sum(each.numel() for each in self._parameters.values()),
                 replica=replica.processes if replica else None,

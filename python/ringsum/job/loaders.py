@@ -11,10 +11,11 @@ import signal
 import threading
 import time
 import traceback
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Iterator, Mapping, Sequence, Set
 from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import count, repeat
 from multiprocessing.connection import Connection
+from multiprocessing.process import BaseProcess
 from typing import Any, NamedTuple
 
 import torch
@@ -46,19 +47,35 @@ class Loaders:
     def __init__(self, catalogue: Catalogue) -> None:
         self._catalogue = catalogue
         self._reader = _Reader(catalogue)
-        self._processes = [_Process(self._reader) for _ in range(catalogue.data.num_workers)]
+        self._processes: list[_Process] = []
+        self._retired: list[_Process] = []
+        """Each serves the shards that it had begun, and then ends."""
+        self._occasion: object = None
         self._process_of: dict[_Unit, _Process] = {}
         self._reads: dict[BatchId, Future[Read]] = {}
-        self._held: Set[_Unit] = frozenset()
+        self._held: Mapping[_Unit, int] = {}
+        """The position of each unit's next batch."""
+
+    def renew(self, occasion: object, *, keeps_shards: bool) -> None:
+        """For each occasion the processes are forked afresh, to see what the script has changed."""
+        if occasion != self._occasion:
+            self._occasion = occasion
+            self._retired += self._processes
+            begun = [BatchId(*unit, at) for unit, at in self._held.items() if at]
+            self.hold(begun if keeps_shards else [], [])
+            count = self._catalogue.data.num_workers
+            self._processes = [_Process(self._reader) for _ in range(count)]
 
     def hold(self, fronts: Sequence[BatchId], coming: Sequence[BatchId]) -> None:
         """Forgets all but the units of `fronts`, from those batches on, and reads ahead."""
-        starts = {front[:2]: front.position for front in fronts}
-        self._held = frozenset(starts)
+        self._held = starts = {front[:2]: front.position for front in fronts}
         self._process_of = {k: v for k, v in self._process_of.items() if k in starts}
         for batch in list(self._reads):
             if batch[:2] not in starts or batch.position < starts[batch[:2]]:
                 self._reads.pop(batch).cancel()
+        for idle in {*self._retired} - {*self._process_of.values()}:
+            self._retired.remove(idle)
+            idle.close()
         for batch in coming if self._processes else ():
             self._ask(batch)
 
@@ -75,19 +92,22 @@ class Loaders:
         why = read.error or "the shard is shorter than when it was last read"
         raise BatchFailed(batch, why, is_unreadable=True)
 
+    def read(self, batch: BatchId, unit: Any) -> "Future[Read]":
+        """Once, and keeps nothing."""
+        request = batch, unit, frozenset(self._held)
+        if self._processes:
+            return self._process_for(batch[:2]).submit(request)
+        future: Future[Read] = Future()
+        future.set_result(self._reader.read(*request))
+        return future
+
     def close(self) -> None:
-        for process in self._processes:
+        for process in self._processes + self._retired:
             process.close()
 
     def _ask(self, batch: BatchId) -> "Future[Read]":
         if batch not in self._reads:
-            request = batch, self._catalogue.unit(batch), self._held
-            if self._processes:
-                future = self._process_for(batch[:2]).submit(request)
-            else:
-                future = Future()
-                future.set_result(self._reader.read(*request))
-            self._reads[batch] = future
+            self._reads[batch] = self.read(batch, self._catalogue.unit(batch))
         return self._reads[batch]
 
     def _process_for(self, unit: _Unit) -> "_Process":
@@ -140,23 +160,29 @@ class _Reader:
 
 
 class _Process:
-    """A forked reader, and the thread that waits for it. One that dies is replaced."""
+    """A reader, forked at its first request and after a death, and the thread that waits for it."""
+
+    _pipe: Connection
 
     def __init__(self, reader: _Reader) -> None:
         self._reader = reader
         self._thread = ThreadPoolExecutor(1, "ringsum-loader")
-        self._start()
+        self._child: BaseProcess | None = None
 
     def submit(self, request: object) -> "Future[Read]":
-        if self._pipe.closed or not self._child.is_alive():
-            self._child.kill()
+        if not self._child or self._pipe.closed or not self._child.is_alive():
+            self._end()
             self._start()
         return self._thread.submit(self._exchange, self._pipe, request)
 
     def close(self) -> None:
         self._thread.shutdown(wait=False, cancel_futures=True)
-        self._child.kill()
-        self._child.join(1.0)
+        self._end()
+
+    def _end(self) -> None:
+        if self._child:
+            self._child.kill()
+            self._child.join(1.0)
 
     def _start(self) -> None:
         context = multiprocessing.get_context("fork")

@@ -21,6 +21,7 @@ from ringsum.job.modes import Modes
 from ringsum.job.notes import Flag, Note, Notes
 from ringsum.job.order import SHARD_ORDER, Reordered
 from ringsum.job.recipe import Recipe
+from ringsum.job.sample import Sample
 from ringsum.job.sinks import ProgressBar, Sink
 from ringsum.job.state import State
 from ringsum.job.tasks import Tasks
@@ -54,6 +55,7 @@ class Machine:
         self.tasks = parts.tasks(recipe, course, modes, self._buffers, self._failures, self.log)
         self.checks = Checks(recipe.objects, modes)
         self._hyperparameters = Hyperparameters(recipe.objects, modes)
+        self._sample = Sample(recipe.catalogue.data, recipe.accept)
         self._codec: dict[str, Any] = {}
         """The ring's own state, as of the last save."""
         own = {
@@ -64,6 +66,7 @@ class Machine:
             "failures": self._failures,
             "evaluation": self.tasks,
             "hyperparameters": self._hyperparameters,
+            "sample": self._sample,
             "codec": self._codec,
         }
         self.state = parts.state(recipe.objects | {f"({k})": each for k, each in own.items()})
@@ -105,6 +108,10 @@ class Machine:
         if is_held:
             exchange.begin(None)
             return {}
+        for name, each in loaders.items():
+            is_training = name == self.recipe.catalogue.name
+            occasion = self.state.loads, self.ledger.epoch, 0 if is_training else course.step
+            each.renew(occasion, keeps_shards=is_training)
         try:
             if course.agenda:
                 seat = seat_of(exchange.ring.name, self.recipe.rank)
@@ -175,6 +182,7 @@ class Machine:
         fits = len(fresh) == len(self._codec["codec"])  # Other widths or tensors need another.
         ring.load_state_dict(self._codec if fits else self._codec | {"codec": fresh})
         self._hyperparameters.put_in_changes()
+        self._sample.resume()
         if has_new_data := bool(changed & {"data", "seed"}):
             self._failures.forget(self.recipe.catalogue.name, 1 << 62)
         self.ledger.resume(has_new_data=has_new_data)

@@ -55,6 +55,7 @@ class Recipe:
     max_dropped: int
     max_added: int
     start_from: StartFrom | None
+    accept: list[str]
     processes: int
     """Of each worker, if they are replicas."""
     rank: int

@@ -97,7 +97,6 @@ class Rounds:
         recipe, sizes = self._recipe, sizes | self._machine.training.sizes
         replica = self._replica
         with ExitStack() as stack:
-            # Loaders are forked first, while this process has none of the ring's threads.
             for each in (recipe.catalogue, *(task.catalogue for task in recipe.tasks.values())):
                 if each:
                     self._loaders[each.name] = stack.enter_context(closing(Loaders(each)))

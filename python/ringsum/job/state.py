@@ -51,6 +51,7 @@ class State:
             for name, each in objects.items()
             if isinstance(each, dict | list) and not hasattr(each, "state_dict")
         }
+        self.loads = 0
         self._homes: dict[str, dict[Keys, Any]] = {}
         self._incoming: Unpacking | None = None
 
@@ -90,6 +91,7 @@ class State:
     def loaded(self) -> None:
         assert self._incoming
         incoming, self._incoming = self._incoming.state(), None
+        self.loads += 1
         for name, each in self._objects.items():
             if name in incoming:
                 with blaming(f"loading the job's {name} into this script's"):

@@ -1,0 +1,90 @@
+"""A few items of a dataset, by which a job tells other data of the same length from its own.
+
+They cannot be part of the job's identity, which is compared exactly. An item may be unreadable on
+one machine, or augmented by a generator that the job does not seed.
+"""
+
+from collections.abc import Sequence
+from concurrent import futures
+from contextlib import closing
+from typing import Any
+
+import numpy as np
+import torch
+
+from ringsum.job.data import BatchId, Catalogue, Data, digest_of
+from ringsum.job.errors import JobError
+from ringsum.job.loaders import Loaders, Read
+from ringsum.torch import private
+
+_NAME = "data.sample"
+_READS = 3
+"""Of each item. Random augmentation is most unlikely to give every item so often alike."""
+_SECONDS_FOR_A_READ = 20.0
+
+
+class Sample:
+    """A part of the state. A copy or a checkpoint whose items are not this worker's is refused."""
+
+    def __init__(self, data: Data, accept: Sequence[str]) -> None:
+        self._is_accepted = bool({"data", _NAME} & {*accept})
+        self._ours = self._jobs = self._launch = _read(data)
+
+    def state_dict(self) -> dict[str, Any]:
+        return {"items": self._jobs}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        differing = [a != b for a, b in zip(self._ours, state["items"], strict=False)]
+        if 2 * sum(differing) > len(differing) and not self._is_accepted:
+            raise JobError(
+                "this worker's dataset gives other items than the job's did, at the same indices. "
+                "Give every worker all of the same data, and no part for its rank. If it is meant "
+                f"to differ, set RINGSUM_ACCEPT={_NAME}. To start again, give the job a new folder"
+            )
+        self._launch, self._jobs = self._jobs, state["items"]
+
+    def resume(self) -> None:
+        """From now on the job's items are those that this launch's first workers agreed on."""
+        if self._launch or self._is_accepted:
+            self._jobs = self._launch
+
+
+def _read(data: Data) -> list[str]:
+    """A digest of each item, or nothing unless all can be read again and again alike."""
+    digests = []
+    with closing(Loaders(Catalogue(data, 0, _NAME, is_training=True))) as loaders:
+        loaders.renew(_NAME, keeps_shards=False)
+        for unit in data.sources[0].sample:
+            reads = (loaders.read(BatchId(0, 0, 0), unit) for _ in range(_READS))
+            try:
+                found = {_digest(each.result(_SECONDS_FOR_A_READ)) for each in reads}
+            except futures.TimeoutError:
+                return []
+            if len(found) > 1 or not (digest := found.pop()):
+                return []
+            digests.append(digest)
+    return digests
+
+
+def _digest(read: Read) -> str | None:
+    """Two machines may compute a value's last bits differently, and name a file differently."""
+    if read.pickled is None:
+        return None
+    leaves = private.leaves(read.batch())
+    if tensors := [each for each in map(_as_tensor, leaves) if each is not None]:
+        return digest_of([[each.shape, _roughly(each)] for each in tensors])
+    return digest_of(leaves)
+
+
+def _as_tensor(leaf: Any) -> torch.Tensor | None:
+    if isinstance(leaf, np.ndarray) and leaf.dtype.kind in "biuf":
+        return torch.from_numpy(leaf.astype(np.float64))
+    is_plain = isinstance(leaf, torch.Tensor) and private.is_plain(leaf) and not leaf.is_nested
+    return leaf if is_plain else None
+
+
+def _roughly(tensor: torch.Tensor) -> str:
+    """Each value has its own weight, since normalized items have the same mean and variance."""
+    values = tensor.detach().reshape(-1).cpu().to(torch.complex128).abs()
+    total = float(values @ torch.arange(1, len(values) + 1, device="cpu").double().sin().abs())
+    return f"{total:.3e}" if tensor.is_floating_point() or tensor.is_complex() else f"{total:.9e}"

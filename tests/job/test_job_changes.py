@@ -1,0 +1,176 @@
+"""Data and objects that change under a job: it follows them, or refuses."""
+
+import os
+import random
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from crews import launch, through_a_restart  # noqa: F401
+from job_scripts import ITEMS, Script, check_each_item_once, history, variant
+from ringsum.checkpoints import Folder
+from ringsum.core.errors import BROKEN
+from ringsum.job.sample import Sample
+from ringsum.job.state import State
+from ringsum.torch import Batches, JobError, Stream
+from torch import nn
+
+
+class Items:
+    """A dataset that is no mere container."""
+
+    def __init__(self, item=lambda index: index):
+        self.item = item
+
+    def __len__(self):
+        return ITEMS
+
+    def __getitem__(self, index):
+        return self.item(index)
+
+
+def reading(item, processes=0, **attributes):
+    def data(_):
+        return Batches(Items(item), 4, num_workers=processes)
+
+    return variant(Script, data=data, **attributes)
+
+
+@pytest.mark.parametrize(("processes", "steps"), [(0, 9), (1, 5)], ids=["longer", "finished"])
+def test_other_data_of_the_same_length_is_refused_until_it_is_accepted(launch, processes, steps):
+    launch(reading(lambda index: index, processes, steps=5), 2).ends()
+    other = reading(lambda index: index + 200, processes, steps=steps)
+    assert "RINGSUM_ACCEPT=data.sample" in launch(other, 2).ends(BROKEN, BROKEN).output()
+    launch(variant(other, steps=9), 2, RINGSUM_ACCEPT="data.sample").ends()
+    assert launch(variant(other, steps=11), 1).ends().result()["step"] == 11
+
+
+def test_a_dataset_that_keeps_its_ranks_part_is_refused_before_any_step(launch, tmp_path):
+    rank = lambda: int(os.environ["RINGSUM_NAME"][1:])  # noqa: E731
+    crew = launch(reading(lambda index: 2 * index + rank()), 2)
+    crew.wait_for(lambda: "no part for its rank" in crew.output())
+    assert not crew.events("update") and not Folder(tmp_path / "exp").checkpoints()
+
+
+def normalized(seed):
+    return nn.functional.layer_norm(torch.randn(9000, generator=torch.manual_seed(seed)), [9000])
+
+
+def flipped(chance):
+    return lambda index: normalized(index).flip([0] * (random.SystemRandom().random() < chance))
+
+
+@pytest.mark.parametrize(
+    ("theirs", "ours"),
+    [
+        (lambda index: np.random.rand(3) + index, None),
+        (lambda index: np.random.default_rng().random(3), None),
+        (flipped(0.5), None),
+        (flipped(0.05), None),
+        (normalized, lambda index: normalized(index) * (1 + 2e-7)),
+        (normalized, lambda index: Path("unmounted").read_text()),
+        (lambda index: (index, "/a"), lambda index: (index, "/b")),
+    ],
+    ids=["seeded", "unseeded", "flips", "rare flips", "rounding", "outage", "paths"],
+)
+def test_the_same_data_is_not_taken_for_other_data(theirs, ours):
+    for _ in range(10):
+        saved = Sample(Batches(Items(theirs), 4), []).state_dict()
+        (sample := Sample(Batches(Items(ours or theirs), 4), [])).load_state_dict(saved)
+        assert sample.state_dict() == saved
+
+
+@pytest.mark.parametrize("item", [normalized, str, lambda seed: {"audio": np.full(2, seed)}])
+def test_other_items_are_told_apart_whatever_they_are_made_of(item):
+    saved = Sample(Batches(Items(item), 4), []).state_dict()
+    with pytest.raises(JobError, match="other items"):
+        Sample(Batches(Items(lambda index: item(index + 1)), 4), []).load_state_dict(saved)
+
+
+class Staged(Script):
+    """Each epoch reads its own range of items, as a task has it."""
+
+    def make_state(self):
+        return super().make_state() | {"stage": {"first": 0}}
+
+    def shifted(self, items):
+        return torch.tensor(items) + self.state["stage"]["first"]
+
+    def data(self):
+        return Batches(range(ITEMS), 4, self.shifted, num_workers=2)
+
+    def add_tasks(self):
+        self.job.every(lambda: self.state["stage"].update(first=200 * self.job.epoch), epochs=1)
+        valid = Batches(range(4), 4, self.shifted, num_workers=1)
+        self.job.evaluate("valid", lambda items: {"least": items.min()}, valid, epochs=1)
+
+
+def test_loader_processes_see_what_a_task_and_a_resume_have_changed(launch):
+    launch(variant(Staged, steps=18), 2).ends()
+    crew = launch(Staged, 2).ends()
+    batches = [each for event in history(crew) for each in event["batches"]]
+    assert sorted(item for _, items in batches for item in items) == [
+        200 * epoch + item for epoch in range(3) for item in range(ITEMS)
+    ]
+    assert [e["valid"]["least"] for e in crew.events("log") if "valid" in e] == [200, 400, 600]
+
+
+def test_a_shard_that_spans_an_epochs_end_is_not_read_again(launch):
+    def data(self):
+        def read(first):
+            batches = torch.arange(first, first + (ITEMS - 40 if first else 40)).split(2)
+            yield from batches[:8]  # These may have been read ahead in vain.
+            tempfile.mkdtemp(prefix="opened-", dir=".")
+            yield from batches[8:]
+
+        return Stream([0, 40], read, key=list, num_workers=2)
+
+    crew = launch(variant(Script, data=data, options={"straggler_wait": float("inf")}), 1).ends()
+    check_each_item_once(crew, 3)
+    assert len([*crew.folder.glob("opened-*")]) == 6
+
+
+def test_the_scripts_own_names_for_parts_of_its_state_hold_through_a_copy_and_a_resume(launch):
+    class Naming(Script):
+        def make_state(self):
+            self.steps_seen = []
+            return super().make_state() | {"kept": {"steps": self.steps_seen}}
+
+        def add_tasks(self):
+            self.job.every(lambda: self.steps_seen.append(self.job.step), steps=1)
+
+    launch(variant(Naming, steps=3), 2).ends()
+    crew = through_a_restart(launch, Naming)
+    assert (result := crew.result())["kept"]["steps"] == [*range(1, result["step"] + 1)]
+    assert "takes a copy of the state" not in crew.output()
+
+
+def carry(source, target):
+    header, tensors = source.tensors()
+    for room, tensor in zip(target.prepare(header), tensors, strict=True):
+        room[:] = tensor.buffer
+    target.loaded()
+    assert target.tensors()[0] == header
+
+
+def test_a_load_fills_the_parts_that_were_declared_and_overwrites_no_constant():
+    def script():
+        stages = [{"layers": [at], "weight": torch.full([2], at)} for at in range(3)]
+        parts = [], set(), np.zeros(2), torch.zeros(2, 3).T, ["old"], ["new"]
+        state = {"stage": stages[0], "parts": parts[:4], "pair": [*parts[4:]]}
+        return stages, parts, state, State({"model": nn.Linear(1, 1), "state": state})
+
+    stages, parts, state, source = script()
+    parts[0].append(1), parts[1].add(2), parts[2].fill(3), parts[3].fill_(4)
+    state["stage"] = stages[2]
+    state["pair"].reverse()
+    stages, parts, state, target = script()
+    state["stage"] = stages[1]
+    carry(source, target)
+    assert all(a is b for a, b in zip([*state["parts"], *state["pair"][::-1]], parts, strict=True))
+    assert [*parts[:2], parts[2].sum(), parts[3].sum()] == [[1], {2}, 6, 24]
+    assert [*parts[4:]] == [["old"], ["new"]]
+    found = [(*each["layers"], *each["weight"].tolist()) for each in (*stages, state["stage"])]
+    assert found == [(at, at, at) for at in (0, 1, 2, 2)]

@@ -7,6 +7,7 @@ from typing import Any, Literal
 from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle
 
+from ringsum.core.launchers import is_restart
 from ringsum.torch.errors import Unsupported
 
 logger = logging.getLogger("ringsum")
@@ -15,7 +16,8 @@ _STEP_KEY = "ringsum_step"
 """In the first group of a saved optimizer. PyTorch keeps a group's unknown keys when it loads one,
 so this reaches us even if the script loads its checkpoint before it wraps the model."""
 _STOP_KEYS = "ringsum_first_stop", "ringsum_stop"
-"""Beside it, the stops of the script's first and latest `model.steps()`."""
+"""Beside it, the stops of the script's first and latest `model.steps()`. In a result, which is
+what a script has saved after its only loop, the latter is 0."""
 _KEYS = _STEP_KEY, *_STOP_KEYS, "ringsum_origin"
 _MOST_REPEATS = 1000
 _NO_STEP = (
@@ -144,15 +146,24 @@ class Progress:
     def _check_start(self, stop: int) -> None:
         if self.source == "nowhere":
             raise Unsupported(_NO_STEP)
-        if self.source == "optimizer" and self.step and stop not in self._saved_stops:
+        is_result = self._saved_stops == [self.step, 0] and not is_restart()
+        is_doubtful = is_result or stop not in self._saved_stops
+        if self.source == "optimizer" and self.step and is_doubtful:
+            where = "after its only loop" if is_result else "in another loop"
             raise Unsupported(
-                f"the optimizer was saved at step {self.step} of another loop, so "
+                f"the optimizer was saved at step {self.step}, {where}, so "
                 f"model.steps({stop}) may be a resume or a warm start. Write "
                 f"model.steps(model.step, {stop}) to go on, or model.steps(0, {stop}) to count "
                 "afresh"
             )
         if self.source == "optimizer":
             self.source = "counting"
+            if 0 < self.step < stop:
+                logger.warning(
+                    "model.steps(%d) resumes at step %d, where the optimizer was saved. For a warm "
+                    "start, write model.steps(0, %d)",
+                    *(stop, self.step, stop),
+                )
         if self.step >= stop > 0:
             why = f"model.steps({stop}) has nothing to do, since it goes on from step {self.step}"
             if stop <= self._whole_loop:
@@ -174,7 +185,9 @@ class Progress:
     def _after_saving(self, _: Optimizer, state: dict[str, Any]) -> None:
         """Not at step 0: `torch.distributed.checkpoint` would then demand it of DDP's files."""
         if self.source != "nowhere" and (step := self.steps_applied):
-            state["param_groups"][0].update(zip(_KEYS, (step, *self._stops), strict=False))
+            is_result = self._stops == (step, step) and not self.in_loop
+            stops = (step, 0) if is_result else self._stops
+            state["param_groups"][0].update(zip(_KEYS, (step, *stops), strict=False))
 
     def _after_update(self, *_: object) -> None:
         if self.last_outcome is not None:

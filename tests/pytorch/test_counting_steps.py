@@ -106,9 +106,35 @@ def test_another_loops_optimizer_does_not_shorten_a_loop_in_silence(wrap, stop):
     assert next(model.steps(0, stop)) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like a resume")
-def test_a_warm_start_under_the_same_stop_makes_all_its_steps(wrap):
+def test_an_optimizer_from_inside_the_same_loop_resumes_it_and_says_how_not_to(wrap, caplog):
     first, model = wrap(nn.Linear(64, 64), job="first"), wrap(nn.Linear(64, 64))
     saved = [update(first) or first.optimizer.state_dict() for _ in first.steps(4)]
     model.optimizer.load_state_dict(saved[1])
-    assert next(model.steps(4)) == 0
+    assert next(model.steps(4)) == 2
+    assert "model.steps(0, 4)" in caplog.text
+
+
+def test_a_warm_start_from_a_finished_loops_result_is_refused_and_a_restart_is_not(
+    wrap, monkeypatch
+):
+    first, model = wrap(nn.Linear(64, 64), job="first"), wrap(nn.Linear(64, 64))
+    [update(first) for _ in first.steps(4)]
+    model.optimizer.load_state_dict(first.optimizer.state_dict())
+    with pytest.raises(Unsupported, match=r"model\.steps\(0, 4\)"):
+        next(model.steps(4))
+    monkeypatch.setenv("TORCHELASTIC_RESTART_COUNT", "1")
+    assert not [*model.steps(4)]
+
+
+@pytest.mark.parametrize("is_checked", [True, False])
+def test_a_worker_that_repeats_a_step_which_the_others_applied_stops_all(job, wrap, is_checked):
+    """As one that catches Ctrl-C at the very end of `backward()` may."""
+
+    def train(rank):
+        model = wrap(nn.Linear(64, 64), None, rank, 2, check_replicas=is_checked)
+        update(model)
+        (backward if rank else update)(model)
+        model.zero_grad()
+        update(model)
+
+    assert all("last step was applied" in str(error) for error in job.errors(range(2), train))

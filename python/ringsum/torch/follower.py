@@ -14,8 +14,11 @@ class Follower:
     def after_accumulating(self) -> None:
         """At the end of a backward pass that is not summed."""
 
-    def before_step(self) -> float:
-        """This worker's weight. If it is 0, the script's own is ignored."""
+    def before_step(self, *, is_applied: bool) -> float:
+        """This worker's weight. If it is 0, the script's own is ignored.
+
+        `is_applied` is false if no optimizer has been called since the last step committed.
+        """
         return 1.0
 
     def place(self) -> object:

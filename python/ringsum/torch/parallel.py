@@ -388,7 +388,7 @@ class DataParallel(nn.Module):
         self._bystanders.clear()
         if self._is_repeat:
             return
-        weight = self.follower.before_step()
+        weight = self.follower.before_step(is_applied=bool(self._updated or not self.last_step))
         self.ringsum_state.check_weights()
         self._tell_step()
         self._flushes.request(self.ring, self.progress.step_after_next_pass)
@@ -416,7 +416,8 @@ class DataParallel(nn.Module):
 
     def _fingerprint(self) -> Array:
         buffers, scaler = self._buffer_sync.at_forward(), self._scaling.scaler
-        return self._replica.fingerprint(self.step, self.follower.place(), buffers, scaler)
+        place = self.follower.place(), self.last_step and len(self._updated)
+        return self._replica.fingerprint(self.step, place, buffers, scaler)
 
     def _deliver(self, outcome: Outcome, ours: Array) -> None:
         exchange, gradients = self._exchange, {}

@@ -18,7 +18,7 @@ from ringsum.torch.states import load_into, state_of
 
 _PARTS = (
     "model.step",
-    "the Loader's place or seed",
+    "the Loader's place or seed, or whether the last step was applied",
     "weights",
     "buffers that the script has set between two steps",
     "requires_grad, or parameter groups and their settings, such as the learning rate",

@@ -15,6 +15,12 @@ from ringsum.torch.errors import Unsupported
 from ringsum.torch.follower import Follower
 from ringsum.torch.parallel import DataParallel
 
+_REPEATED = (
+    "the script has made a step on none of this loader's batches, and the last step has counted "
+    "and was not applied. After Ctrl-C, repeat a step only if model.step has not moved: if it has, "
+    ".grad holds that step. To add up several passes, make all but the last inside no_sync()"
+)
+
 
 class Tally(Follower):
     def __init__(
@@ -70,10 +76,12 @@ class Tally(Follower):
             for now, before in zip(_running_statistics(self._model), self._statistics, strict=True):
                 now.data.copy_(before)
 
-    def before_step(self) -> float:
+    def before_step(self, *, is_applied: bool) -> float:
         if self.refusal is not None:
             raise Unsupported(self.refusal)
         if (turn := self._turn) is None:
+            if self.has_begun and not (is_applied or self._has_strayed):
+                raise Unsupported(_REPEATED)
             return 1.0
         if self._given < self._count:
             raise self.out_of_step(f"made a step after {self._given}")

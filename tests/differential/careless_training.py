@@ -52,7 +52,7 @@ def save_and_lose_rank_1(state):
 
 def read(source):
     """Rank 1 is killed after 5 steps of the one epoch."""
-    loader = follow(source, is_whole=False)
+    loader = follow(source, is_whole=False, spare_batches=True)
     if saved and not is_ddp:
         loader.load_state_dict(saved["data"])
     for done, batch in enumerate(islice(loader, 5 if saved and is_ddp else 0, None), 1):
@@ -104,6 +104,44 @@ def takes_means_of_unequal_micro_batches():
         with nullcontext() if is_last else model.no_sync():
             model(batch).mean().backward()
     record(shares=[round(1 / share) for share in module.weight.grad[: 7 * workers, 0].tolist()])
+
+
+def sums_over_the_padding_of_a_distributed_sampler():
+    sampler = DistributedSampler(range(7), workers, rank)
+    batches = follow(DataLoader(sampler.dataset, 1, sampler=sampler))
+    record(samples=sum(update(batch) or len(batch) for batch in batches))
+
+
+def warm_starts_under_a_loop_that_resumes():
+    """DDP has no `model.steps(n)`. It stands for `range(the loaded step, n)`."""
+    if saved:
+        optimizer.load_state_dict(saved["optimizer"])
+    made = []
+    for step in range(saved["step"] if saved else 0, 4) if is_ddp else model.steps(4):
+        made.append(update(torch.arange(BATCH)) or step)
+        if step == 1 and rank == 0:
+            torch.save({"optimizer": optimizer.state_dict(), "step": 2}, path)
+    record(made=made)
+
+
+def repeats_a_step_on_every_worker():
+    """Ctrl-C has come to all, once the step's sum was made."""
+    with torch.no_grad():
+        module.weight.zero_()
+    model(torch.arange(BATCH)).mean().backward()
+    optimizer.zero_grad()
+    update(torch.arange(BATCH))
+    record(weights=module.weight[:BATCH, 0].tolist())
+
+
+def changes_the_dataset_of_its_loader_processes():
+    dataset, seen = [0] * 8, []
+    loader = DataLoader(dataset, num_workers=1)
+    for epoch in range(2):
+        for batch in loader:
+            seen.append(update(batch) or batch.item())
+            dataset[:] = [epoch + 1] * 8
+    record(seen=seen)
 
 
 def freezes_before_its_own_save():

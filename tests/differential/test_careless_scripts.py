@@ -75,6 +75,27 @@ def test_a_sample_of_a_smaller_micro_batch_weighs_more_if_each_loss_is_a_mean(la
     assert [sorted(each["shares"]) for each in seen(tmp_path)] == [[6] * 6 + [8] * 8] * 2
 
 
+def test_a_scripts_own_sum_has_the_batch_that_pads_a_distributed_sampler(launch, tmp_path):
+    assert launch("sums_over_the_padding_of_a_distributed_sampler", restarts=0) == 0
+    assert seen(tmp_path) == [{"samples": 4}] * 2
+
+
+def test_a_warm_start_under_a_loop_that_resumes_makes_only_the_steps_left(launch, tmp_path):
+    for _ in range(2):
+        assert launch("warm_starts_under_a_loop_that_resumes", restarts=0) == 0
+    assert seen(tmp_path) == [{"made": [0, 1, 2, 3]}, {"made": [2, 3]}] * 2
+
+
+def test_a_step_that_every_worker_repeats_is_applied_once(launch, tmp_path):
+    assert launch("repeats_a_step_on_every_worker", restarts=0) == 0
+    assert [each["weights"] for each in seen(tmp_path)] == [pytest.approx([-0.025] * 4)] * 2
+
+
+def test_loader_processes_see_a_change_to_the_dataset_only_in_the_next_epoch(launch, tmp_path):
+    assert launch("changes_the_dataset_of_its_loader_processes", restarts=0) == 0
+    assert seen(tmp_path) == [{"seen": [0] * 8 + [1] * 8}] * 2
+
+
 def test_a_frozen_rank_0s_own_torch_save_overwrites_that_of_a_later_launch(launch, tmp_path):
     with ThreadPoolExecutor() as pool:
         first = pool.submit(launch, "freezes_before_its_own_save", restarts=0)

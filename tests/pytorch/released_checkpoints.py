@@ -7,6 +7,7 @@ import copy
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
+from functools import partial
 from pathlib import Path
 
 import ringsum.torch
@@ -17,6 +18,8 @@ from torch.utils.data import DataLoader, DistributedSampler
 FILE = Path(__file__).with_name("released") / "checkpoints.pt"
 SAMPLES, EPOCHS = 66, 2
 KINDS = "sampler", "lengths", "own", "whole", "stream"
+UPGRADE_STEP = {} if __name__ == "__main__" else {"spare_batches": True}
+Loader = partial(ringsum.torch.Loader, **UPGRADE_STEP)
 
 
 class Model(torch.nn.Module):
@@ -34,14 +37,14 @@ class Model(torch.nn.Module):
 def loader_for(model, kind, rank, workers):
     dataset, batches = range(SAMPLES), torch.arange(SAMPLES).view(-1, 3)
     if kind == "stream":
-        return ringsum.torch.Loader(model, [*batches[rank::workers]], is_whole=False)
+        return Loader(model, [*batches[rank::workers]], is_whole=False)
     if kind in ("own", "whole"):
         listed = batches.tolist() if kind == "whole" else batches[rank::workers].tolist()
         inner = DataLoader(dataset, batch_sampler=listed)
-        return ringsum.torch.Loader(model, inner, is_whole=kind == "whole")
+        return Loader(model, inner, is_whole=kind == "whole")
     inner = DataLoader(dataset, 2, sampler=DistributedSampler(dataset, workers, rank))
     lengths = [1 + at * 7919 % 50 for at in dataset] if kind == "lengths" else None
-    return ringsum.torch.Loader(model, inner, accumulation=2, lengths=lengths)
+    return Loader(model, inner, accumulation=2, lengths=lengths)
 
 
 def train(kind, rank, workers, checkpoint=None, leaves_at=None, **place):

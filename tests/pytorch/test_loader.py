@@ -62,7 +62,8 @@ def saved(loader):
 
 
 def plain(model, samples=40, batch=4, **settings):
-    return Loader(model, DataLoader(range(samples), batch, shuffle=True), **settings)
+    inner = DataLoader(range(samples), batch, shuffle=True)
+    return Loader(model, inner, spare_batches="accumulation" in settings, **settings)
 
 
 @pytest.mark.parametrize("processes", [0, 1])
@@ -171,7 +172,7 @@ def test_the_slowest_of_64_workers_has_at_most_3_percent_more_frames_than_the_me
 
 def short_last_step(model):
     inner = DataLoader(range(20), 4, drop_last=True)
-    return Loader(model, inner, accumulation=3)
+    return Loader(model, inner, accumulation=3, spare_batches=True)
 
 
 @pytest.mark.parametrize("style", ["plain", "takes ahead", "skips repeats"])
@@ -191,7 +192,7 @@ def test_a_last_step_that_is_short_of_batches_has_ddps_gradient(wrap, style):
 def test_running_statistics_have_no_repeat_of_a_short_step(wrap):
     samples, expected = torch.arange(20.0)[:, None], nn.BatchNorm1d(1)
     model, inner = wrap(nn.BatchNorm1d(1)), DataLoader(samples, 4, drop_last=True)
-    for index, batch in enumerate(Loader(model, inner, accumulation=3), 1):
+    for index, batch in enumerate(Loader(model, inner, accumulation=3, spare_batches=True), 1):
         with model.no_sync() if index % 3 else nullcontext():
             model(batch).sum().backward()
     for batch in inner:
@@ -247,11 +248,51 @@ def test_a_scripts_own_sum_over_its_batches_has_each_sample_once(job, wrap, samp
     assert sum(job.each(range(3), count)) == samples
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the script takes each one's mean")
-def test_the_samples_of_unequal_micro_batches_weigh_alike(wrap):
+@pytest.mark.parametrize(
+    ("batches", "settings"),
+    [
+        ({"batch_size": 1}, {}),
+        ({"batch_size": 4, "drop_last": True}, {}),
+        ({"batch_size": 2}, {"lengths": [90] + [1] * 28}),
+    ],
+    ids=["batches of one", "drop_last", "a long sample"],
+)
+def test_a_script_must_say_that_it_knows_of_spare_batches_and_its_sums_are_then_right(
+    job, wrap, batches, settings
+):
+    def count(rank):
+        model, inner, seen = counting(wrap, rank, 2), DataLoader(range(29), **batches), []
+        with pytest.raises(Unsupported, match="spare_batches=True"):
+            Loader(model, inner, accumulation=4, **settings)
+        loader = Loader(model, inner, accumulation=4, spare_batches=True, **settings)
+        noted = (seen.append(each.tolist() if loader.samples else []) or each for each in loader)
+        return flat(steps_of(model, noted, 4)), seen
+
+    (trained, ours), (_, theirs) = job.each(range(2), count)
+    assert [] in ours + theirs
+    assert flat(ours + theirs) == trained == [*range(24 if "drop_last" in batches else 29)]
+
+
+def test_a_last_step_with_fewer_samples_than_micro_batches_counts_none_twice(wrap):
+    model = counting(wrap)
+    _, last = steps_of(model, plain(model, 7, 1, accumulation=4), 4)
+    assert [*last.values()] == [1 / 4] * 3
+
+
+def test_unequal_micro_batches_count_alike_as_under_ddp(wrap):
     model = counting(wrap)
     (step,) = steps_of(model, plain(model, 7, accumulation=2), 2)
-    assert len({*step.values()}) == 1
+    assert sorted(step.values()) == pytest.approx([1 / 8] * 4 + [1 / 6] * 3)
+
+
+def test_a_step_that_has_counted_is_not_made_again_as_after_a_late_ctrl_c(wrap):
+    model = counting(wrap)
+    batch = next(_open := iter(plain(model)))
+    model(batch).backward()
+    model.zero_grad()
+    with pytest.raises(Unsupported, match="Ctrl-C"):
+        model(batch).backward()
+    assert model.step == model.ring.next_step == 1
 
 
 def test_a_look_and_a_dry_run_cost_no_sample_and_no_step(wrap):

@@ -40,7 +40,7 @@ def loader_of(model, kind, rank=0, workers=1, **settings):
     else:
         source = Batches() if kind == "whole" else Batches(rank, workers)
         inner = DataLoader(range(46), batch_sampler=source)
-    return Loader(model, inner, is_whole=kind == "whole", **settings), source
+    return Loader(model, inner, is_whole=kind == "whole", spare_batches=True, **settings), source
 
 
 @pytest.mark.parametrize("accumulation", [1, 3])
@@ -90,6 +90,26 @@ def test_a_sampler_or_stream_of_the_scripts_own_must_say_whether_it_is_whole(wra
         Loader(counting(wrap), inner)
 
 
+@pytest.mark.parametrize("has_length", [True, False])
+def test_workers_that_may_run_out_are_refused_at_once_until_the_script_knows(job, wrap, has_length):
+    def make(rank):
+        batches = Stream(rank, 2)
+        Loader(counting(wrap, rank, 2), [*batches] if has_length else batches, is_whole=False)
+
+    assert all("spare_batches=True" in str(error) for error in job.errors(range(2), make))
+
+
+def test_a_worker_whose_length_was_wrong_is_given_no_spare_batch_unawares(wrap):
+    class Boasting(Stream):
+        def __len__(self):
+            return 24
+
+    loader, seen = Loader(model := counting(wrap), Boasting(), is_whole=False, accumulation=2), []
+    with pytest.raises(Unsupported, match="spare_batches=True"):
+        [*steps_of(model, (seen.append(each.tolist()) or each for each in loader), 2)]
+    assert len({*flat(seen)}) == len(flat(seen)) == 44
+
+
 def test_a_distributed_sampler_has_said_so_itself(job, wrap):
     def train(rank):
         sampler = DistributedSampler(range(21), 2, rank, drop_last=True)
@@ -108,7 +128,7 @@ def test_shards_that_are_given_as_the_whole_are_refused_before_any_update(job, w
             DataLoader(range(46), batch_sampler=Batches(rank, 2)),
         )
         with pytest.raises(Unsupported, match="give is_whole=False"):
-            next(steps_of(model, Loader(model, inner, is_whole=True)))
+            next(steps_of(model, Loader(model, inner, is_whole=True, spare_batches=True)))
         assert not model.module.weight.any()
 
     job.each(range(2), train)
@@ -117,7 +137,7 @@ def test_shards_that_are_given_as_the_whole_are_refused_before_any_update(job, w
 def test_buffers_never_come_from_a_spare_batch(job, wrap):
     def train(rank):
         model, batches = counting(wrap, rank, 2), torch.tensor([[[1]], [[2], [3], [4]]][rank])
-        loader = Loader(model, [*batches], is_whole=False)
+        loader = Loader(model, [*batches], is_whole=False, spare_batches=True)
         return [([*step], int(model.module.last)) for step in steps_of(model, loader)]
 
     assert job.each(range(2), train) == [[([1, 2], 1), ([3], 3), ([4], 4)]] * 2

@@ -33,9 +33,8 @@ else:
 validation = fabric.setup_dataloaders(DataLoader(trial.Samples(11), 2))
 state = {"model": model, "optimizer": optimizer, "step": 0}
 if keeps_place := options.more.get("epochs"):
-    training = Loader(
-        model, trial.training_loader(), accumulation=trial.ACCUMULATION, **trial.lengths
-    )
+    told = {"accumulation": trial.ACCUMULATION, "spare_batches": True, **trial.lengths}
+    training = Loader(model, trial.training_loader(), **told)
     state["data"] = training
 else:
     training = fabric.setup_dataloaders(trial.training_loader())

@@ -54,6 +54,7 @@ class Dealer:
         _agree(collectives, self._first, loader, is_whole)
         self._start(self._first)
         self.steps_per_epoch = len(self._steps)
+        self.needs_spares = accumulation > 1 and not partition.fills_steps(self._first, self._steps)
 
     @property
     def epoch(self) -> int:

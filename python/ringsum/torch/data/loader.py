@@ -31,7 +31,13 @@ _VERSION = 2
 _SAY_IF_WHOLE = (
     "this loader has a sampler or stream of its own. Give is_whole=False if it yields this "
     "worker's batches, as under DDP, or is_whole=True if it yields all batches on every worker. "
-    "If the script saves and loads its sampler's state_dict(), use loader.sampler for that"
+    "If the script saves and loads its sampler's state_dict(), use loader.sampler for that. "
+    "Add a batch to a metric only `if loader.samples:`, and say so by spare_batches=True"
+)
+_SAY_IF_SPARE = (
+    "a worker may run out of batches before a step is full. It would be given spare ones, whose "
+    "gradients are ignored, but which the script's own sums would include. Add a batch to a metric "
+    "only `if loader.samples:`, and then give Loader spare_batches=True"
 )
 _UNCLEAR = (
     "the checkpoint was saved in the last step of epoch {0}, before the lines at that epoch's end, "
@@ -67,6 +73,8 @@ class Loader:
         flush_epochs: Flush at each epoch's last step, so that a checkpoint made there is exact.
         is_whole: True if `loader` gives all the data on every worker, and False if it gives only
             this worker's. A sampler or stream of the script's own needs it.
+        spare_batches: The script's own sums leave out a batch that has no `samples`. It must say so
+            unless the lengths show that every worker's batches fill every step.
 
     Attributes:
         samples: The indices in the batch that was yielded last, or in a stream its number. Empty if
@@ -92,6 +100,7 @@ class Loader:
         # the script saves there. See journal/flushes-and-absent-gradients.md.
         flush_epochs: bool = False,
         is_whole: bool | None = None,
+        spare_batches: bool = False,
     ) -> None:
         wrapper = next((m for m in model.modules() if isinstance(m, DataParallel)), None)
         if wrapper is None:
@@ -110,6 +119,9 @@ class Loader:
         self._loader: Any = loader
         self._prefetcher = Prefetcher(loader, accumulation)
         self._source = _source_for(wrapper, loader, accumulation, lengths, seed, is_whole)
+        self._takes_spares = spare_batches
+        if self._source.needs_spares and not spare_batches:
+            raise Unsupported(_SAY_IF_SPARE)
         if flush_epochs and not self.has_length:
             raise Unsupported("flush_epochs needs a sampler or stream with a len()")
         self._tally = Tally(wrapper, self._source, self._prefetcher, accumulation)
@@ -291,6 +303,9 @@ class Loader:
             for index in range(self.accumulation):
                 batch = prefetcher.batch(index)
                 self.samples = [*tally.give(prefetcher.turn(), index)]
+                is_unforeseen = isinstance(source, OwnBatches) and not source.is_recut
+                if is_unforeseen and not (self.samples or self._takes_spares):
+                    raise Unsupported(f"the loader's len() was wrong, and {_SAY_IF_SPARE}")
                 yield batch if self._transform is None else self._transform(batch)
                 if (source.epoch, self._loads, tally.steps) != (epoch, loads, steps):
                     break

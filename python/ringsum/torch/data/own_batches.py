@@ -31,6 +31,8 @@ class OwnBatches:
 
     first_busy: int
     """The first rank that has a batch for the next step."""
+    is_recut: bool
+    """This epoch has resumed with other workers or batches, and so repeats samples as DDP would."""
     _done: int
     _order: int | None
     """What the sampler's `set_epoch` was given for this epoch."""
@@ -64,6 +66,8 @@ class OwnBatches:
         self._batch_size: int = max(sizes)
         self._stride = accumulation * self._workers
         self.steps_per_epoch = self._total and -(-self._total // self._stride)
+        is_even = self._total and len({*lengths}) == 1 and not self._total % self._stride
+        self.needs_spares = self._stride > 1 and not is_even
         self.epoch = self.lost = 0
         self._start(0)
         self._counted_to: int | None = None
@@ -153,12 +157,13 @@ class OwnBatches:
         elif done:
             self._marks = ["other batches"] * self._workers
             self.is_over |= self._total is not None and self._done >= self._total
+        self.is_recut = bool(self._done % self._stride)
         self._counted_to = state["counted_to"]
         if self._counted_to is not None:
             set_order(self.seeded, self._counted_to)
 
     def _start(self, done: int) -> None:
-        self._done, self.is_over = done, False
+        self._done, self.is_over, self.is_recut = done, False, False
         self.first_busy, self._order, self._marks = 0, None, []
 
     def _own_count(self) -> int | None:

@@ -102,6 +102,12 @@ def keeps_batches_whole(deal: Deal, samples: int) -> bool:
     return deal.drop_last and deal.lengths is None and bool(deal.number or ends_short)
 
 
+def fills_steps(deal: Deal, steps: Sequence[Indices]) -> bool:
+    """Whether every worker has `accumulation` batches in each. One long sample may be a share."""
+    least = deal.share if deal.drop_last else deal.accumulation
+    return deal.lengths is None and min(map(len, steps)) >= deal.workers * least
+
+
 def share_of(deal: Deal, step: Indices, lengths: Lengths | None, rank: int) -> Indices:
     """The last ranks have nothing if there are too few samples for all."""
     if lengths is not None:
@@ -117,15 +123,14 @@ def share_of(deal: Deal, step: Indices, lengths: Lengths | None, rank: int) -> I
 
 
 def into_batches(deal: Deal, share: Indices, lengths: Lengths | None) -> list[list[int]]:
-    """As many as `accumulation`, unless `drop_last` wants them full and there are too few."""
+    """As many as `accumulation`, unless there are too few samples for so many, or for full ones."""
     count, size = deal.accumulation, deal.batch_size
     if not len(share):
         return []
     if deal.drop_last and lengths is None:
         parts = [np.resize(share[at : at + size], size) for at in range(0, len(share), size)]
     elif len(share) < count:
-        # No micro-batch may be empty, and the mean of equal gradients is that gradient.
-        parts = [share] * count if len(share) <= size else [*np.resize(share, (count, 1))]
+        parts = [share] if len(share) <= size else [*share[:, None]]
     else:
         parts = np.array_split(share, count) if lengths is None else balance(share, lengths, count)
     return [part.tolist() for part in parts]

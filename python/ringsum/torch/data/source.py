@@ -25,6 +25,8 @@ class Source(Protocol):
     """Its place is the same on every worker, and moves only with a committed step."""
 
     lost: int
+    needs_spares: bool
+    """Some step may lack batches that `DistributedSampler` would not have padded it with."""
 
     @property
     def epoch(self) -> int: ...

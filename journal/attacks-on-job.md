@@ -61,9 +61,8 @@ With exactly two workers, each could hash only its own share. We left that speci
 
 ## Open
 
-- A load replaces what a declared dict holds, so a script's own name for a list inside it goes stale, in silence. Filling the list in place would instead overwrite a constant, as in `{"stage": STAGES[0]}`.
-- A task's change to a dataset does not reach loader processes, in silence.
-- A dataset of the script's own class is known only by its length, so other data of that length is not refused.
+Three that were silent have [since been closed](the-last-silent-errors.md).
+
 - A `torch.device`, a `torch.dtype` or a pydantic model in `config=` is refused by name, though each could be compared.
 - For a generator in `state=`, the error suggests a dict, which cannot hold one either.
 - A resume's warning about residuals suggests `request_flush()`, which a `Job` lacks.

@@ -16,7 +16,7 @@ Someone who had written none of it compared lockstep with plain DDP, on 4 cores 
 | W19: an early Accelerate checkpoint skipped its epoch's end. | It raises, as a `Loader` does. | |
 | F22: a torn file was confirmed. | A `.npy` file must be as long as its header says. With other writers that drop their error, DDP does the same. | Nothing shows that error to the caller. |
 
-**W30 stays open.** A warm start from an optimizer under the same stop is taken for a resume. The log gives the step, and warns if no step is left, but the job exits 0.
+**W30 stayed open** [until later](the-last-silent-errors.md). A warm start from an optimizer under the same stop is taken for a resume. The log gives the step, and warns if no step is left, but the job exits 0.
 We made `model.steps(n)` raise after every load of an optimizer alone, and took that back. ace43432 documents that resume, and such a script would have failed at its first requeue, and not at once.
 
 The first fault run also found that `RINGSUM_PATIENCE` stopped `init_process_group("ringsum")`. That had just been fixed.

@@ -2,13 +2,13 @@
 
 The ids follow that README's order: F for lost files, R for two runs at once, W for wrong numbers, and L for jobs that end or hang. The verdicts are model-labelled.
 
-1. The right result, or an error before any damage: **95**.
-2. The script's own order, and plain DDP under torchrun does the same: **17**.
-3. Still open: **14**.
+1. The right result, or an error before any damage: **96**.
+2. The script's own order, and plain DDP under torchrun does the same: **18**.
+3. Still open: **12**.
 
 ## What was checked
 
-Each part's author gave its verdicts. Someone who had written none of that code then checked them, and made [the fixes](attacks-on-lockstep.md) of F22, W9, W19, W29 and W38. Nobody else has checked those fixes.
+Each part's author gave its verdicts. Someone who had written none of that code then checked them, and made [the fixes](attacks-on-lockstep.md) of F22, W9, W19, W29 and W38. Nobody else has checked those fixes, or [the later ones](the-last-silent-errors.md) of W29 and W30.
 
 - Each id stands once, and each named test exists. The Python tests were read and run. The Rust tests were not run again, and of the replicas' cases only the names were read.
 - Each verdict 2 but W26 is a test of `tests/differential/test_careless_scripts.py`, which runs one script under torchrun on DDP and on the wrapper. F6 to F10 and L3 had rested on a run by hand. W26 was run under torchrun by hand, with Lightning.
@@ -74,8 +74,8 @@ Each part's author gave its verdicts. Someone who had written none of that code 
 | W26 | the last epoch lacks batches after a fault | 2 | framework kills: the samples are DDP's. Trainer lacks none. Stock Lightning repeats an epoch's first batches and lacks its last, unless `resume_in_epoch` is on. A resize was not compared with DDP. |
 | W27 | a count of the script's own loses an epoch | 1 | `test_a_script_that_counts_epochs_in_secret_cannot_resume_from_a_last_step` |
 | W28 | a save between a `break` and the epoch's last lines | 2 | The test of W11. |
-| W29 | a script's own sums have spare batches | 3 | An indexed dataset's last step now has a part for every worker: `test_a_scripts_own_sum_over_its_batches_has_each_sample_once`. A worker still gets a spare batch if it has fewer batches of its own than others, or if too few samples are left for all, as with batches of one or after a resize. |
-| W30 | a warm start is taken for a resume | 3 | The command line is no longer read. Under the very same stop it remains, and the log gives the step: `test_a_warm_start_under_the_same_stop_makes_all_its_steps` is expected to fail. [A refusal was tried](attacks-on-lockstep.md). |
+| W29 | a script's own sums have spare batches | 1 | A `Loader` that may need them raises when it is made, until the script [says that it knows](the-last-silent-errors.md): `test_a_script_must_say_that_it_knows_of_spare_batches_and_its_sums_are_then_right`, `test_workers_that_may_run_out_are_refused_at_once_until_the_script_knows`. The one exception is DDP's own: `test_a_scripts_own_sum_has_the_batch_that_pads_a_distributed_sampler`. |
+| W30 | a warm start is taken for a resume | 2 | From a finished loop's result it raises: `test_a_warm_start_from_a_finished_loops_result_is_refused_and_a_restart_is_not`. From inside the same loop it goes on, with a warning: `test_a_warm_start_under_a_loop_that_resumes_makes_only_the_steps_left`. DDP has no `model.steps(n)`, so [its script has the loop which that stands for](the-last-silent-errors.md#a-warm-start-from-an-optimizer-w30). |
 | W31 | a stream with a random order repeats samples | 2 | `test_a_stream_with_a_random_order_repeats_samples_after_a_restart`. We warn, and count it in `lost`. |
 | W32 | `seed += 1` gives a resume another order | 2 | The test of W11. |
 | W33 | making up for missed epochs raises the seed too far | 1 | ringsum no longer sets the seed: `test_a_worker_gets_the_batches_of_its_distributed_sampler`. |

@@ -1,0 +1,78 @@
+# The last silent errors above the core
+
+Each of these was in the README's list of wrong results, or was a limit of a guide. The judgements are model-labelled. "As under DDP" means that
+`tests/differential/test_careless_scripts.py` runs the script under torchrun on both, with the same outcome.
+
+## Spare batches in a script's own sums (W29)
+
+A worker that has run out must still run its loop, for the optimizer's and the scheduler's steps. Nothing shows what else the loop does with its batch.
+
+| option | verdict |
+|---|---|
+| Make the step inside the loader, as DDP's `join()` does. | The worker would lack the script's own updates, and its collectives. |
+| End the epoch when the first worker runs out. | It loses samples. |
+| Take a read of `loader.samples` for knowledge of spare batches. | A guess, and it refuses exactly the scripts that have no sums. |
+| Refuse at the first spare batch. | That is at an epoch's end, days later. It is kept only for a `len()` that was wrong. |
+| Demand a word of every sampler of the script's own. | It stops scripts whose lengths prove that they need none. |
+| **Demand `spare_batches=True` when the loader is made, unless the lengths fill every step.** | Chosen. |
+
+An indexed dataset without accumulation needs no word. It has a spare batch only where `DistributedSampler` pads, and DDP's sums have that padding too. Nor does the
+epoch of a resume on other workers, in which DDP repeats samples as well. The cost is that lengths which were even on 8 workers may be refused at a launch on 7.
+
+The guard itself had a hole. A share of fewer samples than micro-batches was filled with copies whose `loader.samples` was not empty, and with batches of one, some samples then
+weighed double. Such a share is now a short step like any other.
+
+## A warm start from an optimizer (W30)
+
+A resume and a warm start make the same calls on the same file: load the optimizer, and call `model.steps(n)`. The released guide promises the first, and tells the second to write
+`model.steps(0, n)`. **No rule can keep that promise and refuse the second.** Nor can a script be stopped at its first launch, which loads nothing.
+
+| option | verdict |
+|---|---|
+| Refuse every such load. | Tried earlier. It stops the promised resume. |
+| Refuse unless the launcher says that this is a restart. | It stops a resume by hand, and torchrun's restart of the refused warm start would pass. |
+| Save the job's name, or the command line. | nanoGPT resumes with another command line, and a resubmitted job has another name. |
+| **Keep the one meaning, `range(model.step, n)`, say so in the log, and refuse what no resume can be.** | Chosen. |
+
+What a script saves after its only loop is its result, as the released guide also says. A warm start from that made no step at all, and exited 0. It now raises, except in a launcher's restart.
+From a checkpoint inside the loop, the loop goes on, and a warning names `model.steps(0, n)`.
+
+DDP has no `model.steps`, so the comparison is with the loop that it stands for, `range(saved_step, n)`, as in nanoGPT. That makes the same steps. A script that writes `range(n)` makes all `n` under both.
+
+## A step that is repeated after Ctrl-C (P72)
+
+An interrupt at the very end of `backward()` finds the step delivered. A script that clears `.grad` and repeats it looks like one that skips a spike, or like SAM's second pass, so delivering the step again would be a guess.
+
+- If every worker repeats it, the update is made once, as under DDP.
+- If one does, all raise `Diverged` in that step. The weights' fingerprint saw this already. With `check_replicas=False` nothing did, so the part that is always compared now counts the last step's updates.
+- With a `Loader`, the repeat raises before it is summed. It used to raise at the next batch, after its update, and after the last batch not at all.
+
+## Other data of the same length
+
+DDP does not notice that a script resumes on other data. But it is right with a dataset that keeps its rank's part, where a `Job` trained on a fraction of the data.
+
+| option | verdict |
+|---|---|
+| Demand a version of each dataset. | It stops every script, and a rank's part has the same version. |
+| Hash the dataset's attributes. | The first design did. Paths differ between machines. |
+| Put a few items in the job's identity. | That is compared exactly, so an outage or an unseeded augmentation would refuse a restart. |
+| Always read them in a child. | A child that seeks in an open file moves its parent's place. |
+| **Read six items three times each, as the job reads them. Compare only if all came alike, and refuse if most differ.** | Chosen. |
+
+A coin that flips each item gives all six alike once in 4,096 launches, and both sides must be so unlucky. A dataset with such augmentation is not checked, and nor is a change to a small part of the data.
+
+## A task that changes the dataset
+
+Loader processes were forked once, before the checkpoint was loaded. So they saw no task's change, and after a resume not even the declared state.
+Forking after every task would make a task of each step cost a fork, and noticing a change is a guess. They are now forked for each epoch and evaluation, and after each load, as a `DataLoader`'s are.
+A change inside an epoch is seen from the next, as under DDP. A shard that has begun keeps its process, since another would have to read it again.
+
+## A name for a list in the state
+
+A load gave a declared dict new lists, so `history` in `state={"log": {"history": history}}` went stale. Filling whatever lies at a key would overwrite a constant,
+as in `{"stage": STAGES[0]}` after a task has moved on, and tensors did have that fault. So the state lists which of its parts are still the objects that were declared, and where those were.
+A load fills exactly these. The job keeps them alive, which costs their memory once if a task replaces them. `start_from=` has no such list, and fills all.
+
+## The expected failures
+
+Those of W30 and W45 asked for what the guides do not promise, and are now tests of what they do. One of F22 remains, where DDP does the same. The rest are of the core, or cost only time.

@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::decode::{self, Decode, Place};
 use crate::encode::{self, BadValue, Encode, Encoded, Fate};
 use crate::feedback::Load;
+use crate::findings::Findings;
 use crate::layout::{Layout, TensorSpec};
 use crate::matrix::Dimensions;
 use crate::measure::{Measure, Measures};
@@ -63,7 +64,7 @@ impl Codec {
             tallies: Tallies::new(&dimensions),
             level,
             key: Key(seed).child(1),
-            measures: Measures::new(dimensions.len()),
+            measures: Measures::new(0..dimensions.len()),
             fates: vec![Fate::Counts; dimensions.len()],
             are_zero: vec![OnceLock::new(); dimensions.len()],
             delivers_all: false,
@@ -78,6 +79,10 @@ impl Codec {
     /// by itself, before any other is encoded or decoded.
     pub fn with_divisor(self, tensor: Option<usize>) -> Self {
         Self { divisor: tensor.map(|tensor| (tensor, OnceLock::new())), ..self }
+    }
+
+    pub fn divisor_tensor(&self) -> Option<usize> {
+        self.divisor.as_ref().map(|(tensor, _)| *tensor)
     }
 
     /// This attempt's, or 1 if there is none.
@@ -145,6 +150,46 @@ impl Codec {
 
     /// Writes `job.message` and `job.staged`. A message that this accepts decodes to finite values.
     pub fn encode(&self, job: Encode<'_>) -> Result<Encoded, BadValue> {
+        self.encode_with(&self.measures, job)
+    }
+
+    /// As [`Codec::encode`], in a copy of another codec, which has that `divisor` by now. The other
+    /// must [`Codec::absorb`] the findings.
+    pub fn encode_apart(
+        &self,
+        job: Encode<'_>,
+        divisor: f32,
+    ) -> Result<(Encoded, Findings), BadValue> {
+        self.divisor.iter().for_each(|(_, sum)| _ = sum.set(divisor));
+        let tensors = self.layout.tensors_in(job.blocks.clone());
+        let measures = Measures::new(tensors.clone());
+        let encoded = self.encode_with(&measures, job)?;
+        Ok((encoded, Findings::new(tensors, &measures, Vec::new())))
+    }
+
+    /// The same for [`Codec::decode_into`], and any blocks but the divisor's.
+    pub fn decode_apart<'a>(
+        &self,
+        step: u64,
+        blocks: Range<usize>,
+        message: &[u8],
+        sinks: impl FnMut(Place) -> Sink<'a>,
+    ) -> Findings {
+        let tensors = self.layout.tensors_in(blocks.clone());
+        let measures = Measures::new(tensors.clone());
+        let mut sheet = self.tallies.loose_sheet(tensors.clone());
+        let (context, job) = (self.context(step), Decode { blocks, message });
+        with_standard_floats(|| {
+            decode::decode(self.level, context, &measures, &mut sheet, job, sinks)
+        });
+        Findings::new(tensors, &measures, sheet)
+    }
+
+    pub fn absorb(&self, findings: &Findings) {
+        with_standard_floats(|| findings.add_to(&self.measures, &mut self.tallies.sheet()));
+    }
+
+    fn encode_with(&self, measures: &Measures, job: Encode<'_>) -> Result<Encoded, BadValue> {
         let blocks = || job.blocks.clone();
         let tensors = self.layout.tensors_in(blocks());
         assert_eq!(job.gradients.len(), tensors.len());
@@ -156,7 +201,7 @@ impl Codec {
         assert_eq!(job.staged.len(), job.residual.len());
         let context = self.context(job.step);
         with_standard_floats(|| {
-            encode::encode(self.level, context, (&self.measures, &self.fates, &self.are_zero), job)
+            encode::encode(self.level, context, (measures, &self.fates, &self.are_zero), job)
         })
     }
 

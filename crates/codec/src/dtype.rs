@@ -1,9 +1,11 @@
 //! The types in which a caller keeps gradients and sums, and their conversion to and from float32.
 
+use serde::{Deserialize, Serialize};
+
 use crate::simd::{LANES, Vector};
 
 /// The codec computes in float32. It widens the others exactly, and rounds to the nearest even.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Dtype {
     Float32,
     Bfloat16,

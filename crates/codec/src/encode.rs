@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::context::Context;
@@ -47,7 +48,7 @@ pub struct Encode<'a> {
     pub message: &'a mut [u8],
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Encoded {
     /// Of the staged residual.
     pub checksum: u64,
@@ -58,7 +59,7 @@ pub struct Encoded {
 }
 
 /// What becomes of a member's residual of one tensor in an attempt.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
     #[default]
     Counts,

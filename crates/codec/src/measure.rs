@@ -1,12 +1,15 @@
 //! The energies that an attempt adds up: for reports, and for the watch on spikes.
 
+use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use serde::{Deserialize, Serialize};
 
 use crate::sparse::Marks;
 use crate::spikes::Energies;
 
 /// What one attempt did to one tensor. For reports only: the last bits depend on thread timing.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Measure {
     /// `|staged - residual|²`: this member's part in the error of the sums.
     pub error_energy: f64,
@@ -20,11 +23,14 @@ pub struct Measure {
 }
 
 /// By tensor. Any thread may add to them.
-pub(crate) struct Measures(Vec<Mutex<(Measure, Energies)>>);
+pub(crate) struct Measures {
+    first: usize,
+    tensors: Vec<Mutex<(Measure, Energies)>>,
+}
 
 impl Measures {
-    pub fn new(tensors: usize) -> Self {
-        Self((0..tensors).map(|_| Mutex::default()).collect())
+    pub fn new(tensors: Range<usize>) -> Self {
+        Self { first: tensors.start, tensors: tensors.map(|_| Mutex::default()).collect() }
     }
 
     pub fn add(&self, tensor: usize, part: Measure) {
@@ -54,10 +60,10 @@ impl Measures {
     }
 
     pub fn clear(&mut self) {
-        self.0.fill_with(Mutex::default);
+        self.tensors.fill_with(Mutex::default);
     }
 
     fn lock(&self, tensor: usize) -> MutexGuard<'_, (Measure, Energies)> {
-        self.0[tensor].lock().unwrap_or_else(PoisonError::into_inner)
+        self.tensors[tensor - self.first].lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -19,7 +19,7 @@ use crate::message::Message;
 use crate::outliers::Outliers;
 
 /// What a message says of a tensor, for all the members whose parts it holds.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Marks {
     /// None of them added it.
     pub is_absent: bool,

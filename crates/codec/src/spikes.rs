@@ -29,7 +29,7 @@ const PARTIAL_FALL: f64 = 0.85;
 
 /// A sum of energies, good to one part in 256, that does not depend on the order of its terms.
 /// Each term goes to an integer total with those of like exponent.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 struct EnergySum([u64; 32]);
 
 impl EnergySum {
@@ -64,7 +64,7 @@ impl EnergySum {
 }
 
 /// The energy of a tensor's sums in one step, by what the blocks held.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Energies {
     fresh: EnergySum,
     drowned: EnergySum,

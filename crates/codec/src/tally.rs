@@ -6,6 +6,8 @@
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use serde::{Deserialize, Serialize};
+
 use crate::layout::BLOCK_LEN;
 use crate::matrix::{Dimensions, Segment, Segments};
 use crate::random::Key;
@@ -60,6 +62,15 @@ pub struct MatrixTally {
     block_units: f32,
     /// A block counts towards `columns` if these bits of its key are all zero.
     sample_mask: u64,
+}
+
+/// A tally of a few blocks, without the rows that lie before and after them.
+#[derive(Serialize, Deserialize)]
+pub struct TallyPart {
+    peak_energy: f64,
+    first_row: usize,
+    rows: Vec<u64>,
+    columns: Vec<u32>,
 }
 
 impl MatrixTally {
@@ -148,12 +159,23 @@ impl MatrixTally {
         self.rows[row] = self.rows[row].saturating_add(units as u64);
     }
 
-    fn absorb(&mut self, other: &Self) {
-        self.peak_energy = self.peak_energy.max(other.peak_energy);
-        for (row, other) in self.rows.iter_mut().zip(&other.rows) {
+    pub fn into_part(self) -> TallyPart {
+        let Self { peak_energy, rows, columns, .. } = self;
+        let end = rows.iter().rposition(|&row| row > 0).map_or(0, |last| last + 1);
+        let first_row = rows[..end].iter().take_while(|&&row| row == 0).count();
+        TallyPart { peak_energy, first_row, rows: rows[first_row..end].to_vec(), columns }
+    }
+
+    pub fn absorb_part(&mut self, part: &TallyPart) {
+        self.absorb(part.peak_energy, (part.first_row, &part.rows), &part.columns);
+    }
+
+    fn absorb(&mut self, peak_energy: f64, (first_row, rows): (usize, &[u64]), columns: &[u32]) {
+        self.peak_energy = self.peak_energy.max(peak_energy);
+        for (row, other) in self.rows[first_row..].iter_mut().zip(rows) {
             *row = row.saturating_add(*other);
         }
-        for (column, other) in self.columns.iter_mut().zip(&other.columns) {
+        for (column, other) in self.columns.iter_mut().zip(columns) {
             *column = column.wrapping_add(*other);
         }
     }
@@ -213,12 +235,18 @@ impl Tallies {
         sheet
     }
 
+    /// A new sheet, apart from these, that has only some tensors.
+    pub fn loose_sheet(&self, tensors: Range<usize>) -> Sheet {
+        let wanted = self.dimensions[tensors.clone()].iter().map(|it| it.map(MatrixTally::new));
+        (0..tensors.start).map(|_| None).chain(wanted).collect()
+    }
+
     /// The total for a tensor, unless its sums were all zero.
     pub fn merged(&mut self, tensor: usize) -> Option<&MatrixTally> {
         let tallies = self.sheets().filter_map(|sheet| sheet.get_mut(tensor)?.as_mut());
         let mut tallies = tallies.filter(|tally| !tally.is_empty());
         let total = tallies.next()?;
-        tallies.for_each(|tally| total.absorb(tally));
+        tallies.for_each(|tally| total.absorb(tally.peak_energy, (0, &tally.rows), &tally.columns));
         Some(total)
     }
 

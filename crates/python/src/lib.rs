@@ -13,6 +13,7 @@ mod panics;
 mod plan;
 mod record;
 mod ring;
+mod shares;
 mod state;
 mod store;
 mod timeline;
@@ -33,6 +34,8 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(bus::bus_poison, module)?)?;
     module.add_function(wrap_pyfunction!(digest::digest, module)?)?;
     module.add_function(wrap_pyfunction!(plan::plan_cost, module)?)?;
+    module.add_function(wrap_pyfunction!(shares::serve_share, module)?)?;
+    module.add_class::<shares::Shares>()?;
     module.add_class::<config::Config>()?;
     module.add_class::<config::Log>()?;
     module.add_class::<coordinator::Coordinator>()?;

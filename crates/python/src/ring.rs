@@ -20,9 +20,16 @@ use crate::fork::Threaded;
 use crate::record::Recorder;
 use crate::timeline::{RawEvent, raw_events};
 
-/// Keeps the sums' memory for as long as any array looks at it.
+/// Keeps the memory for as long as any array looks at it.
 #[pyclass(frozen)]
-struct Sums(#[expect(dead_code)] Arc<Floats>);
+struct Memory(#[expect(dead_code)] Arc<Floats>);
+
+pub fn array_of(py: Python<'_>, floats: Arc<Floats>) -> PyResult<Bound<'_, PyArray1<f32>>> {
+    let (len, start) = (floats.len(), floats.as_ptr());
+    let owner = Bound::new(py, Memory(floats))?.into_any();
+    // SAFETY: the memory holds `len` floats, and stays where it is for as long as `owner` lives.
+    Ok(unsafe { PyArray1::borrow_from_array(&ArrayView1::from_shape_ptr(len, start), owner) })
+}
 
 #[pyclass(frozen, get_all)]
 struct RawStep {
@@ -108,13 +115,7 @@ impl Ring {
     }
 
     fn sums<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyArray1<f32>>> {
-        let (sums, len) = (self.ring.sums(), self.ring.layout().buffer_len());
-        let owner = Bound::new(py, Sums(sums.clone()))?.into_any();
-        // SAFETY: the memory holds `len` floats, and stays where it is for as long as `owner`
-        // lives.
-        Ok(unsafe {
-            PyArray1::borrow_from_array(&ArrayView1::from_shape_ptr(len, sums.as_ptr()), owner)
-        })
+        array_of(py, self.ring.sums().clone())
     }
 
     /// Whether a step and its retries can read these values where they are.

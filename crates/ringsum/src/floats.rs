@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
 
 /// With small pages the codec takes an eighth longer, in misses of the TLB.
@@ -18,6 +18,8 @@ pub struct Floats {
     /// The addresses that we own, which start at most a huge page before the floats do.
     reserved: Range<usize>,
     len: usize,
+    /// Of those that are [`Floats::shareable`].
+    file: Option<File>,
 }
 
 impl Floats {
@@ -35,15 +37,42 @@ impl Floats {
         Self::reserve(len)
     }
 
+    /// Zeros in a file with no name, which another process can map. They take no memory until they
+    /// are written.
+    pub(crate) fn shareable(len: usize) -> io::Result<Self> {
+        let file = File::from(memfd_create("ringsum", MemfdFlags::CLOEXEC)?);
+        ringsum_secure::close_on_fork(&file);
+        file.set_len(4 * len as u64)?;
+        let mut floats = Self::of_file(&file, len)?;
+        floats.file = Some(file);
+        Ok(floats)
+    }
+
+    /// Gives shareable floats all their memory now, in huge pages.
+    pub(crate) fn filled(self) -> io::Result<Self> {
+        self.file.iter().try_for_each(|file| self.fill(file)).map(|()| self)
+    }
+
     /// Lengthens the file if need be. Nobody else may write to it.
     pub(crate) fn in_file(file: &File, len: usize) -> io::Result<Self> {
-        let (floats, bytes) = (Self::reserve(len)?, 4 * len);
+        let floats = Self::of_file(file, len)?;
+        floats.fill(file).map(|()| floats)
+    }
+
+    /// Leaves the file as it is.
+    pub(crate) fn of_file(file: &File, len: usize) -> io::Result<Self> {
+        let (floats, bytes) = (Self::reserve(len)?, 4 * len.max(1));
         let (start, flags) = (floats.as_ptr().cast(), MapFlags::SHARED | MapFlags::FIXED);
         // SAFETY: this replaces only addresses that we have just reserved.
         unsafe { mmap(start, bytes, READ_WRITE, flags, file.as_fd(), 0) }?;
 
         // A child's copy of the mapping would keep the file locked after we had died.
         floats.advise(Advice::LinuxDontFork);
+        Ok(floats)
+    }
+
+    fn fill(&self, file: &File) -> io::Result<()> {
+        let (start, bytes) = (self.as_ptr().cast(), 4 * self.len.max(1));
         let allocate = |at: usize, bytes: usize| {
             fallocate(file, FallocateFlags::empty(), at as u64, bytes as u64)
         };
@@ -59,8 +88,8 @@ impl Floats {
         }
         // A full disk must be an error now, and not a bus error in the middle of a step.
         allocate(0, bytes)?;
-        floats.advise(Advice::LinuxPopulateWrite);
-        Ok(floats)
+        self.advise(Advice::LinuxPopulateWrite);
+        Ok(())
     }
 
     fn reserve(len: usize) -> io::Result<Self> {
@@ -69,13 +98,22 @@ impl Floats {
         let start =
             unsafe { mmap_anonymous(std::ptr::null_mut(), bytes, READ_WRITE, MapFlags::PRIVATE) }?
                 as usize;
-        Ok(Self { reserved: start..start + bytes, len })
+        Ok(Self { reserved: start..start + bytes, len, file: None })
     }
 
     /// A kernel that does not know the advice costs speed, and nothing else.
     fn advise(&self, advice: Advice) {
         // SAFETY: the range is our own, and we give no advice that changes its contents.
         _ = unsafe { madvise(self.as_ptr().cast(), 4 * self.len, advice) };
+    }
+
+    pub(crate) fn file(&self) -> Option<&File> {
+        self.file.as_ref()
+    }
+
+    #[expect(clippy::len_without_is_empty)]
+    pub fn len(&self) -> usize {
+        self.len
     }
 
     pub fn as_ptr(&self) -> *mut f32 {

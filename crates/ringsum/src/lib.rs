@@ -38,7 +38,9 @@ mod status;
 mod timeline;
 mod watchdog;
 
-pub use backend::{Destination, Gradient, Outputs, Piece, Readable, UploadQueue, Writable};
+pub use backend::{
+    Destination, Gradient, Outputs, Piece, Readable, Shares, UploadQueue, Writable, serve,
+};
 pub use config::{Config, Lockstep};
 pub use floats::Floats;
 pub use log::Log;

@@ -22,8 +22,8 @@ pub struct Holdbacks {
 }
 
 impl Holdbacks {
-    /// All zero.
-    pub fn new(chunks: &[Chunk]) -> Self {
+    /// All zero. If they are `shared`, other processes can map them.
+    pub fn new(chunks: &[Chunk], shared: bool) -> Self {
         let (mut places, mut len) = (BTreeMap::new(), 0);
         // A member that is alone has too little error to make up for.
         for chunk in
@@ -33,8 +33,16 @@ impl Holdbacks {
             places.insert(chunk.blocks.start, place);
             len += chunk.values;
         }
-        let zeros = || Floats::on_demand(len).expect("there is address space for the holdback");
+        let allocate = |len| match shared {
+            true => Floats::shareable(len),
+            false => Floats::on_demand(len),
+        };
+        let zeros = || allocate(len).expect("there is address space for the holdback");
         Self { places, buffers: [zeros(), zeros()] }
+    }
+
+    pub fn buffers(&self) -> &[Floats] {
+        &self.buffers
     }
 
     pub fn begin(&mut self) {

@@ -6,6 +6,7 @@ mod discard;
 mod holdbacks;
 mod outputs;
 mod result;
+mod shares;
 #[cfg(test)]
 mod steady;
 mod upload_queue;
@@ -13,5 +14,6 @@ mod workspace;
 
 pub use outputs::{Destination, Outputs, Writable};
 pub use result::StepResult;
+pub use shares::{Shares, serve};
 pub use upload_queue::{Piece, UploadQueue};
 pub use workspace::{Gradient, Readable, Sums, Workspace};

@@ -113,6 +113,15 @@ impl Outputs {
         self.open.lock().1.clone()
     }
 
+    /// Where the sums of some tensors go, and what those that are diverted are multiplied by.
+    ///
+    /// The destinations keep the caller's memory alive, even if it closes the outputs meanwhile.
+    pub(super) fn of(&self, codec: &Codec, tensors: Range<usize>) -> (Few<Destination>, f32) {
+        let destinations = self.destinations[tensors].iter().map(|to| to.lock().clone()).collect();
+        let divisor = Some(codec.divisor()).filter(|&divisor| divisor != 0.0).unwrap_or(1.0);
+        (destinations, (self.open.lock().0 / f64::from(divisor)) as f32)
+    }
+
     /// # Safety
     /// No other thread may be decoding these blocks.
     pub(super) unsafe fn decode(
@@ -125,11 +134,7 @@ impl Outputs {
     ) {
         let layout = codec.layout();
         let (tensors, chunk) = (layout.tensors_in(blocks.clone()), layout.values(blocks.clone()));
-        // These keep the caller's memory alive, even if it closes the outputs meanwhile.
-        let destinations =
-            Few::from_iter(self.destinations[tensors.clone()].iter().map(|to| to.lock().clone()));
-        let divisor = Some(codec.divisor()).filter(|&divisor| divisor != 0.0).unwrap_or(1.0);
-        let factor = (self.open.lock().0 / f64::from(divisor)) as f32;
+        let (destinations, factor) = self.of(codec, tensors.clone());
 
         codec.decode_into(step, blocks, result, |Place { tensor, values, is_absent }| {
             let start = layout.tensor_values(tensor).start + values.start;

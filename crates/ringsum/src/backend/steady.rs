@@ -1,5 +1,6 @@
-//! Joins a few workers by hand, to count what a steady step allocates.
+//! Joins a few workers by hand, and counts what a steady step allocates.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,20 +20,29 @@ const NOW: Duration = Duration::ZERO;
 const MEMBERS: usize = 6;
 const VALUES: usize = 1 << 19;
 
-type Member = (Worker<Workspace>, Arc<RwLock<Workspace>>);
+thread_local! {
+    static POOL: Arc<Pool> = Arc::new(Pool::new(usize::MAX));
+}
 
-fn first_view() -> View {
-    let founders = Vec::from_iter((0..MEMBERS).map(|rank| {
+pub type Member = (Worker<Workspace>, Arc<RwLock<Workspace>>);
+
+fn first_view(members: usize) -> View {
+    let founders = Vec::from_iter((0..members).map(|rank| {
         let (name, incarnation) = (format!("w{rank}"), Incarnation(rank as _));
         let address = ([127, 0, 0, 1], 0).into();
         Peer { name, host: String::new(), rack: String::new(), address, incarnation }.into()
     }));
-    bootstrap(&founders, Quorum { workers: MEMBERS, min_workers: MEMBERS }, 0)
+    bootstrap(&founders, Quorum { workers: members, min_workers: members }, 0)
 }
 
-fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> Member {
+pub fn members(count: usize, dir: &Path, adjust: impl Fn(&mut Config)) -> Vec<Member> {
+    let view = Arc::new(first_view(count));
+    (0..count).map(|rank| member(&view, rank, dir, &adjust)).collect()
+}
+
+fn member(view: &Arc<View>, rank: usize, dir: &Path, adjust: impl Fn(&mut Config)) -> Member {
     let never = Duration::from_secs(1 << 20);
-    let config = Config {
+    let mut config = Config {
         tensors: vec![TensorSpec::new("weight", [VALUES])],
         codec: Settings::new(32).unwrap(),
         divisor: None,
@@ -64,6 +74,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> Member {
         log: Log::channel().0,
         record_from: None,
     };
+    adjust(&mut config);
     let workspace = Arc::new(RwLock::new(Workspace::open(&config).unwrap()));
     let me = view.members[rank].worker.clone();
     let mut worker = new_worker(&config, me, view.clone(), &workspace);
@@ -73,46 +84,49 @@ fn member(view: &Arc<View>, rank: usize, dir: &std::path::Path) -> Member {
     (worker, workspace)
 }
 
-#[test]
-fn a_steady_step_allocates_nothing_for_each_chunk() {
-    let (view, dir) = (Arc::new(first_view()), tempfile::tempdir().unwrap());
-    let mut members = Vec::from_iter((0..MEMBERS).map(|rank| member(&view, rank, dir.path())));
-    let chunks = members[0].0.routing().unwrap().chunks.len();
-    let (pool, gradient) =
-        (Arc::new(Pool::new(usize::MAX)), Arc::new(vec![1.0f32; VALUES]) as Gradient);
-
-    let mut step = || {
-        let mut calls = Vec::from_iter(members.iter_mut().map(|(worker, _)| {
-            worker.begin(NOW).unwrap();
-            worker.supply(0, gradient.clone(), NOW);
-            Call::start(Goal::Finish, worker, NOW)
-        }));
-        while members.iter().any(|(worker, _)| worker.unseen().next().is_none()) {
-            for rank in 0..MEMBERS {
-                let (worker, workspace) = &mut members[rank];
-                while let Some(job) = worker.next_job() {
-                    let done = job.perform(&workspace.read(), &pool, "");
-                    worker.complete(done, |_| Default::default(), NOW);
-                }
-                worker.advance(NOW);
-                let from = Incarnation(rank as _);
-                while let Some(output) = members[rank].0.poll() {
-                    match output {
-                        Output::Send { to, message } => {
-                            members[to.0 as usize].0.receive(from, message, NOW)
-                        }
-                        Output::SendChunk { to, frame } => {
-                            members[to.0 as usize].0.receive_chunk(from, frame, NOW)
-                        }
-                        _ => {}
+/// `gradients` are by rank and tensor.
+pub fn step(members: &mut [Member], gradients: &[Vec<Option<Gradient>>]) {
+    let mut calls = Vec::from_iter(members.iter_mut().zip(gradients).map(|((worker, _), own)| {
+        worker.begin(NOW).unwrap();
+        for (tensor, gradient) in own.iter().enumerate() {
+            gradient.iter().for_each(|it| worker.supply(tensor, it.clone(), NOW));
+        }
+        Call::start(Goal::Finish, worker, NOW)
+    }));
+    while members.iter().any(|(worker, _)| worker.unseen().next().is_none()) {
+        for rank in 0..members.len() {
+            let (worker, workspace) = &mut members[rank];
+            while let Some(job) = worker.next_job() {
+                let done = job.perform(&workspace.read(), &POOL.with(Arc::clone), "");
+                worker.complete(done, |_| Default::default(), NOW);
+            }
+            worker.advance(NOW);
+            let from = Incarnation(rank as _);
+            while let Some(output) = members[rank].0.poll() {
+                match output {
+                    Output::Send { to, message } => {
+                        members[to.0 as usize].0.receive(from, message, NOW)
                     }
+                    Output::SendChunk { to, frame } => {
+                        members[to.0 as usize].0.receive_chunk(from, frame, NOW)
+                    }
+                    _ => {}
                 }
             }
         }
-        for (call, (worker, _)) in calls.iter_mut().zip(&mut members) {
-            assert!(matches!(call.turn(worker, NOW), Turn::Return(Ok(Some(_)))));
-        }
-    };
+    }
+    for (call, (worker, _)) in calls.iter_mut().zip(members) {
+        assert!(matches!(call.turn(worker, NOW), Turn::Return(Ok(Some(_)))));
+    }
+}
+
+#[test]
+fn a_steady_step_allocates_nothing_for_each_chunk() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut members = members(MEMBERS, dir.path(), |_| {});
+    let chunks = members[0].0.routing().unwrap().chunks.len();
+    let gradients = vec![vec![Some(Arc::new(vec![1.0f32; VALUES]) as Gradient)]; MEMBERS];
+    let mut step = || step(&mut members, &gradients);
     step();
     let allocations = allocation_counter::measure(step).count_total as usize;
     // All members together make fewer than one member would, at one for each chunk.

@@ -2,6 +2,7 @@
 //!
 //! Jobs share it for reading, and each writes only its own chunk.
 
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
@@ -20,9 +21,11 @@ use super::deferred::DeferredCodec;
 use super::discard::Discard;
 use super::holdbacks::Holdbacks;
 use super::result::{begin, decode_all};
+use super::shares::{Shares, Sharing};
 use super::upload_queue::Room;
-use super::{Outputs, StepResult, body};
+use super::{Destination, Outputs, StepResult, body};
 use crate::config::Config;
+use crate::floats::Floats;
 use crate::residual::Residual;
 use crate::{failpoint, report};
 
@@ -127,6 +130,9 @@ pub struct Workspace {
     waiting_energy: Mutex<f64>,
     /// How many may decode a step that is replayed.
     pub threads: usize,
+    /// The other processes of a replica, and their part in the attempt under way.
+    shares: Option<Arc<Shares>>,
+    sharing: Option<Sharing>,
 }
 
 impl Workspace {
@@ -141,7 +147,7 @@ impl Workspace {
             step_offset,
             residual,
             outputs,
-            holdbacks: Holdbacks::new(&[]),
+            holdbacks: Holdbacks::new(&[], false),
             owner_in: Weak::new(),
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
@@ -150,6 +156,8 @@ impl Workspace {
             last_fates: None,
             waiting_energy: Mutex::default(),
             threads: 1,
+            shares: None,
+            sharing: None,
         })
     }
 
@@ -160,6 +168,57 @@ impl Workspace {
             divisor: self.outputs.divisor_block(),
             narrow_first_hops: self.narrow_first_hops,
         }
+    }
+
+    /// From the next attempt on.
+    pub fn share_out(&mut self, shares: Arc<Shares>) {
+        (self.shares, self.owner_in) = (Some(shares), Weak::new());
+    }
+
+    fn regions(&self) -> Few<(&Floats, &File)> {
+        let unnamed = self.shares.iter().map(|it| &*it.memory).chain(self.holdbacks.buffers());
+        unnamed.filter_map(|it| Some((it, it.file()?))).chain(self.residual.regions()).collect()
+    }
+
+    fn encode_here(&self, mut job: Encode<'_>) -> Result<ringsum_codec::Encoded, BadValue> {
+        let values = self.codec.layout().values(job.blocks.clone());
+        let mut residual = self.residual.checked_values(&self.codec, values);
+        if self.overflows >= MOST_OVERFLOWS && residual.iter().any(|value| value.abs() > HUGE) {
+            self.residual.note_dropped(
+                "is so large that it may be what overflows the sum, and is dropped if this step \
+                 commits; the gradients have diverged",
+            );
+            residual.to_mut().fill(0.0);
+            job.holdback.take().into_iter().for_each(|it| it.staged.fill(0.0));
+        }
+        self.codec.encode(Encode { residual: &residual, ..job }).map_err(|bad| BadValue {
+            tensor: self.codec.layout().tensors()[bad.tensor].name.clone(),
+            is_overflow: matches!(bad.cause, Cause::Overflow),
+        })
+    }
+
+    fn encode_elsewhere<'a>(&'a self, job: &mut Encode<'a>) -> Option<ringsum_codec::Encoded> {
+        let sharing = self.sharing.as_ref().filter(|_| self.overflows < MOST_OVERFLOWS)?;
+        let (residual, checksum) =
+            self.residual.unchecked_values(self.codec.layout().values(job.blocks.clone()))?;
+        job.residual = residual;
+        sharing.encode((&self.codec, &self.regions()), job, checksum)
+    }
+
+    fn decode_elsewhere(
+        &self,
+        step: u64,
+        chunk: &Chunk,
+        result: &[u8],
+        is_wanted: bool,
+    ) -> Option<()> {
+        let sharing = self.sharing.as_ref()?;
+        let (mut destinations, factor) = self.outputs.of(&self.codec, chunk.tensors.clone());
+        if !is_wanted {
+            destinations.fill(Destination::Ignored);
+        }
+        let job = (step, chunk.blocks.clone(), result);
+        sharing.decode((&self.codec, &self.regions()), job, (&destinations, factor))
     }
 
     fn codec_step(&self, step: u64) -> u64 {
@@ -213,11 +272,12 @@ impl Backend for Workspace {
         self.residual.begin_staging();
         if self.owner_in.as_ptr() != Arc::as_ptr(routing) {
             self.owner_in = Arc::downgrade(routing);
-            self.holdbacks = Holdbacks::new(&routing.chunks);
+            self.holdbacks = Holdbacks::new(&routing.chunks, self.shares.is_some());
         }
         self.holdbacks.begin();
         self.apply_discards(at.step);
         *self.waiting_energy.get_mut() = 0.0;
+        self.sharing = self.shares.clone().map(|shares| Sharing::new(shares, &self.codec));
         self.delivers = delivers;
         if delivers {
             self.outputs.begin();
@@ -264,33 +324,20 @@ impl Backend for Workspace {
             return Ok(Encoded { checksum, body: Some(prefix.to_vec()) });
         }
 
-        let mut residual = self.residual.checked_values(&self.codec, values.clone());
-        // SAFETY: chunks are disjoint, and a run gives out only one job that encodes this one.
-        let mut holdback = unsafe { self.holdbacks.stage(chunk) };
-        if self.overflows >= MOST_OVERFLOWS && residual.iter().any(|value| value.abs() > HUGE) {
-            self.residual.note_dropped(
-                "is so large that it may be what overflows the sum, and is dropped if this step \
-                 commits; the gradients have diverged",
-            );
-            residual.to_mut().fill(0.0);
-            holdback.take().into_iter().for_each(|it| it.staged.fill(0.0));
-        }
-        let encoded = self.codec.encode(Encode {
+        let mut job = Encode {
             step: self.codec_step(step),
             blocks: chunk.blocks.clone(),
             gradients: &gradients,
             children: &children,
-            residual: &residual,
-            // SAFETY: the same.
+            residual: &[],
+            // SAFETY: chunks are disjoint, and a run gives out only one job that encodes this one.
             staged: unsafe { self.residual.staged(values.clone()) },
-            holdback,
+            // SAFETY: the same.
+            holdback: unsafe { self.holdbacks.stage(chunk) },
             extra_bits: chunk.extra_bits(),
             message,
-        });
-        let encoded = encoded.map_err(|bad| BadValue {
-            tensor: self.codec.layout().tensors()[bad.tensor].name.clone(),
-            is_overflow: matches!(bad.cause, Cause::Overflow),
-        })?;
+        };
+        let encoded = self.encode_elsewhere(&mut job).map_or_else(|| self.encode_here(job), Ok)?;
         self.residual.note_staged(chunk.blocks.clone(), values, &encoded);
         let body = encoded.sparse.map(|sparse| [prefix, &sparse].concat());
         Ok(Encoded { checksum: encoded.checksum, body })
@@ -299,6 +346,9 @@ impl Backend for Workspace {
     fn decode(&self, step: u64, chunk: &Chunk, result: &[u8], room: Option<Self::Room>) {
         let (codec, step, blocks) = (&self.codec, self.codec_step(step), chunk.blocks.clone());
         let result = body::message(result);
+        if self.decode_elsewhere(step, chunk, result, room.is_some()).is_some() {
+            return;
+        }
         match room {
             // SAFETY: chunks are disjoint, a run gives out only one job that decodes this one, and
             // it gives out no other until the divisor's has ended.

@@ -3,6 +3,7 @@
 //! A network thread does light jobs too. A small model has no compute thread at all.
 
 use std::num::NonZero;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
@@ -10,6 +11,7 @@ use ringsum_codec::Layout;
 
 use super::{Alarm, Node, State};
 use crate::Error;
+use crate::backend::Shares;
 use crate::config::Config;
 use crate::timeline::Activity;
 
@@ -31,12 +33,21 @@ const VALUES_PER_THREAD: usize = 1 << 22;
 const MOST_THREADS: usize = 8;
 
 pub fn thread_count(config: &Config, layout: &Layout) -> usize {
-    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    threads_of(1, cores(), config, layout)
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+fn threads_of(processes: usize, cores: usize, config: &Config, layout: &Layout) -> usize {
     match (config.threads, layout.buffer_len()) {
-        (Some(threads), _) => threads.max(1),
+        (Some(threads), _) => threads.max(1) * processes,
         (None, ..=INLINE_VALUES) => 0,
         // Half the cores are left to the trainer.
-        (None, values) => values.div_ceil(VALUES_PER_THREAD).min(cores / 2).clamp(1, MOST_THREADS),
+        (None, values) => {
+            values.div_ceil(VALUES_PER_THREAD).min(cores / 2).clamp(1, MOST_THREADS * processes)
+        }
     }
 }
 
@@ -80,8 +91,27 @@ impl Node {
         self.layout.buffer_len() / state.worker.routing().map_or(1, |routing| routing.chunks.len())
     }
 
-    pub(super) fn start_computing(&self) {
-        for _ in 0..self.compute_threads {
+    /// A thread of ours waits for each job that another process is doing, so there are more of them.
+    /// The processes have `reach` times our cores between them.
+    pub fn share_out(&self, shares: Arc<Shares>, reach: f64) {
+        if self.config.lockstep.is_none() {
+            // The ring would wait for a process that is stopped, while we told it that all was
+            // well. So we fall silent with it, and the others go on without this worker.
+            let node = self.this.clone();
+            shares.on_stall(Arc::new(move |wait| {
+                let Some(node) = node.upgrade() else { return };
+                // Its holder may be waiting for our job, and then we are silent already.
+                node.state.try_lock_for(Duration::from_millis(100)).inspect(|_| wait());
+            }));
+        }
+        let cores = (cores() as f64 * reach) as usize;
+        let threads = threads_of(shares.processes(), cores, &self.config, &self.layout);
+        self.workspace.write().share_out(shares);
+        self.start_computing(threads.saturating_sub(self.compute_threads));
+    }
+
+    pub(super) fn start_computing(&self, threads: usize) {
+        for _ in 0..threads {
             let node = self.this.upgrade().expect("we are being called through it");
             let work = move || {
                 let _alarm = Alarm(&node);

@@ -197,7 +197,7 @@ impl Node {
                 this: this.clone(),
             }
         });
-        node.start_computing();
+        node.start_computing(compute_threads);
         node.update(|state, _| {
             for inbound in inbound_links {
                 state.links.accept(inbound.worker.incarnation, inbound.stream);

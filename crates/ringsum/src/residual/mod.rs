@@ -10,7 +10,7 @@ mod roster;
 mod slot;
 
 use std::borrow::Cow;
-use std::fs;
+use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -245,6 +245,19 @@ impl Residual {
             self.log.say(Level::Warning, line.to_owned());
         }
         zeros(range.len())
+    }
+
+    /// A chunk's values, unread, and the checksum that they must have, if it was staged as one.
+    pub fn unchecked_values(&self, chunk: Range<usize>) -> Option<(&[f32], u64)> {
+        let pieces = self.live(self.epoch)?.pieces();
+        let piece = pieces.overlapping(chunk.clone()).first().filter(|it| it.values == chunk)?;
+        // SAFETY: as in `values`.
+        Some((unsafe { self.file_of(piece).slice(chunk) }, piece.checksum))
+    }
+
+    /// Both versions' memory, with the files by which another process can map it.
+    pub fn regions(&self) -> impl Iterator<Item = (&Floats, &File)> {
+        self.slots.iter().filter_map(|slot| Some((slot.floats(), slot.file()?)))
     }
 
     /// The attempt leaves part of the residual out. If it commits, that is lost.

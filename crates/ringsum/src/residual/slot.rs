@@ -85,7 +85,10 @@ impl Slot {
         let mut backing = backing.transpose()?;
         let floats = match &mut backing {
             Some(backing) => backing.map(len)?,
-            None => Floats::zeroed(len)?,
+            // A limit on the size of files may be why there is none, and holds for a nameless one.
+            None => {
+                Floats::shareable(len).and_then(Floats::filled).or_else(|_| Floats::zeroed(len))?
+            }
         };
         let mut slot = Self {
             floats,
@@ -160,6 +163,10 @@ impl Slot {
 
     pub fn floats(&self) -> &Floats {
         &self.floats
+    }
+
+    pub fn file(&self) -> Option<&File> {
+        self.backing.as_ref().map(Backing::file).or(self.floats.file())
     }
 
     pub fn pieces(&self) -> RwLockReadGuard<'_, Pieces> {

@@ -4,11 +4,17 @@ use std::sync::Arc;
 
 use super::Ring;
 use crate::Error;
-use crate::backend::{Outputs, UploadQueue, Writable};
+use crate::backend::{Outputs, Shares, UploadQueue, Writable};
 
 impl Ring {
     pub fn outputs(&self) -> &Outputs {
         &self.node.outputs
+    }
+
+    /// Has a replica's other processes do their shares of the codec's work. Between them all they
+    /// have `reach` times this one's cores.
+    pub fn share_out(&self, shares: Arc<Shares>, reach: f64) {
+        self.node.share_out(shares, reach);
     }
 
     /// An upload queue in this memory, for [`Outputs::open`].

@@ -12,15 +12,15 @@ from framework_trials import COMMON, FRAMEWORKS, HERE, SECRET, run
 LOST = 75
 
 
-def compare(framework, folder, fault=None, stock_fault=None, **options):
-    options |= {"restarts": int(fault is not None), "habits": True}
+def compare(framework, folder, fault=None, stock_fault=None, workers=3, **options):
+    options |= {"workers": workers, "restarts": int(fault is not None), "habits": True}
     ours = run(framework, folder / "ours", fault=fault, **options).succeeded()
     stock = run(framework, folder / "stock", fault=stock_fault or fault, stock=True, **options)
     assert len(stock.succeeded().codes) == len(ours.codes) == 1 + options["restarts"]
     if fault:
-        assert ours.codes[0] == [-9 if rank == fault[0] else LOST for rank in range(3)]
+        assert ours.codes[0] == [-9 if rank == fault[0] else LOST for rank in range(workers)]
         assert ours.recorded("step")[0][0] > 1, "it has not resumed"
-    assert ours.recorded("backend") == [["ringsum"]] * 3 and all(ours.recorded("bytes"))
+    assert ours.recorded("backend") == [["ringsum"]] * workers and all(ours.recorded("bytes"))
     for kind in "samples", "validated", "step", "best":
         assert ours.recorded(kind) == stock.recorded(kind), kind
     torch.testing.assert_close(
@@ -28,6 +28,7 @@ def compare(framework, folder, fault=None, stock_fault=None, **options):
     )
     torch.testing.assert_close(ours.weights, stock.weights, rtol=0, atol=1e-6)
     assert ours.files == stock.files
+    return ours
 
 
 @pytest.mark.parametrize(
@@ -40,6 +41,17 @@ def test_a_job_ends_as_under_ddp_with_the_same_kill(framework, fault, tmp_path):
     # SpeechBrain's rank 0 goes on from a validation into a save, which stock DDP then tears.
     is_torn = framework == "speechbrain" and fault and "validation" in fault
     compare(framework, tmp_path, fault, [0, *fault[1:]] if is_torn else None)
+
+
+@pytest.mark.parametrize(
+    ("framework", "victim"),
+    [*zip(FRAMEWORKS, [3, 2, 1, 0, 3], strict=True), ("transformers", 0)],
+)
+def test_two_replicas_of_two_end_as_under_ddp_with_the_same_kill(framework, victim, tmp_path):
+    # With four processes, Accelerate's script trains for only one epoch.
+    fault = [victim, "pass", 9 if framework == "accelerate" else 17]
+    ours = compare(framework, tmp_path, fault, workers=4, ringsum={"bits": 32, "replica": 2})
+    assert all(each == [["w0", "w1"]] * len(each) != [] for each in ours.recorded("members"))
 
 
 @pytest.mark.parametrize("framework", FRAMEWORKS)

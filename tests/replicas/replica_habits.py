@@ -100,7 +100,7 @@ def _raise_alone(model, rank):
 
 MISUSES = {
     "one.weight": ("sharded", lambda model, rank: model.weigh(1 + rank)),
-    "Loader": ("whole", lambda model, _: ringsum.torch.Loader(model, DataLoader(range(100)))),
+    "Loader": ("sharded", lambda model, _: ringsum.torch.Loader(model, DataLoader(range(100)))),
     "called.a.barrier": (
         "whole",
         lambda m, r: m.collectives.barrier() if r else m.collectives.sum(1),

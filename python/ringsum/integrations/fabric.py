@@ -7,6 +7,7 @@ from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
+from ringsum import replicas
 from ringsum.integrations.hooks import KEY
 from ringsum.integrations.strategy import Strategy, fabric
 from ringsum.torch import DataParallel
@@ -36,7 +37,8 @@ class RingsumStrategy(Strategy, fabric.strategies.DDPStrategy):
         self, module: nn.Module, optimizers: list[Optimizer], *scheduler: Any
     ) -> Any:
         found = {"scaler": self._scaler, "broadcast_buffers": self._broadcasts_buffers}
-        self.model = DataParallel(module, optimizers, **found | self.ringsum.next_settings())
+        kind = replicas.DataParallel if "replica" in self.ringsum.settings else DataParallel
+        self.model = kind(module, optimizers, **found | self.ringsum.next_settings())
         self.ringsum.states.append(self.model)
         # The model that Fabric returns looks names up in the script's module, past our wrapper.
         names: dict[str, Any] = {name: _Lent(getattr(self.model, name)) for name in _LENT}

@@ -11,6 +11,7 @@ from torch import Tensor, nn
 from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
 
+from ringsum import replicas
 from ringsum.core import launchers
 from ringsum.core.addresses import later_port
 from ringsum.core.errors import BadInput
@@ -37,11 +38,14 @@ class Hooks:
     """Each DDP has a ring of its own. All workers attach them in the same order.
 
     Args:
-        settings: The script's keywords for `HookState`, such as `bits`.
+        settings: The script's keywords for `HookState`, such as `bits`. With `replica`, that is
+            the one of `ringsum.replicas`.
     """
 
     def __init__(self, settings: Mapping[str, Any] | None) -> None:
         self.settings = dict(settings or {})
+        if self.settings.setdefault("replica", None) is None:
+            del self.settings["replica"]
         group.check_settings(self.settings)
         self.states: list[HookState | DataParallel] = []
         self.skips_nans = False
@@ -65,9 +69,10 @@ class Hooks:
                 f"leave out {needless[0]}=, since the framework's own DDP now wraps the model. "
                 "Keep the script's state in the framework's checkpoint, from which all restart"
             )
+        kind = replicas.HookState if "replica" in self.settings else HookState
         for ddp in model.modules():
             if isinstance(ddp, DistributedDataParallel) and ddp not in _hooked:
-                self.states.append(state := HookState(ddp, **found | self.next_settings()))
+                self.states.append(state := kind(ddp, **found | self.next_settings()))
                 ddp.register_comm_hook(state, self._hook(ddp.module, saves_after_next, step))
                 _hooked.add(ddp)
         self._updates.watch(model, as_list(found.get("optimizer", ())))

@@ -1,7 +1,7 @@
 """Has a framework write its checkpoint into a draft, which rank 0 then puts in place whole."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import cache
 
@@ -15,6 +15,13 @@ from ringsum.integrations.hooks import Hooks
 def writer(hooks: Hooks) -> Writer:
     """It makes no collective. Once a model has a ring, it is fenced if its run is replaced."""
     return hooks.states[0].collectives.writer if hooks.states else _unfenced()
+
+
+def save_alone(
+    hooks: Hooks, write: Callable[[str], object], path: PathLike, *, merge: bool = False
+) -> None:
+    """On rank 0. A replica's own `save` would wait for its other processes."""
+    Writer.save(writer(hooks), write, path, merge=merge)
 
 
 @contextmanager

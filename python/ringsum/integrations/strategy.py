@@ -77,6 +77,6 @@ class Strategy:
         name = os.fspath(path).removeprefix("file://")
         with saves.failing_together():
             if self.global_rank == 0 and "://" not in name:
-                saves.writer(self.ringsum).save(write, name)
+                saves.save_alone(self.ringsum, write, name)
             else:
                 write(path)  # An object store takes a file whole, and other ranks write nothing.

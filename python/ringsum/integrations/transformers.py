@@ -88,7 +88,7 @@ class Trainer(transformers.Trainer):
             usual(output_dir, _internal_call)
             return
         folder = os.path.realpath(output_dir or self.args.output_dir)
-        saves.writer(self.ringsum).save(lambda draft: usual(draft, True), folder, merge=True)
+        saves.save_alone(self.ringsum, lambda draft: usual(draft, True), folder, merge=True)
         if self.args.push_to_hub and not _internal_call:
             self.push_to_hub(commit_message="Model save", revision=self.args.hub_revision)
 

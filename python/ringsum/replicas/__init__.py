@@ -9,20 +9,23 @@ ring, which is in lockstep. The others are told what it says, at the same points
     ring        what each of them sees of the first one's ring
     fsdp        what is read of `fully_shard`
     layout      who holds what, and what is refused
-    gradients   the sum inside the replica, and the shared memory that the ring reads and writes
+    summing     the sum inside the replica
+    gradients   the shared memory that the ring reads and writes, and each process's share of it
     exchange    a step, as the replica takes it
     writing     a save that all the processes of one replica make
     collectives sums and gathers over every process
     gloo        its threads at the exit
     parallel    the wrapper
+    hook        the same for an existing DDP
 """
 
 import atexit
 
 from ringsum.replicas import gloo
+from ringsum.replicas.hook import HookState
 from ringsum.replicas.parallel import DataParallel
 from ringsum.replicas.place import locally, rank, world_size
 
-__all__ = ["DataParallel", "locally", "rank", "world_size"]
+__all__ = ["DataParallel", "HookState", "locally", "rank", "world_size"]
 
 atexit.register(gloo.wait_until_idle)

@@ -37,10 +37,12 @@ class _EveryProcess:
 
     def __init__(self, ring: SharedRing) -> None:
         self._ring, self.close = ring, ring.close
-        self.name = _name(ring.name, ring.processes.rank)
+        self.name = process_name(ring.name, ring.processes.rank)
         sizes = ring.processes.call("the start of the collectives", self._sizes)
         replicas = sorted(sizes, key=by_number)
-        self.names = tuple(_name(each, rank) for each in replicas for rank in range(sizes[each]))
+        self.names = tuple(
+            process_name(each, rank) for each in replicas for rank in range(sizes[each])
+        )
 
     def is_replaced(self) -> bool | None:
         return self._ring.real.is_replaced()
@@ -65,7 +67,7 @@ class _EveryProcess:
             values = functools.reduce(_COMBINE[fold[0]], arrays).tobytes()
         parts, folded = self._ring.real.all_gather(pickle.dumps(ranks), timeout, fold, values)
         return [
-            ([_name(replica, rank) for replica in replicas for rank in senders], part)
+            ([process_name(replica, rank) for replica in replicas for rank in senders], part)
             for replicas, packed in parts
             for part, senders in pickle.loads(packed).items()
         ], folded
@@ -75,5 +77,5 @@ class _EveryProcess:
         return {name: int(size) for names, size in parts for name in names}
 
 
-def _name(replica: str, rank: int) -> str:
+def process_name(replica: str, rank: int) -> str:
     return f"{replica}.{rank}" if rank else replica

@@ -1,16 +1,20 @@
 """An `Exchange` for a replica, whose first process runs a real one on the sums of them all."""
 
+import pickle
 from collections.abc import Callable, Mapping
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 import torch
 from torch import Tensor, nn
 
+from ringsum.core.collectives import Collectives
 from ringsum.core.errors import BadInput
 from ringsum.core.ring import Ring
-from ringsum.core.step import Step
+from ringsum.core.settings import resolve
+from ringsum.core.step import Array, Step
 from ringsum.replicas import layout, place
+from ringsum.replicas.collectives import ReplicaCollectives, process_name
 from ringsum.replicas.gradients import Gradients
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.ring import SharedRing
@@ -24,14 +28,13 @@ _FINGERPRINT, _PROCESSES = "(fingerprint)", "(processes)"
 
 class ReplicaExchange:
     def __init__(
-        self, processes: Processes, held: layout.Layout, parameters: Mapping[str, nn.Parameter]
+        self, where: place.Place, held: layout.Layout, parameters: Mapping[str, nn.Parameter]
     ) -> None:
-        self._processes, self._layout = processes, held
+        self._place, self._layout = where, held
         self._by_name, self._parameters = parameters, list(parameters.values())
         self._real: Any = None
-        self._gradients = Gradients(processes, parameters)
-        self.lacking, self.add = self._gradients.lacking, self._gradients.add
-        self._slots = processes.size if held.sharded or held.zero else 1
+        self._into: dict[Tensor, Tensor] = {}
+        self._slots = where.size if held.sharded or held.zero else 1
         """Each shard has a fingerprint of its own."""
 
     def join(
@@ -40,21 +43,34 @@ class ReplicaExchange:
         metadata_sizes: Mapping[str, int],
         quorum_timeout: float,
         settings: Mapping[str, Any],
-    ) -> None:
-        shares = Shares(self._processes, settings["state"], self._layout.common_bytes)
+    ) -> Collectives:
+        settings = self._place.settings(settings, self._parameters[0].device)
+        resolved = resolve(shares_model="state" in settings, **settings)
         sizes = {**metadata_sizes, _PROCESSES: 1, **dict.fromkeys(self._layout.marks, 1)}
-        sizes[_FINGERPRINT] *= self._slots
+        if _FINGERPRINT in sizes:
+            sizes[_FINGERPRINT] *= self._slots
 
         def join() -> Ring:
-            given = {**settings, "state": shares}
+            given = {**settings, "state": shares} if shares else settings
             self._real = self._gradients.connect(module, sizes, quorum_timeout, given)
             return self._real.ring  # type: ignore[no-any-return]
 
-        self.ring = SharedRing(self._processes, shares, join)
-        shares.release()
+        self.processes = processes = Processes(resolved.name, self._place, resolved.patience)
+        try:
+            self._gradients = Gradients(processes, self._by_name)
+            state = settings.get("state")
+            shares = state and Shares(processes, state, self._layout.common_bytes)
+            self.ring = SharedRing(processes, shares, join)
+        except BaseException:
+            processes.close()
+            raise
+        if shares:
+            shares.release()
+        return ReplicaCollectives(self.ring, resolved.step_timeout)
 
     def begin(self, weight: float, loss_scale: float) -> None:
         self._gradients.flush()  # The last backward pass may have raised.
+        self._into = {}
         if self.ring.last_outcome is None:
             self._layout.check_options()
 
@@ -68,34 +84,48 @@ class ReplicaExchange:
             self._real.begin(total, loss_scale)
             return total, self._gradients.open()
 
-        total, order = self._processes.call("a backward pass", begin, weight)
+        total, order = self.processes.call("a backward pass", begin, weight)
         if total:
             self._gradients.begin(order, weight / total)
 
-    def finish(self, metadata: Callable[[], Metadata], note: Callable[[], bytes]) -> Outcome:
+    def lacking(self) -> list[Tensor]:
+        return self._gradients.lacking()
+
+    def add(self, parameter: Tensor, gradient: Tensor | None, into: Tensor | None = None) -> None:
+        if into is not None:
+            self._into[parameter] = into
+        self._gradients.add(parameter, gradient)
+
+    def finish(
+        self, metadata: Callable[[], Metadata] = dict, note: Callable[[], bytes] = bytes
+    ) -> Outcome:
+        """The step has a note for each process, under the name that the collectives give it."""
         self._gradients.flush()
-        own = metadata()
 
-        def finish(fingerprints: list[Any]) -> None:
-            # Whole models must be alike. If they are not, some bit's mean is neither 0 nor 1.
-            joined = np.stack(fingerprints).reshape(-1, self._slots * len(fingerprints[0])).mean(0)
-            count = np.array([self._processes.size], np.float32)
-            self._real.finish(lambda: {**own, _FINGERPRINT: joined, _PROCESSES: count}, note)
+        def finish(brought: list[Any]) -> None:
+            theirs, notes = zip(*brought, strict=True)
+            joined = self._joined(theirs)
+            self._real.finish(lambda: joined, lambda: pickle.dumps(notes) if any(notes) else b"")
 
-        self.ring.call("the end of a backward pass", finish, own[_FINGERPRINT])
+        self.ring.call("the end of a backward pass", finish, (metadata(), note()))
         outcome = self.ring.last_outcome
         assert outcome is not None
         if isinstance(outcome, Step):
             place.check_sizes(float(outcome.sums[_PROCESSES][0]), len(outcome.members))
-            slots = outcome.sums[_FINGERPRINT].reshape(self._slots, -1)
-            outcome.sums[_FINGERPRINT] = slots[self._processes.rank % self._slots]
+            if _FINGERPRINT in outcome.sums:
+                slots = outcome.sums[_FINGERPRINT].reshape(self._slots, -1)
+                outcome.sums[_FINGERPRINT] = slots[self.processes.rank % self._slots]
+            notes = cast(dict[str, bytes], outcome.notes)
+            for replica, packed in [*notes.items()]:
+                own = enumerate(pickle.loads(packed))
+                notes.update((process_name(replica, rank), each) for rank, each in own)
         return outcome
 
     def averages(self, step: Step, loss_scale: float) -> dict[Tensor, Tensor]:
         def decode(_: object) -> list[int]:
             return self._gradients.decode(step, loss_scale)
 
-        return self._gradients.take(self._processes.call("a step's averages", decode))
+        return self._gradients.take(self.processes.call("a step's averages", decode), self._into)
 
     def overflowed(self, parameter: Tensor) -> Tensor:
         return torch.full_like(parameter, torch.inf)
@@ -105,3 +135,13 @@ class ReplicaExchange:
 
     def culprit(self, refusal: BadInput) -> Tensor | None:
         return self._by_name.get(refusal.tensor.partition(":")[2])
+
+    def _joined(self, theirs: tuple[Metadata, ...]) -> dict[str, Array]:
+        """The mean over the processes that gave each. Where they must be alike, it is of bits, and
+        so a difference shows as one that is neither 0 nor 1."""
+        joined = {_PROCESSES: np.array([len(theirs)], np.float32)}
+        for name in {name for each in theirs for name in each}:
+            given = np.stack([each[name] for each in theirs if name in each])
+            slots = self._slots if name == _FINGERPRINT else 1
+            joined[name] = given.reshape(-1, slots * given.shape[1]).mean(0)
+        return joined

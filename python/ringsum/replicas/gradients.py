@@ -1,17 +1,15 @@
-"""The sum inside a replica, and the shared memory in which the ring has it, and leaves the average.
+"""A replica's gradients on their way to the ring, and their averages on the way back.
 
-Each process puts a part of every gradient there: its shard under `fully_shard`, and otherwise its
-part of an allreduce. The ring sees whole tensors in their true shapes, as its codec needs.
+Both lie in shared memory, as whole tensors. The first process has the ring, and each process
+encodes and decodes its share of the chunks there, on threads of its own.
 """
 
 import atexit
-import mmap
 import os
 import queue
 import weakref
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Any
 
@@ -19,18 +17,15 @@ import torch
 import torch.distributed as dist
 from torch import Tensor, nn
 
+from ringsum import _core
 from ringsum.core.step import Step
 from ringsum.replicas.processes import Processes
+from ringsum.replicas.summing import ALIGNMENT, Bucket, Summing, Turns, copy, round_up, shaped
 from ringsum.torch import background, private
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.exchange import Exchange
 
-_ALIGNMENT = 16
-"""In values. The codec is fastest on whole cache lines."""
 _BUCKETS, _LEAST_BUCKET_VALUES, _MOST_BUCKET_VALUES = 32, 1 << 16, 1 << 23
-
-Bucket = list[tuple[int, int]]
-"""Each parameter's index, and where its sum begins."""
 
 
 class Gradients:
@@ -46,23 +41,29 @@ class Gradients:
         self._processes, self._names = processes, [*by_name]
         self._parameters = parameters = [*by_name.values()]
         self._index: dict[Tensor, int] = {p: index for index, p in enumerate(parameters)}
-        self.is_sharded = private.local(parameters[0]) is not parameters[0]
-        self._group: Any = None if self.is_sharded else processes.place.new_group()
-        self._sizes = [_round_up(parameter.numel()) for parameter in parameters]
+        self._sizes = [round_up(parameter.numel()) for parameter in parameters]
+        cores: list[Any] = [None] * processes.size
+        dist.all_gather_object(cores, os.sched_getaffinity(0), processes.group)
+        self._reach = len(set().union(*cores)) / len(cores[0])
+        turns = Turns(processes)
         # The averages, the sums, and the most that buckets can be padded by.
-        size = 4 * (2 * sum(self._sizes) + len(parameters) * processes.size * _ALIGNMENT)
-        os.ftruncate(processes.memory, size)
-        memory = torch.frombuffer(mmap.mmap(processes.memory, size), dtype=torch.float32)
-        os.close(processes.memory)
-        *averages, self._sums = memory.split([*self._sizes, len(memory) - sum(self._sizes)])
-        self.averages = [_shaped(*each) for each in zip(averages, parameters, strict=True)]
+        values = 2 * sum(self._sizes) + len(parameters) * processes.size * ALIGNMENT
+        lines = [each.detach() for each in processes.lines]
+        if processes.rank:
+            memory = torch.from_numpy(_core.serve_share(lines[0], values))
+        else:
+            self._shares = _core.Shares(lines, values)
+            memory = torch.from_numpy(self._shares.memory())
+        *averages, sums = memory.split([*self._sizes, values - sum(self._sizes)])
+        self._summing = Summing(processes, turns, memory, sums, parameters[0])
+        self.is_sharded = self._summing.is_sharded
+        self.averages = [shaped(*each) for each in zip(averages, parameters, strict=True)]
         self._stand_ins = [*map(nn.Parameter, self.averages)]
         self.arrived: dict[int, Tensor | None] = {}
         """This pass's gradients, in the order in which they came. None once they are on the way."""
         self._order: list[int] = []
         self._buckets: list[Bucket] = []
         self._next = self._missing = 0
-        self._staging = torch.empty(0)
         self._jobs: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._carrier: background.Completion | None = None
         self._share = 0.0
@@ -78,6 +79,8 @@ class Gradients:
         """On the first process, which joins the job for them all."""
         stand_ins = dict(zip(self._names, self._stand_ins, strict=True))
         self._real = Exchange(module, stand_ins, metadata_sizes, quorum_timeout, settings)
+        self._real.stay_on_host()
+        self._shares.work_for(self._real.ring._core, self._reach)
         return self._real
 
     def open(self) -> list[int]:
@@ -112,7 +115,10 @@ class Gradients:
         self.arrived[index] = gradient
         while self._next < len(self._buckets):
             bucket = self._buckets[self._next]
-            while self._missing < len(bucket) and bucket[self._missing][0] in self.arrived:
+            while (
+                self._missing < len(bucket)
+                and self._index[bucket[self._missing][0]] in self.arrived
+            ):
                 self._missing += 1
             if self._missing < len(bucket):
                 return
@@ -135,22 +141,25 @@ class Gradients:
             self.averages[places[stand_in]].copy_(average)  # Usually it is there.
         return [places[stand_in] for stand_in in averages]
 
-    def take(self, indices: Iterable[int]) -> dict[Tensor, Tensor]:
-        """Into `.grad`, where there is one, unless autograd has given its memory to several."""
+    @torch.no_grad()
+    def take(
+        self, indices: Iterable[int], into: Mapping[Tensor, Tensor] = {}
+    ) -> dict[Tensor, Tensor]:
+        """By default into `.grad`, unless autograd has given that memory to several."""
         plain = [p.grad for p in self._parameters if p.grad is not None and not self.is_sharded]
         sharers = Counter(gradient.untyped_storage().data_ptr() for gradient in plain)
         averages: dict[Tensor, Tensor] = {}
         for index in indices:
             parameter = self._parameters[index]
-            if (
+            if (gradient := into.get(parameter)) is None and (
                 (gradient := parameter.grad) is None
                 or gradient.requires_grad
                 or (sharers and sharers[gradient.untyped_storage().data_ptr()] > 1)
             ):
                 gradient = torch.empty_like(parameter, dtype=getattr(parameter, "grad_dtype", None))
-            own = private.local(gradient)
-            own.copy_(self._own_part(self.averages[index], parameter).view_as(own))
+            copy(self._summing.own_part(self.averages[index], parameter), private.local(gradient))
             averages[parameter] = gradient
+        self._summing.wait_for_copies()
         return averages
 
     def _follow_freezing(self) -> list[Any]:
@@ -164,85 +173,26 @@ class Gradients:
         end = 0
         for index in order:
             if not buckets or end + self._sizes[index] - buckets[-1][0][1] > most:
-                end = _round_up(end, self._processes.size)
+                end = round_up(end, self._processes.size)
                 buckets.append([])
-            buckets[-1].append((index, end))
+            buckets[-1].append((self._parameters[index], end))
             end += self._sizes[index]
         return buckets
 
     def _send_next(self) -> None:
         bucket = self._buckets[self._next]
         self._next, self._missing = self._next + 1, 0
-        gradients = [self.arrived.get(index) for index, _ in bucket]
-        self.arrived.update((index, None) for index, _ in bucket if index in self.arrived)
-        device = private.local(self._parameters[0]).device
-        computed = (
-            torch.cuda.current_stream(device).record_event() if device.type == "cuda" else None
-        )
-        self._jobs.put(partial(self._carry, bucket, gradients, device, computed))
+        indices = [self._index[parameter] for parameter, _ in bucket]
+        gradients = [self.arrived.get(index) if self._share else None for index in indices]
+        self.arrived.update((index, None) for index in indices if index in self.arrived)
+        self._jobs.put(partial(self._carry, bucket, gradients, self._summing.mark()))
 
-    def _carry(
-        self, bucket: Bucket, gradients: list[Tensor | None], device: torch.device, computed: Any
-    ) -> None:
-        gradients = [each if self._share else None for each in gradients]
-        with torch.no_grad(), _beside_computation(device, computed):
-            if self.is_sharded:
-                for (index, start), gradient in zip(bucket, gradients, strict=True):
-                    parameter = self._parameters[index]
-                    own = self._own_part(_shaped(self._sums[start:], parameter), parameter)
-                    own.zero_() if gradient is None else own.copy_(
-                        private.local(gradient).view_as(own)
-                    )
-            else:
-                self._sum(bucket, gradients, device)
-        reports = self._processes.report([gradient is not None for gradient in gradients])
-        for (index, start), *users in zip(bucket, *reports, strict=True):
-            if any(users):
-                stand_in = self._stand_ins[index]
-                self._real.add(stand_in, _shaped(self._sums[start:], stand_in))
-
-    def _sum(self, bucket: Bucket, gradients: list[Tensor | None], device: torch.device) -> None:
-        rank, size = self._processes.rank, self._processes.size
-        first, (last, last_start) = bucket[0][1], bucket[-1]
-        values = _round_up(last_start + self._sizes[last] - first, size)
-        if len(self._staging) < values or self._staging.device != device:
-            self._staging = torch.zeros(values, dtype=torch.float32, device=device)
-        for (index, start), gradient in zip(bucket, gradients, strict=True):
-            staged = _shaped(self._staging[start - first :], self._parameters[index])
-            if gradient is None:
-                staged.zero_()
-            elif gradient.dtype == torch.float32:
-                torch.mul(gradient, self._share, out=staged)
-            else:
-                staged.copy_(gradient).mul_(self._share)
-        # A reduce-scatter would do, but Gloo's is an allreduce of a copy.
-        dist.all_reduce(summed := self._staging[:values], group=self._group)
-        self._sums[first : first + values].view(size, -1)[rank].copy_(summed.view(size, -1)[rank])
-
-    def _own_part(self, whole: Tensor, parameter: Any) -> Tensor:
-        if not self.is_sharded:
-            return whole
-        dimension = parameter.placements[0].dim
-        rows = whole.shape[dimension]
-        each = -(-rows // self._processes.size)
-        start = min(self._processes.rank * each, rows)
-        return whole.narrow(dimension, start, min(each, rows - start))
-
-
-@contextmanager
-def _beside_computation(device: torch.device, computed: Any) -> Iterator[None]:
-    """A copy to the host returns when it is done, so nothing is left on the stream."""
-    if computed is None:
-        yield
-        return
-    torch.cuda.set_device(device)
-    stream = _streams.get(device) or _streams.setdefault(device, torch.cuda.Stream(device))
-    stream.wait_event(computed)
-    with torch.cuda.stream(stream):
-        yield
-
-
-_streams: dict[torch.device, Any] = {}
+    def _carry(self, bucket: Bucket, gradients: list[Tensor | None], computed: Any) -> None:
+        used = self._summing.sum(bucket, gradients, self._share, computed)
+        for (parameter, start), is_used in zip(bucket, used, strict=True):
+            if is_used and self._processes.rank == 0:
+                stand_in = self._stand_ins[self._index[parameter]]
+                self._real.add(stand_in, self._summing.total(parameter, start))
 
 
 def _stop_at_exit(reference: "weakref.ref[Gradients]") -> None:
@@ -254,11 +204,3 @@ def _stop_at_exit(reference: "weakref.ref[Gradients]") -> None:
 def _run(jobs: "queue.SimpleQueue[Callable[[], None] | None]") -> None:
     for job in iter(jobs.get, None):
         job()
-
-
-def _shaped(flat: Tensor, like: Tensor) -> Tensor:
-    return flat[: like.numel()].view(like.shape)
-
-
-def _round_up(values: int, parts: int = 1) -> int:
-    return -(-values // (parts * _ALIGNMENT)) * parts * _ALIGNMENT

@@ -2,7 +2,7 @@
 
 import zlib
 from collections.abc import Mapping, Sequence
-from typing import Any, NoReturn, cast
+from typing import Any, cast
 
 import numpy as np
 import torch
@@ -13,21 +13,17 @@ from torch.optim import Optimizer
 
 from ringsum.core.collectives import Collectives
 from ringsum.core.saving import PathLike, Saved
-from ringsum.core.settings import resolve
 from ringsum.core.step import Array
 from ringsum.replicas import fsdp, layout
-from ringsum.replicas.collectives import ReplicaCollectives
 from ringsum.replicas.exchange import ReplicaExchange
-from ringsum.replicas.place import Place
-from ringsum.replicas.processes import Processes
-from ringsum.replicas.writing import WholeState
+from ringsum.replicas.place import Place, group_of
+from ringsum.replicas.writing import whole
 from ringsum.torch import checkpoint, parallel, private
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.exchange import Exchange
 from ringsum.torch.follower import Follower
 from ringsum.torch.optimizers import as_list
 from ringsum.torch.replica import Tracked
-from ringsum.torch.writing import writer_of
 
 
 class DataParallel(parallel.DataParallel):
@@ -37,7 +33,8 @@ class DataParallel(parallel.DataParallel):
     the average over all the processes of all replicas, or this process's shard of it.
 
     Args:
-        replica: That group. Its processes are on one machine, and have consecutive ranks.
+        replica: That group, or the number of processes in every replica. They are on one machine,
+            and have consecutive ranks.
         own_ranks: Each replica has a default group of its own instead, and the script knows it.
         check_batches: Has no effect, since ringsum does not look at the model's inputs.
     """
@@ -47,7 +44,7 @@ class DataParallel(parallel.DataParallel):
         module: nn.Module,
         optimizer: Optimizer | Sequence[Optimizer],
         *,
-        replica: dist.ProcessGroup | None = None,
+        replica: dist.ProcessGroup | int | None = None,
         # Gains a launch with no process group across machines. Off since RANK and
         # torch.distributed then mean one replica, which a script for DDP does not expect. Turn it
         # on for a script that never takes them for the job's. See journal/replicas-in-lockstep.md.
@@ -55,7 +52,8 @@ class DataParallel(parallel.DataParallel):
         check_batches: bool = False,
         **settings: Any,
     ) -> None:
-        self._place = place = Place(replica, own_ranks)
+        device = next((each.device for each in module.parameters()), torch.device("cpu"))
+        self._place = place = Place(group_of(replica, device), own_ranks)
         self._layout = layout.Layout(module, as_list(optimizer), place.group)
         self._weighed: float | None = None
         self._check_scaler(settings.get("scaler"))
@@ -85,8 +83,7 @@ class DataParallel(parallel.DataParallel):
         """Every process of every replica calls it. The first replica writes its first process's
         `state`, with sharded tensors made whole. A function is called on all of that replica's
         processes, with a folder for them to fill."""
-        write = state if writer_of(state) is state else WholeState(state, self._processes)
-        return super().save(write, path, **options)
+        return super().save(whole(state, self._processes), path, **options)
 
     def weigh(self, weight: float) -> None:
         """FSDP calls no gradient hook in a pass that it does not reduce, so we ask it."""
@@ -112,22 +109,18 @@ class DataParallel(parallel.DataParallel):
         self._trained = [*parameters.values()]
         for optimizer in self._layout.zero:
             self._replica.add_optimizer(optimizer.optim)
-        settings = self._place.settings(settings, self._trained[0].device)
-        resolved = resolve(shares_model=True, **settings)
-        self._processes = Processes(resolved.name, self._place, resolved.patience)
-        try:
-            exchange = ReplicaExchange(self._processes, self._layout, parameters)
-            exchange.join(self.module, metadata_sizes, self.quorum_timeout, settings)
-        except BaseException:
-            self._processes.close()
-            raise
-        return cast(Exchange, exchange), ReplicaCollectives(exchange.ring, resolved.step_timeout)
+        exchange = ReplicaExchange(self._place, self._layout, parameters)
+        collectives = exchange.join(self.module, metadata_sizes, self.quorum_timeout, settings)
+        self._processes = exchange.processes
+        return cast(Exchange, exchange), collectives
 
-    def follow(self, follower: Follower) -> NoReturn:
-        raise Unsupported(
-            "a replica cannot use a ringsum.torch.Loader; use a DataLoader with a "
-            "DistributedSampler, in a loop over model.steps()"
-        )
+    def follow(self, follower: Follower) -> None:
+        if self._layout.sharded:
+            raise Unsupported(
+                "fully_shard sums a replica's gradients before a Loader could leave out a spare "
+                "batch's. Use a Job, or a DistributedSampler in a loop over model.steps()"
+            )
+        super().follow(follower)
 
     def is_summing(self) -> bool:
         return super().is_summing() and all(map(fsdp.reduces_gradients, self._layout.sharded))

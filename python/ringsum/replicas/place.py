@@ -21,7 +21,7 @@ from ringsum.torch.placing import placed
 
 _NAME_THE_REPLICA = (
     "Launch all the processes as one group, as for DDP, and give DataParallel replica=, the "
-    "subgroup of this machine's"
+    "number of this machine's"
 )
 _assumes_one_size = False
 """The script has called `rank` or `world_size` in a separate launch."""
@@ -72,6 +72,21 @@ class Place:
         ranks = [[*each] for each in self._replicas]
         backend = backend or dist.get_backend(self.group)
         return dist.new_subgroups_by_enumeration(ranks, backend=backend)[0]
+
+
+def group_of(replica: Any, device: torch.device) -> Any:
+    """A group as it is. For a number, every process makes the group of so many that it is in."""
+    if replica is None or isinstance(replica, dist.ProcessGroup) or not dist.is_initialized():
+        return replica
+    if type(replica) is not int or replica < 1 or dist.get_world_size() % replica:
+        raise Unsupported(
+            f"replica= must be a process group, or a number that divides the job's "
+            f"{dist.get_world_size()} processes, and is {replica!r}"
+        )
+    kind = None
+    if dist.get_backend() == backend.NAME:
+        kind = "nccl" if device.type == "cuda" else "gloo"
+    return dist.new_subgroups(replica, backend=kind)[0]
 
 
 def rank() -> int:

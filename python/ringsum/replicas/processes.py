@@ -15,7 +15,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from multiprocessing import connection, reduction
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
@@ -52,13 +52,15 @@ class Processes:
         self._shared_bytes = 0
         self._links: dict[int, Any] = {}
         """The first process has one to each of the others, and they have only that."""
+        self.lines: list[socket.socket] = []
+        """Beside each link, a socket for `Gradients` to take over."""
+        self.at_close = ExitStack()
         pids = self._connect()
         self._calls = self.share(8 * self.size).cast("q")
         """How many each process has come to."""
         self._has_failed = {rank: threading.Event() for rank in self._links}
         self._has_left = {rank: threading.Event() for rank in self._links}
         self._inboxes = {rank: queue.SimpleQueue[tuple[str, Any]]() for rank in self._links}
-        self._reports = {rank: queue.SimpleQueue[tuple[str, Any]]() for rank in self._links}
         self._sending = threading.Lock()
         _open.add(self)
         atexit.register(_end_all)  # Now, so that it runs before whatever the set-up registered.
@@ -96,13 +98,6 @@ class Processes:
     def gather(self, what: str, own: T) -> list[T]:
         return self.call(what, lambda parts: parts, own)
 
-    def report(self, own: T) -> list[T]:
-        """For another thread than `call`'s. The first waits for all reports, and alone gets any."""
-        if self.rank:
-            self._send(0, "report", own)
-            return []
-        return [own, *(self._receive(rank, is_report=True)[1] for rank in self._links)]
-
     def ask(self, ranks: range, servant: object, method: str, *args: object) -> list[Any]:
         """Those processes all run it at once."""
         others = [rank for rank in ranks if rank]
@@ -121,6 +116,7 @@ class Processes:
             return
         for rank in self._links:
             self._send(rank, "error", error)
+        self.at_close.close()
         deadline = time.monotonic() + _SECONDS_TO_FAIL
         for rank in self._links:
             while time.monotonic() < deadline and not self._has_left[rank].wait(0.01):
@@ -134,6 +130,7 @@ class Processes:
             _open.discard(self)
             for rank in self._links:
                 self._send(rank, word, None)
+            self.at_close.close()
         self._is_closed = True
 
     def exit(self, why: str) -> NoReturn:
@@ -186,8 +183,8 @@ class Processes:
         with self._sending, suppress(ConnectionError):  # The listener tells of a death.
             self._links[rank].send((kind, body))
 
-    def _receive(self, rank: int, *, is_report: bool = False) -> tuple[str, Any]:
-        inbox = (self._reports if is_report else self._inboxes)[rank]
+    def _receive(self, rank: int) -> tuple[str, Any]:
+        inbox = self._inboxes[rank]
         if (message := inbox.get())[0] in ("goodbye", "error"):
             inbox.put(message)  # Whoever catches the error must not wait the next time.
             why = f"process {rank} of {self.name} has ended or was interrupted, so all must"
@@ -201,11 +198,9 @@ class Processes:
                     raise EOFError
                 if message[0] == "error":
                     self._has_failed[rank].set()
-                    self._reports[rank].put(message)
-                (self._reports if message[0] == "report" else self._inboxes)[rank].put(message)
+                self._inboxes[rank].put(message)
             self._has_left[rank].set()
             self._inboxes[rank].put(message)
-            self._reports[rank].put(message)
         except Exception as error:
             if self in _open:
                 is_dead = isinstance(error, EOFError | OSError)
@@ -246,17 +241,23 @@ class Processes:
                     "container. Give replica= a group of this machine's processes"
                 )
             if self.rank == 0:
-                self.memory = os.memfd_create("ringsum")
                 self._scratch = os.memfd_create("ringsum")
                 for link in (listener.accept() for _ in pids[1:]):
                     self._links[link.recv()] = link
-                    reduction.send_handle(link, self.memory, None)
+                for _, link in sorted(self._links.items()):
+                    ours, theirs = socket.socketpair()
+                    self.lines.append(ours)
+                    with theirs:
+                        reduction.send_handle(link, theirs.fileno(), None)
                     reduction.send_handle(link, self._scratch, None)
             else:
                 self._links[0] = link = connection.Client(addresses[0], "AF_UNIX", keys[0])
                 link.send(self.rank)
-                self.memory = reduction.recv_handle(link)
+                self.lines.append(socket.socket(fileno=reduction.recv_handle(link)))
+                self.lines[0].set_inheritable(False)
                 self._scratch = reduction.recv_handle(link)
+        for line in self.lines:
+            line.settimeout(None)
         return list(pids)
 
 

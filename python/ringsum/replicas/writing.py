@@ -17,6 +17,7 @@ from ringsum.core.saving import PathLike, Writer
 from ringsum.replicas.processes import Processes
 from ringsum.torch import private
 from ringsum.torch.errors import Unsupported
+from ringsum.torch.writing import writer_of
 
 logger = logging.getLogger("ringsum")
 
@@ -24,6 +25,11 @@ _FOLDER = (
     "every process of a replica calls a save's function, which so gets a folder to fill. For one "
     "file, give model.save() the state itself"
 )
+
+
+def whole(state: Any, processes: Processes) -> Any:
+    """What writes `state` for a replica. A function is left as it is."""
+    return state if writer_of(state) is state else WholeState(state, processes)
 
 
 class WholeState:

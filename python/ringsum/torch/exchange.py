@@ -136,6 +136,10 @@ class Exchange:
             return HostBridge(self._outputs)
         return DeviceBridge(self._outputs, device, self._values)
 
+    def stay_on_host(self) -> None:
+        """The tensors that it is given are the host's copies already, and need no device."""
+        self.bridge = HostBridge(self._outputs)
+
     def begin(
         self,
         weight: float | None,

@@ -8,7 +8,7 @@ from typing import Any
 
 import torch
 import torch.distributed as dist
-from torch import Tensor
+from torch import Tensor, nn
 from torch.amp.grad_scaler import GradScaler
 from torch.futures import Future
 from torch.nn.parallel import DistributedDataParallel
@@ -61,10 +61,8 @@ class HookState:
         }
         optimizers = as_list(optimizer)
         settings = for_optimizers(parameters, optimizers, settings) | {"lockstep": True}
-        settings = placed(settings, model.process_group, check_parameters(parameters))
-        self._exchange = Exchange(model.module, parameters, {}, quorum_timeout, settings)
+        self._exchange, self.collectives = self.connect(model, parameters, quorum_timeout, settings)
         self.ring = self._exchange.ring
-        self.collectives = Collectives(self.ring)
         self.last_step: Step | None = None
         self.after_step: Callable[[Step | None], None] = lambda _: None
 
@@ -132,6 +130,18 @@ class HookState:
         for hook in self._hooks:
             hook.remove()
         self.ring.close()
+
+    def connect(
+        self,
+        model: DistributedDataParallel,
+        parameters: Mapping[str, nn.Parameter],
+        quorum_timeout: float,
+        settings: dict[str, Any],
+    ) -> tuple[Exchange, Collectives]:
+        """`ringsum.replicas` overrides it."""
+        settings = placed(settings, model.process_group, check_parameters(parameters))
+        exchange = Exchange(model.module, parameters, {}, quorum_timeout, settings)
+        return exchange, Collectives(exchange.ring)
 
     def _watch(self, optimizer: Optimizer) -> None:
         self._discards.watch(optimizer)

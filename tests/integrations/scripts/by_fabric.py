@@ -1,3 +1,4 @@
+import os
 from pathlib import Path
 
 import torch
@@ -8,7 +9,7 @@ from torch.utils.data import DataLoader
 from trial import options
 
 if options.stock:
-    settings = {"strategy": "ddp", "devices": 3}
+    settings = {"strategy": "ddp", "devices": int(os.environ["WORLD_SIZE"])}
 else:
     from ringsum.integrations.fabric import RingsumStrategy
     from ringsum.torch import Loader

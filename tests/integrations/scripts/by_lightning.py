@@ -101,7 +101,7 @@ class Habits(lightning.Callback):
 
 
 if options.stock:
-    settings = {"strategy": "ddp", "devices": 3}
+    settings = {"strategy": "ddp", "devices": int(os.environ["WORLD_SIZE"])}
 else:
     from ringsum.integrations.lightning import RingsumStrategy
 

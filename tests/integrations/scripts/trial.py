@@ -216,6 +216,7 @@ def finish(module, owner):
     """`owner` is the integration's object."""
     record("backend", str(dist.get_backend()))
     for state in owner.ringsum.states if hasattr(owner, "ringsum") else ():
+        record("members", state.ring.members)
         record("write-offs", [each.worker for each in state.ring.write_offs if each.worker == "*"])
     if rank() == 0:
         torch.save(module.state_dict(), "out/export.pt")

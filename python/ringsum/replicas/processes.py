@@ -63,6 +63,7 @@ class Processes:
         self._inboxes = {rank: queue.SimpleQueue[tuple[str, Any]]() for rank in self._links}
         self._sending = threading.Lock()
         _open.add(self)
+        _kept.append((place, self.group))
         atexit.register(_end_all)  # Now, so that it runs before whatever the set-up registered.
         for rank in self._links:
             threading.Thread(target=self._listen, args=(rank,), daemon=True).start()
@@ -280,6 +281,8 @@ def _unwrap(result: tuple[Any, Exception | None]) -> Any:
 
 
 _open: set[Processes] = set()
+_kept: list[object] = []
+"""Process groups. One of our threads that freed one as the interpreter ended would abort it."""
 
 
 def _end_all() -> None:

@@ -13,7 +13,7 @@ from ringsum.core.step import Array, Report, Step
 from ringsum.replicas.processes import Processes
 
 _FIXED = ("name", "bits", "tensor_bits", "shapes", "members", "run_id")
-_CHANGING = ("next_step", "bytes_sent", "write_offs", "schedule")
+_CHANGING = ("next_step", "model_step", "bytes_sent", "write_offs", "schedule")
 T = TypeVar("T")
 
 
@@ -49,6 +49,7 @@ class SharedRing:
             self.real.request_flush(step)
 
     def set_model_step(self, step: int) -> None:
+        self.model_step = step
         if self.real is not None:
             self.real.set_model_step(step)
 

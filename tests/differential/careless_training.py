@@ -13,6 +13,7 @@ from contextlib import nullcontext
 from itertools import islice
 from pathlib import Path
 
+import ringsum.replicas
 import ringsum.torch
 import torch
 import torch.distributed as dist
@@ -144,6 +145,12 @@ def changes_the_dataset_of_its_loader_processes():
     record(seen=seen)
 
 
+def sums_over_its_default_group():
+    update(torch.arange(BATCH))
+    dist.all_reduce(total := torch.ones(()))
+    record(processes=total.item())
+
+
 def freezes_before_its_own_save():
     """The test wakes it once a second launch has saved."""
     update(torch.arange(BATCH))
@@ -219,6 +226,8 @@ if saved and "older" in saved and rank == 0:
 optimizer = torch.optim.SGD(module.parameters(), 0.1)
 if is_ddp:
     model = nn.parallel.DistributedDataParallel(module)
+elif "RINGSUM_REPLICA" in os.environ:
+    model = ringsum.replicas.DataParallel(module, optimizer, own_ranks=True, bits=32)
 else:
     model = ringsum.torch.DataParallel(module, optimizer, bits=32)
 globals()[sys.argv[3]]()

@@ -22,10 +22,10 @@ pytestmark = [
 
 @pytest.fixture
 def launch(job, tmp_path, way):
-    def launch(function, workers=2, restarts=1, prefix=()):
+    def launch(function, workers=2, restarts=1, prefix=(), **variables):
         torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--no-python"]
         torchrun += [f"--nproc-per-node={workers}", f"--max-restarts={restarts}"]
-        env = os.environ | {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"}
+        env = os.environ | variables | {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"}
         env |= {"RINGSUM_COORDINATOR": job.coordinator.url, "RINGSUM_STATE_DIR": str(job.state_dir)}
         script = [sys.executable, SCRIPT, tmp_path, way, function]
         return subprocess.run([*prefix, *torchrun, *script], env=env).returncode
@@ -94,6 +94,16 @@ def test_a_step_that_every_worker_repeats_is_applied_once(launch, tmp_path):
 def test_loader_processes_see_a_change_to_the_dataset_only_in_the_next_epoch(launch, tmp_path):
     assert launch("changes_the_dataset_of_its_loader_processes", restarts=0) == 0
     assert seen(tmp_path) == [{"seen": [0] * 8 + [1] * 8}] * 2
+
+
+def test_a_sum_in_one_of_two_separate_launches_covers_only_that_one(launch, tmp_path):
+    def server(index):
+        place = {"RINGSUM_REPLICA": str(index), "RINGSUM_WORKERS": "2", "RINGSUM_JOB": "servers"}
+        return launch("sums_over_its_default_group", restarts=0, **place)
+
+    with ThreadPoolExecutor() as pool:
+        assert [*pool.map(server, range(2))] == [0, 0]
+    assert seen(tmp_path) == [{"processes": 2}] * 4
 
 
 def test_a_frozen_rank_0s_own_torch_save_overwrites_that_of_a_later_launch(launch, tmp_path):

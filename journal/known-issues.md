@@ -66,7 +66,7 @@ Each part's author gave its verdicts. Someone who had written none of that code 
 | W15 | a lost evaluation counts samples twice | 1 | framework kills, in a validation, with a total that no hook clears |
 | W16, W17, W18, W20 | a lone restart is given another call's answer | 1 | faults. For W16, framework kills too: Accelerate's script has a key that first comes in a later epoch. |
 | W19 | an older Accelerate checkpoint of a last step skips its epoch's end | 1 | One of ace43432 is right: `test_a_checkpoint_from_before_lockstep_resumes_at_its_place[accelerate-last-step-13]`. An earlier one raises: `test_an_accelerate_checkpoint_that_may_lack_its_epochs_end_is_refused`. |
-| W21 | in a replica, `RANK` and the default group mean the replica | 1 | `test_in_a_replica[ranks_samplers_and_sums_mean_the_job]` and `[a_separate_launch_is_refused_unless_the_script_knows_of_it]`. With `own_ranks=True` they still do, and nothing checks their use. |
+| W21 | in a replica, `RANK` and the default group mean the replica | 1 | `test_in_a_replica[ranks_samplers_and_sums_mean_the_job]` and `[a_separate_launch_is_refused_unless_the_script_knows_of_it]`. With `own_ranks=True` they still do, as under DDP: `test_a_sum_in_one_of_two_separate_launches_covers_only_that_one`. |
 | W22 | a restart clones the weights of now | 1 | kills |
 | W23 | a validation lacks a lost worker's samples | 1 | framework kills, in a validation. A validation stream was not run again. |
 | W24 | a validation is dealt anew, and a kept `len()` is wrong | 1 | framework kills: Accelerate's script keeps that length, and each rank's validated samples are DDP's. |

@@ -60,6 +60,7 @@ DDP does not notice that a script resumes on other data. But it is right with a 
 | **Read six items three times each, as the job reads them. Compare only if all came alike, and refuse if most differ.** | Chosen. |
 
 A coin that flips each item gives all six alike once in 4,096 launches, and both sides must be so unlucky. A dataset with such augmentation is not checked, and nor is a change to a small part of the data.
+Tensors are found as `pickle` meets them, since speech batches are mostly objects such as `BatchFeature`. The `Loader`'s like check had passed over those, and now looks inside too.
 
 ## A task that changes the dataset
 
@@ -67,11 +68,17 @@ Loader processes were forked once, before the checkpoint was loaded. So they saw
 Forking after every task would make a task of each step cost a fork, and noticing a change is a guess. They are now forked for each epoch and evaluation, and after each load, as a `DataLoader`'s are.
 A change inside an epoch is seen from the next, as under DDP. A shard that has begun keeps its process, since another would have to read it again.
 
+With four processes, on three cores of a busy machine, an epoch's first step took 74 ms in place of 7 for a tiny model. With 36e6 parameters on the CPU, its first three steps took 1.5 s more in all, at 0.46 s a step.
+
 ## A name for a list in the state
 
 A load gave a declared dict new lists, so `history` in `state={"log": {"history": history}}` went stale. Filling whatever lies at a key would overwrite a constant,
 as in `{"stage": STAGES[0]}` after a task has moved on, and tensors did have that fault. So the state lists which of its parts are still the objects that were declared, and where those were.
 A load fills exactly these. The job keeps them alive, which costs their memory once if a task replaces them. `start_from=` has no such list, and fills all.
+
+## `own_ranks=True`
+
+The script has asked for a default group on each server. A sum over it covers that server alone, as under DDP with the same launch.
 
 ## The expected failures
 

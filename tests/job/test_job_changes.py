@@ -3,6 +3,7 @@
 import os
 import random
 import tempfile
+from collections import UserDict
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +17,7 @@ from ringsum.job.sample import Sample
 from ringsum.job.state import State
 from ringsum.torch import Batches, JobError, Stream
 from torch import nn
+from torch.utils.data import default_collate
 
 
 class Items:
@@ -82,11 +84,20 @@ def test_the_same_data_is_not_taken_for_other_data(theirs, ours):
         assert sample.state_dict() == saved
 
 
-@pytest.mark.parametrize("item", [normalized, str, lambda seed: {"audio": np.full(2, seed)}])
-def test_other_items_are_told_apart_whatever_they_are_made_of(item):
-    saved = Sample(Batches(Items(item), 4), []).state_dict()
+@pytest.mark.parametrize(
+    ("item", "collate"),
+    [
+        (normalized, default_collate),
+        (str, default_collate),
+        (lambda index: np.full(2, index), lambda items: UserDict(audio=items)),
+    ],
+    ids=["tensors", "text", "objects"],
+)
+def test_other_items_are_told_apart_whatever_they_are_made_of(item, collate):
+    saved = Sample(Batches(Items(item), 4, collate), []).state_dict()
+    ours = Sample(Batches(Items(lambda index: item(index + 1)), 4, collate), [])
     with pytest.raises(JobError, match="other items"):
-        Sample(Batches(Items(lambda index: item(index + 1)), 4), []).load_state_dict(saved)
+        ours.load_state_dict(saved)
 
 
 class Staged(Script):

@@ -482,11 +482,13 @@ def test_workers_whose_datasets_differ_are_refused_before_they_train(job, wrap, 
     assert all("is_whole=False" in str(error) for error in job.errors(range(2), make))
 
 
-@pytest.mark.parametrize("picker", ["dataset", "collate_fn"])
+@pytest.mark.parametrize("picker", ["dataset", "collate_fn", "objects"])
 def test_data_that_is_split_by_rank_already_is_not_dealt_out_again(job, wrap, picker):
     def make(rank):
         inner = DataLoader(range(40), 4, collate_fn=lambda batch: {"ids": batch[rank::2]})
-        inner = DataLoader(range(rank, 40, 2), 4) if picker == "dataset" else inner
+        inner = DataLoader(range(rank, 40, 2), 4) if picker != "collate_fn" else inner
+        if picker == "objects":
+            inner.collate_fn = lambda batch: SimpleNamespace(ids=torch.tensor(batch))
         Loader(counting(wrap, rank, 2), inner)
 
     assert all("is_whole=False" in str(error) for error in job.errors(range(2), make))

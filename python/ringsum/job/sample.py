@@ -9,13 +9,12 @@ from concurrent import futures
 from contextlib import closing
 from typing import Any
 
-import numpy as np
 import torch
 
 from ringsum.job.data import BatchId, Catalogue, Data, digest_of
 from ringsum.job.errors import JobError
 from ringsum.job.loaders import Loaders, Read
-from ringsum.torch import private
+from ringsum.torch.contents import tensors_in
 
 _NAME = "data.sample"
 _READS = 3
@@ -70,21 +69,13 @@ def _digest(read: Read) -> str | None:
     """Two machines may compute a value's last bits differently, and name a file differently."""
     if read.pickled is None:
         return None
-    leaves = private.leaves(read.batch())
-    if tensors := [each for each in map(_as_tensor, leaves) if each is not None]:
-        return digest_of([[each.shape, _roughly(each)] for each in tensors])
-    return digest_of(leaves)
-
-
-def _as_tensor(leaf: Any) -> torch.Tensor | None:
-    if isinstance(leaf, np.ndarray) and leaf.dtype.kind in "biuf":
-        return torch.from_numpy(leaf.astype(np.float64))
-    is_plain = isinstance(leaf, torch.Tensor) and private.is_plain(leaf) and not leaf.is_nested
-    return leaf if is_plain else None
+    if tensors := tensors_in(batch := read.batch()):
+        return digest_of(sorted([[*each.shape], _roughly(each)] for each in tensors))
+    return digest_of(batch)
 
 
 def _roughly(tensor: torch.Tensor) -> str:
     """Each value has its own weight, since normalized items have the same mean and variance."""
-    values = tensor.detach().reshape(-1).cpu().to(torch.complex128).abs()
+    values = (tensor.abs() if tensor.is_complex() else tensor).cpu().reshape(-1).double().abs()
     total = float(values @ torch.arange(1, len(values) + 1, device="cpu").double().sin().abs())
     return f"{total:.3e}" if tensor.is_floating_point() or tensor.is_complex() else f"{total:.9e}"

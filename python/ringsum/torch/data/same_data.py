@@ -15,6 +15,7 @@ import torch
 from torch.utils.data import DataLoader
 
 from ringsum.core.collectives import Collectives
+from ringsum.torch.contents import tensors_in
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.tensor_bytes import bytes_of
 
@@ -67,7 +68,7 @@ def _seed() -> None:
 
 
 def _checksum(value: Any) -> int:
-    """Of its tensors, arrays, numbers and text. Objects of other classes are left out."""
+    """Of its tensors, arrays, numbers and text. Of other objects, only tensors and arrays count."""
     if isinstance(value, torch.Tensor) and value.layout is torch.strided and not value.is_nested:
         value = bytes_of(value).cpu().numpy()
     if isinstance(value, np.ndarray | np.generic) and not value.dtype.hasobject:
@@ -76,4 +77,6 @@ def _checksum(value: Any) -> int:
         return sum(map(_checksum, value.items()))
     if isinstance(value, list | tuple):
         value = str([*map(_checksum, value)])
-    return crc32(repr(value).encode()) if isinstance(value, int | float | str | bytes) else 0
+    if isinstance(value, int | float | str | bytes):
+        return crc32(repr(value).encode())
+    return sum(map(_checksum, tensors_in(value)))

@@ -56,6 +56,16 @@ def test_a_dataset_that_keeps_its_ranks_part_is_refused_before_any_step(launch, 
     assert not crew.events("update") and not Folder(tmp_path / "exp").checkpoints()
 
 
+def test_a_validation_set_that_is_split_by_rank_is_refused_before_any_step(launch):
+    def add_tasks(self):
+        part = Batches(range(int(self.name[1:]), 40, 2), 4)
+        self.job.evaluate("valid", lambda items: {"sum": items.sum()}, part, epochs=1)
+
+    crew = launch(variant(Script, add_tasks=add_tasks), 2)
+    crew.wait_for(lambda: "the data of valid" in crew.output())
+    assert not crew.events("update")
+
+
 def normalized(seed):
     return nn.functional.layer_norm(torch.randn(9000, generator=torch.manual_seed(seed)), [9000])
 

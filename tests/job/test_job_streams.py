@@ -84,6 +84,29 @@ def test_lhotse_shards_count_once_though_its_sampler_looks_for_a_rank(launch, tm
     through_a_kill_and_a_resume(launch, lambda: Stream(list(shards), read, key=list, num_workers=1))
 
 
+def test_lhotse_does_not_split_a_shard_by_a_process_group_that_no_variable_names(launch):
+    def data(_):
+        from lhotse import CutSet
+        from lhotse.dataset import DynamicCutSampler
+        from lhotse.testing.dummies import dummy_cut
+
+        def read(items):
+            sampler = DynamicCutSampler(CutSet([*map(dummy_cut, items)]), max_cuts=4)
+            return (
+                torch.tensor([int(cut.id.split("-")[3][:4]) for cut in cuts]) for cuts in sampler
+            )
+
+        place = {
+            "rank": int(os.environ.pop("RANK")),
+            "world_size": int(os.environ.pop("WORLD_SIZE")),
+        }
+        torch.distributed.init_process_group("gloo", f"file://{os.getcwd()}/group", **place)
+        return Stream([range(100), range(100, ITEMS)], read, key=list)
+
+    script = variant(Script, data=data, epochs=1)
+    check_each_item_once(launch(script, 2, GLOO_SOCKET_IFNAME="lo").ends(), epochs=1)
+
+
 def test_an_order_that_would_split_itself_by_rank_is_listed_whole(launch):
     def order(seed, epoch):
         batches = torch.randperm(ITEMS).split(5)

@@ -132,12 +132,14 @@ class Catalogue:
 
 @contextmanager
 def alone() -> Iterator[None]:
-    """Or lhotse and WebDataset would split, by these variables, what the job has dealt out."""
+    """Or lhotse and WebDataset would split again, by these variables or else by a process group."""
     before = {key: os.environ[key] for key in _ALONE if key in os.environ}
-    os.environ.update({key: _ALONE[key] for key in before})
+    os.environ.update(_ALONE)
     try:
         yield
     finally:
+        for key in _ALONE:
+            os.environ.pop(key, None)
         os.environ.update(before)
 
 

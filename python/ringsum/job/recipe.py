@@ -8,7 +8,7 @@ from typing import Any
 from torch import nn
 from torch.optim import Optimizer
 
-from ringsum.job.data import Catalogue
+from ringsum.job.data import Catalogue, digest_of
 
 StartFrom = str | os.PathLike[str] | Callable[[], Mapping[str, Any]]
 
@@ -68,10 +68,13 @@ class Recipe:
     def terms(self) -> dict[str, Any]:
         """What a later launch may change, but all the workers of one run must share."""
         names = "steps", "epochs", "micro_batches", "save_every", "loss_scale", "max_dropped"
-        data = self.catalogue.data
+        data, scored = self.catalogue.data, (task.catalogue for task in self.tasks.values())
         return {name: getattr(self, name) for name in names} | {
             "tasks": [[name, t.steps, t.epochs, t.at_start] for name, t in self.tasks.items()],
             "num_workers": None if data.is_indexed else data.num_workers,
+            **{
+                f"the data of {each.name}": digest_of(each.fingerprint()) for each in scored if each
+            },
         }
 
     def is_done(self, step: int, epoch: int, stopped_under: list[int | None] | None) -> bool:

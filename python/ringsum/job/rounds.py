@@ -263,7 +263,8 @@ class Rounds:
             if (ours := self._recipe.terms[key]) != theirs:
                 raise JobError(
                     f"the running job has {key}={theirs}, and this worker has {ours}. Give every "
-                    "worker the same script. To change it, pause the job and launch it again"
+                    "worker the same script and data. To change it, pause the job and launch it "
+                    "again"
                 )
         # Whatever this worker has made for the round under way is of the state that now goes.
         self._note = b""

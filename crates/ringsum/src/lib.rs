@@ -26,6 +26,7 @@ mod node;
 mod observer;
 mod orders;
 mod record;
+mod records;
 mod registry;
 mod rendezvous;
 mod replaced;
@@ -52,5 +53,5 @@ pub use ringsum_protocol::{CallerError, Checkpoint, Error, Level, NOTES_BYTES, P
 pub use status::Status;
 pub use timeline::{Activity, Event, Timeline};
 
-/// Workers of one job must run the same version.
+/// Workers of one job must run the same release.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -11,7 +11,7 @@ use ringsum_secure::{Secret, random};
 use ringsum_store::StoreError;
 use tokio::time::timeout;
 
-use crate::net::{DialError, Identity, Patience};
+use crate::net::{DialError, Identity, OBSERVER, Patience};
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, first_response, shuffled};
 use crate::status::{
@@ -36,7 +36,7 @@ impl Observer {
     pub fn new(coordinator: &str, job: &str, secret: Secret) -> Result<Self, StoreError> {
         let registry = Registry::open(coordinator, job, &secret, Launch::default())?;
         let me = Peer {
-            name: "an observer".to_owned(),
+            name: OBSERVER.to_owned(),
             host: String::new(),
             rack: String::new(),
             address: SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),

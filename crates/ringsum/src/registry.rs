@@ -15,13 +15,14 @@ use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt};
 use parking_lot::Mutex;
-use ringsum_protocol::encoding::{digest, encode};
+use ringsum_protocol::encoding::digest;
 use ringsum_protocol::rendezvous::RunNote;
 use ringsum_protocol::{Incarnation, Launch, Peer, Stored, View};
 use ringsum_secure::{ConnectError, Secret, connect};
 use ringsum_store::{Entry, Guarded, Reading, Store, StoreError};
-use serde::de::DeserializeOwned;
 use tokio::time::timeout;
+
+use crate::records::{self, Record, encode};
 
 const KNOCKS_AT_ONCE: usize = 64;
 /// A worker that has just begun to listen reads its residual's files before it answers.
@@ -79,7 +80,7 @@ impl Registry {
     /// The view and its version, if another secret has signed it.
     async fn unverified_view(&self) -> Result<Option<(u64, View)>, StoreError> {
         let found = self.store.guarded(&self.keys.ring).unverified().await?;
-        Ok(found.and_then(|(version, view)| Some((version, postcard::from_bytes(&view?).ok()?))))
+        Ok(found.and_then(|(version, view)| Some((version, records::decode(&view?)?))))
     }
 
     /// Whether a later start of our launch has begun a run with another secret.
@@ -94,7 +95,7 @@ impl Registry {
             return Ok(None);
         }
         let note = self.store.find(&self.keys.note).await?.unchecked().value.unwrap_or_default();
-        let note = postcard::from_bytes::<RunNote>(&note).unwrap_or_default();
+        let note = records::decode::<RunNote>(&note).unwrap_or_default();
         // The members of a large ring do not all get to note their close.
         let open = Vec::from_iter(note.open(&view).map(|member| member.address));
         let has_ended = self.launch.follows(view.launch)
@@ -126,7 +127,7 @@ impl Registry {
     /// The view, as a hint of whom to ask. It may be an old one. This costs etcd least.
     pub async fn peek_view(&self) -> Result<Option<Arc<View>>, StoreError> {
         let value = self.on_view(|it| async move { it.peek().await }).await?;
-        decode(&self.keys.ring, value)
+        Ok(decode(&self.keys.ring, value)?.map(Arc::new))
     }
 
     /// The view and whether it is possibly rolled back, for one who must write nothing.
@@ -145,7 +146,7 @@ impl Registry {
     pub async fn view_as_member(&self, me: Incarnation) -> Result<Stored, StoreError> {
         let key = &self.keys.ring;
         let lists_us = move |value: &[u8]| {
-            postcard::from_bytes::<View>(value).is_ok_and(|view| view.rank_of(me).is_some())
+            records::decode::<View>(value).is_some_and(|view| view.rank_of(me).is_some())
         };
         let reading = self
             .on_view(|it| async move { it.read_as_owner(|view| view.is_none_or(lists_us)).await })
@@ -191,7 +192,8 @@ impl Registry {
     }
 
     pub async fn swap_host(&self, version: u64, host: &Peer) -> Result<bool, StoreError> {
-        self.store.swap(&self.rendezvous().await?.0, version, &encode(&(host, self.launch))).await
+        let value = encode(&(host.clone(), self.launch));
+        self.store.swap(&self.rendezvous().await?.0, version, &value).await
     }
 
     /// It may be of any run.
@@ -241,11 +243,12 @@ async fn all_have_gone(addresses: Vec<SocketAddr>, secret: &Secret) -> bool {
 
 fn stored(key: &str, reading: Reading) -> Result<Stored, StoreError> {
     let Reading { version, value, may_be_rolled_back } = reading;
-    Ok(Stored { version, view: decode(key, value)?, may_be_rolled_back, empty_for: None })
+    let view = decode(key, value)?.map(Arc::new);
+    Ok(Stored { version, view, may_be_rolled_back, empty_for: None })
 }
 
-fn decode<T: DeserializeOwned>(key: &str, value: Option<Vec<u8>>) -> Result<Option<T>, StoreError> {
+fn decode<T: Record>(key: &str, value: Option<Vec<u8>>) -> Result<Option<T>, StoreError> {
     value
-        .map(|bytes| postcard::from_bytes(&bytes).map_err(|_| StoreError::foreign(key)))
+        .map(|bytes| records::decode(&bytes).ok_or_else(|| StoreError::foreign(key)))
         .transpose()
 }

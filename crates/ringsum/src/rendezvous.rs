@@ -169,9 +169,10 @@ impl Driver<'_> {
                 Ok(Event::Silent)
             }
             Err(DialError::Gone) => Ok(Event::Gone),
-            Err(error @ DialError::Version(_)) => {
-                Err(self.refused(format!("{}: {error}", peer.name)))
+            Err(DialError::Release(_)) if self.rendezvous.lock().has_outlived_its_run(peer) => {
+                Ok(Event::Silent)
             }
+            Err(DialError::Release(other)) => Err(self.refused(other.refusal(&self.config.name))),
         }
     }
 
@@ -232,8 +233,8 @@ impl Driver<'_> {
         let (mut serving, mut asking) = (FuturesUnordered::new(), FuturesUnordered::new());
         loop {
             tokio::select! {
-                inbound = acceptor.next() => match inbound.purpose {
-                    Purpose::Link => {
+                inbound = acceptor.next() => match inbound {
+                    Ok(inbound) if inbound.purpose == Purpose::Link => {
                         let (member, query) =
                             (inbound.worker.clone(), self.rendezvous.lock().join_query());
                         if asking.is_empty() {
@@ -241,7 +242,12 @@ impl Driver<'_> {
                         }
                         links.push(inbound);
                     }
-                    _ => serving.push(self.serve(inbound)),
+                    Ok(inbound) => serving.push(self.serve(inbound)),
+                    Err(other) => {
+                        let why = other.refusal(&self.config.name);
+                        self.config.log.say(Level::Warning, why.clone());
+                        self.rendezvous.lock().note_refusal(&other.name, why, self.epoch.elapsed());
+                    }
                 },
                 Some(_) = serving.next() => {}
                 Some(asked) = asking.next() => {

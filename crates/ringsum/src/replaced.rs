@@ -13,7 +13,7 @@ use crate::registry::Registry;
 /// The caller decides whether to ask again.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// As in `launchers.py`.
-const GENERATIONS_A_REQUEUE: u64 = 1_000_000_000_000;
+pub const GENERATIONS_A_REQUEUE: u64 = 1_000_000_000_000;
 
 /// `None` if the store has not answered, or cannot vouch for another run that it holds.
 pub fn is_replaced(config: &Config, run: u64) -> Option<bool> {

@@ -192,6 +192,18 @@ impl Rendezvous {
         self.roster.progress(now)
     }
 
+    /// The driver has refused this worker before it could ask anything.
+    pub fn note_refusal(&mut self, name: &str, why: String, now: Duration) {
+        if self.is_hosting {
+            self.roster.refuse(name, why, now);
+        }
+    }
+
+    /// Whether it is of a last run that has ended, so that nothing which it says can matter.
+    pub fn has_outlived_its_run(&self, peer: &Peer) -> bool {
+        self.last_run.as_ref().is_some_and(|last| last.is_over(&self.orders) && last.lists(peer))
+    }
+
     /// Takes what came of the last action, and returns the next.
     pub fn advance(&mut self, event: Event, now: Duration) -> Action {
         match (std::mem::replace(&mut self.state, State::Starting), event) {

@@ -32,7 +32,13 @@ pub enum Purpose {
     Transfer,
 }
 
-/// The version comes first, and always will, so that any two versions can tell that they differ.
+/// Follows our release in a greeting. 0.1.0 has no words for the matter, but prints what it is sent.
+const FOR_0_1_0: &str = " (another release)";
+/// The name under which a command calls a worker.
+pub const OBSERVER: &str = "an observer";
+
+/// Its layout never changes, and `rest` always begins with the sender's name, so that any two
+/// releases can tell that they differ.
 #[derive(Serialize, Deserialize)]
 struct Greeting {
     version: String,
@@ -47,8 +53,26 @@ pub enum DialError {
     Gone,
     #[error("it does not answer")]
     Silent,
-    #[error("it runs version {0} of ringsum, and this worker runs {VERSION}")]
-    Version(String),
+    #[error(transparent)]
+    Release(OtherRelease),
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("{name} runs ringsum {release}, which is another release than the {VERSION} here")]
+pub struct OtherRelease {
+    pub name: String,
+    release: String,
+}
+
+impl OtherRelease {
+    /// As `ours`, a worker's name, tells it.
+    pub fn refusal(&self, ours: &str) -> String {
+        format!(
+            "a worker of another release is refused: {} runs ringsum {}, and {ours} runs {VERSION}. \
+             Give all workers one release. To upgrade a job, pause it first",
+            self.name, self.release
+        )
+    }
 }
 
 /// Who we are to other workers.
@@ -96,8 +120,8 @@ impl Identity {
     ) -> io::Result<Greeting> {
         tune(stream);
         let rest = ringsum_protocol::encoding::encode(&(&self.me, purpose, to));
-        write_value(stream, &Greeting { version: VERSION.to_owned(), job: self.job.clone(), rest })
-            .await?;
+        let version = format!("{VERSION}{FOR_0_1_0}");
+        write_value(stream, &Greeting { version, job: self.job.clone(), rest }).await?;
         read_value(stream, GREETING_LIMIT_BYTES).await
     }
 
@@ -105,8 +129,10 @@ impl Identity {
         if theirs.job != self.job {
             return Err(DialError::Gone);
         }
-        if theirs.version != VERSION {
-            return Err(DialError::Version(theirs.version));
+        let release = theirs.version.trim_end_matches(FOR_0_1_0);
+        if release != VERSION {
+            let name = postcard::from_bytes(&theirs.rest).unwrap_or_default();
+            return Err(DialError::Release(OtherRelease { name, release: release.to_owned() }));
         }
         postcard::from_bytes(&theirs.rest).map_err(|_| DialError::Gone)
     }
@@ -143,38 +169,46 @@ impl Drop for Acceptor {
 pub struct Acceptor {
     listener: Listener,
     identity: Identity,
-    greetings: JoinSet<Option<Inbound>>,
+    greetings: JoinSet<Option<Result<Inbound, OtherRelease>>>,
+    last_refused: Option<OtherRelease>,
 }
 
 impl Acceptor {
     pub fn new(listener: Listener, identity: Identity) -> Self {
-        Self { listener, identity, greetings: JoinSet::new() }
+        Self { listener, identity, greetings: JoinSet::new(), last_refused: None }
     }
 
-    /// Cancel-safe.
-    pub async fn next(&mut self) -> Inbound {
+    /// Cancel-safe. A worker that is refused again and again is told of once.
+    pub async fn next(&mut self) -> Result<Inbound, OtherRelease> {
         loop {
             tokio::select! {
                 stream = self.listener.accept() => {
                     self.greetings.spawn(Self::welcome(self.identity.clone(), stream));
                 }
-                Some(greeted) = self.greetings.join_next() => {
-                    if let Ok(Some(inbound)) = greeted {
-                        return inbound;
+                Some(greeted) = self.greetings.join_next() => match greeted {
+                    Ok(Some(Ok(inbound))) => return Ok(inbound),
+                    Ok(Some(Err(other))) if self.last_refused.as_ref() != Some(&other) => {
+                        return Err(self.last_refused.insert(other).clone());
                     }
-                }
+                    _ => {}
+                },
             }
         }
     }
 
-    async fn welcome(identity: Identity, mut stream: Stream) -> Option<Inbound> {
+    async fn welcome(identity: Identity, mut stream: Stream) -> Option<Result<Inbound, OtherRelease>> {
         let us = identity.me.incarnation;
         let theirs = timeout(
             GREETING_TIMEOUT.max(identity.patience.get()),
             identity.greet(&mut stream, Purpose::Call, us),
         )
         .await;
-        let (worker, purpose, wanted) = identity.recognise(theirs.ok()?.ok()?).ok()?;
-        (wanted == us).then_some(Inbound { worker, purpose, stream })
+        match identity.recognise(theirs.ok()?.ok()?) {
+            Ok((worker, purpose, wanted)) if wanted == us => {
+                Some(Ok(Inbound { worker, purpose, stream }))
+            }
+            Err(DialError::Release(other)) if other.name != OBSERVER => Some(Err(other)),
+            _ => None,
+        }
     }
 }

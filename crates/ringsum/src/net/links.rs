@@ -98,7 +98,7 @@ impl<L: Listen> Links<L> {
                     Fault::Broken
                 }
                 Err(DialError::Silent) => Fault::Silent,
-                Err(DialError::Gone | DialError::Version(_)) => Fault::Gone,
+                Err(DialError::Gone | DialError::Release(_)) => Fault::Gone,
             };
             listener.on_end(&carried, fault);
         });

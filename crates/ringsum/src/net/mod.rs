@@ -12,6 +12,6 @@ mod patience;
 mod tail_probe;
 
 pub use self::patience::Patience;
-pub use acceptor::{Acceptor, DialError, Identity, Inbound, Purpose, has_ended_here};
+pub use acceptor::{Acceptor, DialError, Identity, Inbound, OBSERVER, Purpose, has_ended_here};
 pub use link::{Link, Listen};
 pub use links::Links;

@@ -6,13 +6,20 @@ use ringsum_protocol::Peer;
 use ringsum_secure::Stream;
 
 use super::{Node, State};
+use crate::Level;
 use crate::net::{Acceptor, Purpose};
 use crate::rpc::{Request, Response, answer, next_request};
 
 impl Node {
     pub(super) async fn serve(&self, mut acceptor: Acceptor) {
         loop {
-            let inbound = acceptor.next().await;
+            let inbound = match acceptor.next().await {
+                Ok(inbound) => inbound,
+                Err(other) => {
+                    self.config.log.say(Level::Warning, other.refusal(&self.config.name));
+                    continue;
+                }
+            };
             let (from, stream) = (inbound.worker, inbound.stream);
             match inbound.purpose {
                 Purpose::Link => {

@@ -20,7 +20,7 @@ use super::roster::Roster;
 use super::slot::roster_in;
 use crate::Level;
 use crate::config::Config;
-use crate::net::{DialError, Identity, Patience, Purpose};
+use crate::net::{DialError, Identity, OBSERVER, Patience, Purpose};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// What is left after so long is left to the next worker that starts.
@@ -112,7 +112,7 @@ async fn ask(
     }
     // A later job may listen on the same port.
     let worker = Peer {
-        name: String::new(),
+        name: OBSERVER.to_owned(),
         host: String::new(),
         rack: String::new(),
         address,

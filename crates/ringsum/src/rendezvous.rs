@@ -22,7 +22,7 @@ use crate::Error;
 use crate::Level;
 use crate::config::Config;
 use crate::job_config::JobConfig;
-use crate::net::{Acceptor, DialError, Identity, Inbound, Patience, Purpose, has_ended_here};
+use crate::net::{Acceptor, DialError, Identity, Inbound, Patience, Purpose, has_ended_here, has_ended_on};
 use crate::node::{Parts, last_closed};
 use crate::orders;
 use crate::registry::Registry;
@@ -104,7 +104,11 @@ struct Driver<'a> {
 impl Driver<'_> {
     async fn search(&self) -> Result<Arc<View>, Error> {
         let (registry, mut event) = (self.registry, Event::Waited);
+        let ours = self.rpc.identity.me.address.ip();
         loop {
+            self.rendezvous.lock().look_for_a_death(|member| {
+                has_ended_on(ours, member.address.ip(), member.incarnation)
+            });
             let action = self.rendezvous.lock().advance(event, self.epoch.elapsed());
             let outcome = match action {
                 Action::PeekView => registry.peek_view().await.map(Event::View),

@@ -264,6 +264,17 @@ impl World {
         })
     }
 
+    /// Whether the earlier run's member of that name has ended, on this worker's machine.
+    fn has_died_on_the_machine_of(&self, who: Incarnation) -> bool {
+        let Some((earlier, view)) = &self.earlier else { return false };
+        let is_last = view.members.last().is_some_and(|it| it.worker.address.port() == who.0 as u16);
+        match earlier {
+            Earlier::Killed => true,
+            Earlier::Hidden { .. } | Earlier::Closing { .. } => !is_last,
+            Earlier::Finished | Earlier::Lost { .. } => false,
+        }
+    }
+
     fn process(&mut self, who: Incarnation) -> Option<&mut Process> {
         self.processes.get_mut(&usize::from(who.0 as u16)).filter(|p| p.me.incarnation == who)
     }
@@ -309,7 +320,7 @@ impl World {
     }
 
     fn advance(&mut self, who: Incarnation, number: u64, event: Event) {
-        let now = self.now;
+        let (now, is_dead_here) = (self.now, self.has_died_on_the_machine_of(who));
         let Some(process) = self.process(who) else { return };
         if process.actions != number || process.found.is_some() {
             return;
@@ -317,6 +328,8 @@ impl World {
         if let Some(pause) = process.paused_until.checked_sub(now).filter(|left| !left.is_zero()) {
             return self.after(pause, Happening::Outcome(who, number, event));
         }
+        let port = process.me.address.port();
+        process.rendezvous.look_for_a_death(|member| is_dead_here && member.address.port() == port);
         let action = process.rendezvous.advance(event, now);
         (process.actions, process.is_waiting) = (number + 1, matches!(action, Action::Wait(_)));
         let delay = self.rng.up_to(LATENCY);

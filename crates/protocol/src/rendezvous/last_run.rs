@@ -1,6 +1,7 @@
 //! Whether the run that the store holds has ended, so that a new one may take its place.
 //!
 //! Silence is not death, and a new process under an old name proves nothing about the old one.
+//! Nor does a refusal, which a firewall gives too.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -126,6 +127,8 @@ pub enum Heard {
 pub struct LastRun {
     pub view: Arc<View>,
     pub note: RunNote,
+    /// For certain. Its ring can then commit nothing more without the store, whatever its lease.
+    pub has_lost_a_member: bool,
     last_round: Option<(Duration, Heard)>,
     rounds: u64,
     asked_all: bool,
@@ -141,10 +144,11 @@ pub struct LastRun {
 impl LastRun {
     pub fn new(view: Arc<View>) -> Self {
         let (note, last_round, rounds, asked_all, silent_for, refused_for) = Default::default();
-        let (challenge, has_answered) = Default::default();
+        let (has_lost_a_member, challenge, has_answered) = Default::default();
         Self {
             view,
             note,
+            has_lost_a_member,
             last_round,
             rounds,
             asked_all,
@@ -233,7 +237,8 @@ impl LastRun {
     /// Ask just after [`LastRun::note_challenge`].
     pub fn is_given_up(&self, orders: &Orders) -> bool {
         let is_silent = !self.is_heard() && self.silent_for >= orders.replace_after;
-        let refuses = self.refused_for.is_some_and(|time| time >= REFUSED_FOR);
+        let refuses =
+            self.has_lost_a_member && self.refused_for.is_some_and(|time| time >= REFUSED_FOR);
         (is_silent && self.challenge_lacks(orders.replace_after).is_zero())
             || (refuses && self.challenge_lacks(REFUSED_FOR).is_zero())
     }
@@ -269,9 +274,15 @@ impl LastRun {
                 "the job's last run ({names}) reaches the store, but cannot be reached from here; \
                  mend the network, end that run, or give this job a name of its own"
             ),
-            Some((_, Heard::Refusals)) => {
+            Some((_, Heard::Refusals)) if self.has_lost_a_member => {
                 "the job's last run refuses connections, and is replaced if that lasts".to_owned()
             }
+            Some((_, Heard::Refusals)) => format!(
+                "the job's last run ({names}) refuses connections, but so would a firewall, and no \
+                 new worker is on one of its machines. A new run replaces it in {} s; if it is gone \
+                 for good, RINGSUM_REPLACE_AFTER=0 says so",
+                left.as_secs()
+            ),
             _ => format!(
                 "the job's last run ({names}) is silent, and may only be paused or cut off. A new \
                  run replaces it in {} s; if it is gone for good, RINGSUM_REPLACE_AFTER=0 says so",

@@ -34,13 +34,15 @@ pub enum Query {
     /// To a member.
     Join { config: u64, closed: Option<Closed>, launch: Launch },
     /// To the host. `leftover` is as in [`Founder`](crate::Founder), and `replaces` is an earlier
-    /// bearer of our name that we found dead.
+    /// bearer of our name that we found dead. `dead` is a member of the last run that has ended on
+    /// our own machine.
     Enrol {
         config: u64,
         closed: Option<Closed>,
         launch: Launch,
         leftover: f64,
         replaces: Option<Incarnation>,
+        dead: Option<Incarnation>,
     },
 }
 

@@ -11,6 +11,7 @@ mod last_run;
 mod messages;
 mod roster;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,6 +46,8 @@ pub struct Rendezvous {
     closed: Option<Closed>,
     /// The last view that we saw in the store. None of its members has taken us in.
     last_run: Option<LastRun>,
+    /// Workers that are known to have ended, by a newcomer on their own machine.
+    dead: BTreeSet<Incarnation>,
     is_waiting_out: bool,
     is_hosting: bool,
     roster: Roster,
@@ -98,6 +101,7 @@ impl Rendezvous {
             orders: Orders::default(),
             closed: None,
             last_run: None,
+            dead: BTreeSet::new(),
             is_waiting_out: false,
             is_hosting: false,
             roster: Roster::default(),
@@ -169,7 +173,8 @@ impl Rendezvous {
                 self.roster.refuse(&from.name, format!("{} {why}", from.name), now);
                 Reply::OtherConfig(self.config.clone())
             }
-            Query::Enrol { leftover, replaces, launch, .. } if self.is_hosting => {
+            Query::Enrol { leftover, replaces, launch, dead, .. } if self.is_hosting => {
+                self.dead.extend(dead);
                 self.roster.restarts = self.roster.restarts.max(launch.restarts);
                 self.roster.enrol(Founder { worker: from.clone(), leftover }, replaces, now)
             }
@@ -202,6 +207,19 @@ impl Rendezvous {
     /// Whether it is of a last run that has ended, so that nothing which it says can matter.
     pub fn has_outlived_its_run(&self, peer: &Peer) -> bool {
         self.last_run.as_ref().is_some_and(|last| last.is_over(&self.orders) && last.lists(peer))
+    }
+
+    /// Call it before each `advance`. `has_ended` must be sure, and so cannot go by a refusal.
+    pub fn look_for_a_death(&mut self, has_ended: impl Fn(&Peer) -> bool) {
+        if let Some(last) = self.last_run.as_ref().filter(|_| self.dead_member().is_none()) {
+            let mut members = last.view.members.iter().map(|member| &member.worker);
+            self.dead.extend(members.find(|member| has_ended(member)).map(|it| it.incarnation));
+        }
+    }
+
+    fn dead_member(&self) -> Option<Incarnation> {
+        let members = self.last_run.iter().flat_map(|last| &last.view.members);
+        members.map(|member| member.worker.incarnation).find(|it| self.dead.contains(it))
     }
 
     /// Takes what came of the last action, and returns the next.
@@ -264,7 +282,9 @@ impl Rendezvous {
             (State::Challenging(founders), Event::Challenged(stored, challenge))
                 if self.is_unchanged(&stored.view) =>
             {
+                let has_lost_a_member = self.dead_member().is_some();
                 let last = self.last_run.as_mut().expect("only a run is challenged");
+                last.has_lost_a_member = has_lost_a_member;
                 last.note_challenge(challenge, now);
                 if last.is_given_up(&self.orders) {
                     return self.propose_view(&founders, stored.version);
@@ -413,7 +433,8 @@ impl Rendezvous {
     fn enrol(&mut self, enrolment: Enrolment) -> Action {
         let (config, leftover) = (self.config.digest(), self.me.leftover);
         let (closed, replaces) = (self.closed, enrolment.replaces);
-        let query = Query::Enrol { config, closed, launch: self.orders.launch, leftover, replaces };
+        let (launch, dead) = (self.orders.launch, self.dead_member());
+        let query = Query::Enrol { config, closed, launch, leftover, replaces, dead };
         let call = Action::Call(enrolment.host.clone(), query);
         self.then(State::Enrolling(enrolment), call)
     }

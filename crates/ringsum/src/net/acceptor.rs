@@ -1,11 +1,9 @@
 //! How two workers open a connection: once the secret is proved, each says who it is.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use ringsum_protocol::{Incarnation, Peer};
 use ringsum_secure::{
     ConnectError, Listener, Secret, Stream, connect_from, read_value, socket_of, write_value,
@@ -16,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::Patience;
+use super::presence::Presence;
 use crate::VERSION;
 
 const GREETING_LIMIT_BYTES: usize = 16 << 10;
@@ -153,29 +152,18 @@ pub struct Inbound {
     pub stream: Stream,
 }
 
-/// The workers that have run in this very process, and listen no more.
-static ENDED: Mutex<BTreeSet<Incarnation>> = Mutex::new(BTreeSet::new());
-
-pub fn has_ended_here(worker: &Peer) -> bool {
-    ENDED.lock().contains(&worker.incarnation)
-}
-
-impl Drop for Acceptor {
-    fn drop(&mut self) {
-        ENDED.lock().insert(self.identity.me.incarnation);
-    }
-}
-
 pub struct Acceptor {
     listener: Listener,
     identity: Identity,
     greetings: JoinSet<Option<Result<Inbound, OtherRelease>>>,
     last_refused: Option<OtherRelease>,
+    _presence: Presence,
 }
 
 impl Acceptor {
-    pub fn new(listener: Listener, identity: Identity) -> Self {
-        Self { listener, identity, greetings: JoinSet::new(), last_refused: None }
+    pub fn new(listener: Listener, identity: Identity) -> io::Result<Self> {
+        let _presence = Presence::new(identity.me.incarnation)?;
+        Ok(Self { listener, identity, greetings: JoinSet::new(), last_refused: None, _presence })
     }
 
     /// Cancel-safe. A worker that is refused again and again is told of once.

@@ -9,9 +9,11 @@ mod link;
 mod links;
 mod meter;
 mod patience;
+mod presence;
 mod tail_probe;
 
 pub use self::patience::Patience;
-pub use acceptor::{Acceptor, DialError, Identity, Inbound, OBSERVER, Purpose, has_ended_here};
+pub use acceptor::{Acceptor, DialError, Identity, Inbound, OBSERVER, Purpose};
 pub use link::{Link, Listen};
 pub use links::Links;
+pub use presence::{has_ended_here, has_ended_on};

@@ -207,7 +207,9 @@ async fn open(
         source: config.listen.map(|listen| listen.ip()).filter(|ip| !ip.is_unspecified()),
         patience: Patience::new(config.dial_timeout()),
     };
-    let (acceptor, rpc) = (Acceptor::new(listener, identity.clone()), RpcClient::new(identity));
+    let acceptor = Acceptor::new(listener, identity.clone())
+        .map_err(|error| Error::Join(format!("cannot open a Unix socket: {error}")))?;
+    let rpc = RpcClient::new(identity);
     let parts = Parts { config: config.clone(), workspace, rpc, registry, acceptor };
     Ok((parts, has_missed_store.get()))
 }

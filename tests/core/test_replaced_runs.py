@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from ringsum import SaveFailed, WorkerLost
+from ringsum import JoinError, Ring, SaveFailed, WorkerLost
 from ringsum.core import drafts, files
 from ringsum.core.saving import Writer
 from saved_files import FORMS, contents, file_of, kept, saver, start, visible
@@ -67,7 +67,12 @@ def test_a_requeue_that_renames_the_job_still_fences_the_last_run(job, out, monk
     with pytest.raises(SaveFailed, match="another run has taken"):
         old.save(file_of("20"), out / "20", remove=[out / "10"])
     assert visible(out) == {"10": "10"}
+    with pytest.raises(JoinError, match="has since requeued allocation 7"):
+        launch(7, 0, 4)
+    with pytest.raises(SaveFailed, match="another run has taken"):
+        old.save(file_of("20"), out / "20")
     new.save(file_of("20"), out / "20")
+    job.each(job._rings, Ring.close)
     launch(7, 0, 4).save(file_of("0"), out / "a later job with that id")
 
 

@@ -31,6 +31,7 @@ mod registry;
 mod rendezvous;
 mod replaced;
 mod report;
+mod requeues;
 mod residual;
 mod ring;
 mod rpc;

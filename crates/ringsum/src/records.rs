@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::VERSION;
-use crate::replaced::GENERATIONS_A_REQUEUE;
+use crate::requeues::GENERATIONS_A_REQUEUE;
 
 pub trait Record: Serialize + DeserializeOwned {
     type Outline: Serialize + DeserializeOwned;

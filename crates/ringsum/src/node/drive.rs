@@ -13,7 +13,7 @@ use super::{Alarm, Node, State};
 use crate::Level;
 use crate::net::{Link, Listen};
 use crate::timeline::Activity;
-use crate::{Error, failpoint};
+use crate::{Error, failpoint, requeues};
 
 impl Node {
     pub(super) fn carry_out(&self, state: &mut State) {
@@ -100,6 +100,10 @@ impl Node {
                 });
                 if view.is_some() {
                     node.look_for_a_missed_commit().await;
+                    // This shows a straggler from before the requeue that we are alive.
+                    if requeues::count_of(node.config.launch) > 0 {
+                        _ = requeues::is_requeued(&node.registry.store, node.config.launch).await;
+                    }
                 }
                 // A worker that has slept through several views looks nothing up, since it is still
                 // a member of its own.

@@ -4,6 +4,7 @@ use ringsum_protocol::{Checkpoint, Goal, Worker};
 
 use super::{Caller, Ring};
 use crate::Error;
+use crate::replaced::{LONGEST_WAIT, ask, is_replaced};
 
 /// The residual is copied this many values at a time, so that a commit or a view change waits for
 /// the workspace for a millisecond or two at most.
@@ -22,7 +23,8 @@ impl Ring {
 
     /// Whether another run has taken this one's place, if the store answers within a moment.
     pub fn is_replaced(&self) -> Option<bool> {
-        crate::replaced::is_replaced(&self.node.config, self.run())
+        let (config, run) = (&self.node.config, self.run());
+        ask(config, LONGEST_WAIT, async |registry| is_replaced(config, registry, run).await)
     }
 
     /// See [`Worker::copied_at`].

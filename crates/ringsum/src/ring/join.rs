@@ -41,8 +41,15 @@ impl Ring {
             Error::Join(why) => Error::Join(descriptors::note_shortage(why)),
             other => other,
         })?;
+        if crate::replaced::is_a_straggler(config) {
+            ring.close_as(false);
+            return Err(Error::Join(format!(
+                "{} cannot join job '{}': Slurm has since requeued allocation {}, and that start \
+                 is running. End this worker",
+                config.name, config.job, config.launch.id
+            )));
+        }
         leftovers::remove_those_of_earlier_runs(config);
-        crate::replaced::note_requeues(config);
         Ok(ring)
     }
 

@@ -1,5 +1,6 @@
 //! One worker, with tensors known by number and passed as NumPy arrays, read in place.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -204,6 +205,10 @@ impl Ring {
 
     fn is_replaced(&self, py: Python<'_>) -> Option<bool> {
         py.detach(|| self.ring.is_replaced())
+    }
+
+    fn announce_save(&self, py: Python<'_>, folder: Option<PathBuf>) -> bool {
+        py.detach(|| self.ring.announce_save(folder))
     }
 
     fn write_off(&self, py: Python<'_>, worker: String, norm: f64, why: &str) {

@@ -36,6 +36,7 @@ class Calls:
         self._ring = ring
         self._ended_by: str | None = None
         self.name, self.is_replaced, self.note_save = ring.name, ring.is_replaced, ring.note_save
+        self.announce_save = ring.announce_save
         self.names = names or tuple(sorted(ring.members, key=by_number))
 
     @contextmanager

@@ -55,6 +55,8 @@ class Collectives:
         self.writer = Writer(self.name, self.calls.is_replaced, store_timeout=timeout / 2)
         """For a save that this worker makes alone."""
         self.writer.note_save = self.calls.note_save
+        if self.is_leader:
+            self.writer.lead(self.calls.announce_save)
         self._lost_result: str | None = None
 
     @property

@@ -5,6 +5,7 @@ import operator
 import time
 from collections.abc import Iterable, Iterator, Mapping, Set
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any, Literal, NamedTuple, overload
 
 from ringsum import _core
@@ -138,6 +139,10 @@ class Ring:
     def is_replaced(self) -> bool | None:
         """Whether another run has taken this one's place. None if the coordinator is silent."""
         return self._core.is_replaced()
+
+    def announce_save(self, folder: Path | None) -> bool:
+        """For `Writer`: says where this run saves, and returns whether it holds the lease."""
+        return self._core.announce_save(folder)
 
     def take_copy(self) -> None:
         """Replaces this worker's `state` with the other members', as of `next_step` or later.

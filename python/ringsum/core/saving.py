@@ -56,12 +56,18 @@ class Writer:
         self.name, self.store_timeout, self._is_replaced = name, store_timeout, is_replaced
         self.note_save: Callable[[str, float], None] = lambda name, seconds: None
         """For the job's record."""
+        self._announce: Callable[[Path | None], bool] = lambda _: True
         self._began = time.monotonic()
         self._written: dict[Path, files.Stamp] = {}
         """What this run last put under each name."""
         self._last_save: list[Path] = []
         self._put_off: dict[Path, files.Stamp] = {}
         """What was to be removed while the store was silent."""
+
+    def lead(self, announce: Callable[[Path | None], bool]) -> None:
+        """Makes this the run's own writer, which fences the last run's. See `Ring.announce_save`."""
+        self._announce = announce
+        announce(None)
 
     def save(self, write: Callable[[str], object], path: PathLike, *, merge: bool = False) -> Any:
         """As `Collectives.save`. Returns what `write` did, if that was a dict."""
@@ -155,8 +161,12 @@ class Writer:
         """
         rivals = [each for each in draft.rivals() if each not in taken]
         deadline, has_warned = time.monotonic() + self.store_timeout, False
-        while (is_replaced := self._is_replaced()) is None and self._is_new(draft, rivals, targets):
-            why = f"the store does not answer, and a later run may have written {draft.path}"
+        while True:
+            holds_lease = self._announce(draft.folder.parent.resolve())
+            is_replaced = self._is_replaced()
+            if is_replaced is not None or (holds_lease and not self._is_new(draft, rivals, targets)):
+                break
+            why = f"the store does not answer, and a later run may be using {draft.path}"
             if time.monotonic() > deadline:
                 raise Error(f"{why}. Start the store")
             if not has_warned:

@@ -2,6 +2,7 @@
 
 import functools
 import pickle
+from pathlib import Path
 from typing import Any, cast
 
 import numpy as np
@@ -28,6 +29,8 @@ class ReplicaCollectives(Collectives):
         self.leads = ring.name == self.leader
         self.writer = ReplicaWriter(ring.processes, every.is_replaced, failure_timeout)
         self.writer.note_save = every.note_save
+        if self.is_leader:
+            self.writer.lead(every.announce_save)
 
 
 class _EveryProcess:
@@ -49,6 +52,8 @@ class _EveryProcess:
 
     def note_save(self, name: str, seconds: float) -> None:
         self._ring.real.note_save(name, seconds)
+    def announce_save(self, folder: Path | None) -> bool:
+        return self._ring.real.announce_save(folder)
 
     def all_gather(
         self, part: bytes, timeout: float, fold: Fold = None, values: bytes = b""

@@ -11,12 +11,14 @@ use crate::rendezvous::SILENT_FOR;
 #[derive(Clone, Debug)]
 pub struct Lease {
     pub replace_after: Duration,
+    /// This worker renews it whatever its rank, since it writes the run's saves.
+    pub is_needed: bool,
     renewed: Duration,
 }
 
 impl Lease {
     pub fn new(now: Duration) -> Self {
-        Self { replace_after: SILENT_FOR, renewed: now }
+        Self { replace_after: SILENT_FOR, is_needed: false, renewed: now }
     }
 
     /// Zero is the operator's word on the last run, and says nothing of this one.

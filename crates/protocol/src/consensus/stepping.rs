@@ -260,8 +260,8 @@ impl Consensus {
     }
 
     /// Whether we are one of the few members that keep reading the store while all is well.
-    pub fn watches_store(&self) -> bool {
-        self.rank().is_some_and(|rank| rank < STORE_WATCHERS)
+    fn watches_store(&self) -> bool {
+        self.rank().is_some_and(|rank| rank < STORE_WATCHERS || self.lease.is_needed)
     }
 
     pub(super) fn check_store_is_up(&mut self, now: Duration) {
@@ -279,8 +279,7 @@ impl Consensus {
         }
         self.tick_skipping(now);
         let every = WATCH_STORE_EVERY.min(self.lease.term() / 4);
-        let watches = self.rank < STORE_WATCHERS && now >= self.store_watched + every;
-        if watches {
+        if self.watches_store() && now >= self.store_watched + every {
             self.read_store(now);
         } else if !self.proposals.is_empty() {
             self.check_store_is_up(now);

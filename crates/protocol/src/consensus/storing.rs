@@ -51,6 +51,20 @@ impl Consensus {
         self.lease.set_replace_after(time);
     }
 
+    pub fn replace_after(&self) -> Duration {
+        self.lease.replace_after
+    }
+
+    /// From now on we read the store as the ring's first members do.
+    pub fn hold_the_lease(&mut self) {
+        self.lease.is_needed = true;
+    }
+
+    /// Whether no run can have begun by outwaiting ours.
+    pub fn holds_the_lease(&self, now: Duration) -> bool {
+        !self.lease.is_over(now)
+    }
+
     /// That time, if we hold the ring's lease and it is over. No round commits without the root.
     pub fn lapsed_lease(&self, now: Duration) -> Option<Duration> {
         (self.rank() == Some(0) && self.lease.is_over(now)).then_some(self.lease.replace_after)

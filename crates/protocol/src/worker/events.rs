@@ -55,6 +55,11 @@ impl<B: Backend> Worker<B> {
         self.consensus.set_replace_after(time);
     }
 
+    /// See [`Consensus::hold_the_lease`].
+    pub fn hold_the_lease(&mut self) {
+        self.consensus.hold_the_lease();
+    }
+
     pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
         self.consensus.store_read(result, now);
     }

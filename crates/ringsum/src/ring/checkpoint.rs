@@ -4,7 +4,6 @@ use ringsum_protocol::{Checkpoint, Goal, Worker};
 
 use super::{Caller, Ring};
 use crate::Error;
-use crate::replaced::{LONGEST_WAIT, ask, is_replaced};
 
 /// The residual is copied this many values at a time, so that a commit or a view change waits for
 /// the workspace for a millisecond or two at most.
@@ -19,12 +18,6 @@ impl Ring {
     /// What tells this run from any other of its job. Rounds only grow within one.
     pub fn run(&self) -> u64 {
         self.node.state.lock().worker.consensus().view().run
-    }
-
-    /// Whether another run has taken this one's place, if the store answers within a moment.
-    pub fn is_replaced(&self) -> Option<bool> {
-        let (config, run) = (&self.node.config, self.run());
-        ask(config, LONGEST_WAIT, async |registry| is_replaced(config, registry, run).await)
     }
 
     /// See [`Worker::copied_at`].

@@ -4,6 +4,7 @@ mod checkpoint;
 mod join;
 mod lockstep;
 mod outputs;
+mod saves;
 mod snapshot;
 mod step;
 
@@ -51,6 +52,7 @@ pub struct Ring {
     last_result: Mutex<Option<Arc<StepResult>>>,
     runtime: Mutex<Option<Runtime>>,
     is_cancelled: AtomicBool,
+    saves: Mutex<saves::Saves>,
 }
 
 impl Ring {

@@ -14,6 +14,8 @@ use ringsum_codec::TensorSpec;
 use ringsum_protocol::{Launch, Quorum, StragglerWait, Timing};
 use ringsum_secure::Secret;
 
+use crate::desk::Desk;
+
 #[derive(FromPyObject)]
 pub struct Settings {
     coordinator: String,
@@ -62,6 +64,7 @@ impl Config {
         divisor: Option<usize>,
         settings: Settings,
         log: &Log,
+        desk: Option<&Desk>,
     ) -> PyResult<Self> {
         let mut codec = ringsum_codec::Settings::new(settings.bits).map_err(invalid)?;
         codec.narrow_first_hops = settings.narrow_first_hops;
@@ -115,6 +118,7 @@ impl Config {
             history: settings.history,
             state_dir: settings.state_dir,
             threads: settings.threads,
+            desk: desk.map(|desk| desk.0.clone()),
             log: log.writer.lock().take().ok_or_else(|| invalid("this log is in use"))?,
             record_from: settings.record.map(|_| Instant::now()),
         }))

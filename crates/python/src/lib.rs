@@ -5,6 +5,7 @@ mod bus;
 mod caller;
 mod config;
 mod coordinator;
+mod desk;
 mod digest;
 mod fork;
 mod observer;
@@ -39,6 +40,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<config::Config>()?;
     module.add_class::<config::Log>()?;
     module.add_class::<coordinator::Coordinator>()?;
+    module.add_class::<desk::Desk>()?;
     module.add_class::<observer::Observer>()?;
     module.add_class::<store::Store>()?;
     module.add_class::<record::Recorder>()?;

@@ -1,11 +1,17 @@
 //! Looking at a job from outside.
 
+use std::pin::pin;
+use std::time::Instant;
+
 use pyo3::exceptions::{PyConnectionError, PyPermissionError};
 use pyo3::prelude::*;
+use ringsum::Order;
+use ringsum_protocol::Call;
 use ringsum_store::StoreError;
 use tokio::runtime::{Builder, Runtime};
+use tokio::time::timeout;
 
-use crate::config::invalid;
+use crate::config::{invalid, seconds};
 use crate::fork::Threaded;
 
 #[pyclass(frozen)]
@@ -42,6 +48,27 @@ impl Observer {
     fn survey(&self, py: Python<'_>) -> PyResult<String> {
         let flows = py.detach(|| self.runtime.block_on(self.observer.survey()));
         serde_json::to_string(&flows.map_err(to_python)?).map_err(invalid)
+    }
+
+    /// Whether it was done, and the job's own words. `None` if the time or the patience runs out.
+    fn order(
+        &self,
+        py: Python<'_>,
+        id: u64,
+        what: String,
+        limit: f64,
+        patience: f64,
+    ) -> PyResult<Option<(bool, String)>> {
+        let deadline = Instant::now() + seconds(limit)?;
+        let mut ordering = pin!(self.observer.order(Order { id, what }, seconds(patience)?));
+        while Instant::now() < deadline {
+            let a_while = async { timeout(Call::POLL_EVERY, &mut ordering).await };
+            if let Ok(answer) = py.detach(|| self.runtime.block_on(a_while)) {
+                return Ok(answer.map(|it| (it.is_ok(), it.unwrap_or_else(|why| why))));
+            }
+            py.check_signals()?;
+        }
+        Ok(None)
     }
 
     fn try_a_write(&self, py: Python<'_>) -> PyResult<()> {

@@ -3,12 +3,14 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
+use std::sync::Arc;
 
 use ringsum_codec::{Settings, TensorSpec};
 use ringsum_plan::Schedule;
 use ringsum_protocol::{Launch, Quorum, Timing};
 use ringsum_secure::Secret;
 
+use crate::desk::Desk;
 use crate::log::Log;
 
 #[derive(Clone)]
@@ -55,6 +57,8 @@ pub struct Config {
     pub log: Log,
     /// When the job's record begins, if it keeps one.
     pub record_from: Option<Instant>,
+    /// Given by a caller that carries out orders.
+    pub desk: Option<Arc<Desk>>,
 }
 
 /// Every step and collective has all the workers. `quorum` must need them all.

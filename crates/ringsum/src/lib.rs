@@ -10,12 +10,14 @@
 //! - `residual` keeps the residual where it outlives the process.
 //! - `observer` looks at a job from outside, and `status` is what it sees.
 //! - `record` keeps each round and fault, for `ringsum report`.
+//! - `ordering` gives a job an order from outside, and `desk` is where a member takes it.
 //! - `watchdog` ends the process after a loss.
 //! - `timeline` records what the threads do, when asked to.
 
 mod backend;
 mod config;
 mod descriptors;
+mod desk;
 mod failpoint;
 mod floats;
 mod job_config;
@@ -24,6 +26,7 @@ mod memory;
 mod net;
 mod node;
 mod observer;
+mod ordering;
 mod orders;
 mod record;
 mod records;
@@ -44,6 +47,7 @@ pub use backend::{
     Destination, Gradient, Outputs, Piece, Readable, Shares, UploadQueue, Writable, serve,
 };
 pub use config::{Config, Lockstep};
+pub use desk::{Answer, Desk, Order};
 pub use floats::Floats;
 pub use log::Log;
 pub use observer::Observer;

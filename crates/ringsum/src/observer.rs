@@ -11,7 +11,9 @@ use ringsum_secure::{Secret, random};
 use ringsum_store::StoreError;
 use tokio::time::timeout;
 
+use crate::desk::{Answer, Order};
 use crate::net::{DialError, Identity, OBSERVER, Patience};
+use crate::ordering::Ordering;
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, first_response, shuffled};
 use crate::status::{
@@ -61,6 +63,12 @@ impl Observer {
     pub async fn try_a_write(&self) -> Result<(), StoreError> {
         let (store, key) = (&self.registry.store, "ringsum/doctor");
         store.swap(key, store.find(key).await?.or_missing().version, &[]).await.map(drop)
+    }
+
+    /// `None` once no member has been heard for `patience`. To drop this takes the order back, unless
+    /// a round has already carried it.
+    pub async fn order(&self, order: Order, patience: Duration) -> Option<Answer> {
+        Ordering::new(&self.registry, &self.rpc, order).answer(patience).await
     }
 
     pub async fn look(&self) -> Result<Status, StoreError> {

@@ -42,6 +42,7 @@ def join(
     exact: Iterable[str] = (),
     state: SharedState | Sequence[NDArray[Any]] | None = None,
     cancel: threading.Event | None = None,
+    desk: _core.Desk | None = None,
     **options: "Unpack[Options]",
 ) -> Ring:
     """Joins a job, and returns when its first ring has formed, or has taken this worker in.
@@ -63,6 +64,7 @@ def join(
             set-up also inside `load_state_dict` or a save. Without it, a worker that joins a
             running job simply starts at its current step.
         cancel: If any thread sets it while this call waits, the call raises `Cancelled`.
+        desk: For `Job`: where the orders of `ringsum save` and `ringsum pause` arrive.
         options: See `Compression`, `Network`, `Timeouts` and `Recovery` in `ringsum.core.options`.
 
     Raises:
@@ -95,7 +97,7 @@ def join(
     record = storage_at(settings.record) if settings.record else None
     log = _core.Log()
     try:
-        config = _core.Config(tensors, divisor_index, settings, log)
+        config = _core.Config(tensors, divisor_index, settings, log, desk)
     except ValueError as error:
         raise SettingError(str(error)) from None
     # `start` waits on a lock that an interrupt can break, and only the main thread is interrupted.

@@ -1,4 +1,7 @@
-"""What one worker asks of the whole job, at any time: a save, a pause or a stop, and SIGTERM."""
+"""What one worker asks of the whole job, at any time: a save, a pause or a stop, and SIGTERM.
+
+It also asks for what `ringsum save` and `ringsum pause` have ordered, and answers them.
+"""
 
 import signal
 import threading
@@ -6,8 +9,10 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from ringsum import _core
+from ringsum.checkpoints import Checkpoint
 from ringsum.job.errors import JobError
-from ringsum.job.notes import Flag
+from ringsum.job.notes import Flag, Note, Notes
 
 _FLAGS = {"save": Flag.SAVE, "pause": Flag.PAUSE, "stop": Flag.STOP}
 _SECONDS_FOR_A_SIGNAL_TO_SPREAD = 3.0
@@ -19,6 +24,9 @@ class Requests:
         """It only grows, so a signal's handler or another thread needs no lock."""
         self._sent = self._heard = 0
         self._signalled_at: float | None = None
+        self.desk = _core.Desk()
+        self._carried: dict[int, tuple[str, int]] = {}
+        """The orders that a round has brought to all, each with the step that it found."""
 
     def ask(self, what: str) -> None:
         if what not in _FLAGS:
@@ -41,6 +49,31 @@ class Requests:
 
     def note_heard(self) -> None:
         self._heard = self._sent
+
+    def add_orders(self, note: Note) -> None:
+        """A command gives its order to several workers, and one round carries it."""
+        if orders := [each for each in self.desk.waiting().items() if each[0] not in self._carried]:
+            note.details["orders"] = orders
+            note.flags |= sum({_FLAGS[what] for _, what in orders})
+
+    def hear_orders(self, notes: Notes, step: int) -> None:
+        for orders in notes.details("orders").values():
+            self._carried |= {number: (what, step) for number, what in orders}
+
+    def answer_saved(self, saved: Checkpoint, location: str, ending: str | None) -> None:
+        """A job's last checkpoint answers every order."""
+        text = f"has saved step {saved.step}, as {saved.name} in {location}"
+        if ending:
+            self.answer_all(True, f"{text}, and has {ending}")
+        for number, (what, step) in list(self._carried.items()):
+            if what == "save" and step <= saved.step:
+                self.desk.answer(number, True, text)
+                del self._carried[number]
+
+    def answer_all(self, is_done: bool, text: str) -> None:
+        for number in self._carried.keys() | self.desk.waiting():
+            self.desk.answer(number, is_done, text)
+        self._carried.clear()
 
     @contextmanager
     def hearing_sigterm(self) -> Iterator[None]:

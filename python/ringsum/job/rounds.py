@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, closing
 from typing import TYPE_CHECKING, Any, cast
 
-from ringsum.checkpoints import Checkpoints, News
+from ringsum.checkpoints import Checkpoints, News, Refused, Unavailable
 from ringsum.core.buffers import Buffer
 from ringsum.core.coordinator import Coordinator
 from ringsum.core.errors import LOST, Cancelled, Error
@@ -103,6 +103,7 @@ class Rounds:
             stack.enter_context(self._watchdog)
             stack.callback(self._machine.log.close)
             own = {"state": self, "same_start": True, "cancel": self._watchdog.gives_up}
+            own["desk"] = self._requests.desk
             if options.get("record") is None and not os.getenv("RINGSUM_RECORD"):
                 own["record"] = f"{self._checkpoints.folder.location}/"
             if (replica.is_alone and not replica.rank) if replica else _is_alone(options):
@@ -115,6 +116,7 @@ class Rounds:
                 else Exchange(recipe.objects["model"], recipe.parameters, *joining)
             )
             stack.enter_context(exchange.ring)
+            stack.push(self._answer_orders)
             stack.callback(lambda: self._checkpoints.close(is_over=self._ends_for_all))
             stack.enter_context(self._requests.hearing_sigterm())
             if replica:
@@ -125,6 +127,13 @@ class Rounds:
                 exchange.ring.set_model_step(self._course.step, self._purpose)
                 self._apply(exchange, exchange.next_missed() or self._work(exchange))
                 self._watchdog.note_round()
+
+    def _answer_orders(self, _: object, error: BaseException | None, __: object) -> None:
+        """After a failure of this worker alone, another answers them."""
+        is_of_a_save = isinstance(error, Refused | Unavailable) and self._checkpoints.is_ready
+        if is_of_a_save or (isinstance(error, Error) and self._ends_for_all):
+            self._requests.answer_all(False, f"it has failed: {error}")
+        self._requests.desk.hand_over()
 
     @property
     def _is_held(self) -> bool:
@@ -149,6 +158,7 @@ class Rounds:
         else:
             exchange.begin(0.0 if (exact := self._checkpoints.parts()) else None)
         note.flags |= self._requests.flags()
+        self._requests.add_orders(note)
         if note.flags & Flag.SIGNALLED and "failed" in note.details:
             del note.details["failed"]  # The signal may have killed a process that was reading.
         if self._replica:
@@ -219,6 +229,7 @@ class Rounds:
         course, ring = self._course, exchange.ring
         if ring.name in notes.names:
             self._requests.note_heard()
+        self._requests.hear_orders(notes, course.step)
         if notes.having(Flag.SAVE):
             self._checkpoints.want()
         if notes.having(Flag.STOP) and not course.stopped_under:
@@ -245,6 +256,8 @@ class Rounds:
             self._machine.log.add(step=saved.step, saved=saved.name, tags=saved.tags)
             self._ending = next((tag for tag in (FINAL, PAUSED) if tag in saved.tags), None)
             self._ends_for_all = self._ending is not None
+            ending = {FINAL: "finished", PAUSED: "paused"}.get(self._ending or "")
+            self._requests.answer_saved(saved, self._checkpoints.folder.location, ending)
         if not self._checkpoints.holds_training:
             if self._machine.is_done:
                 self._checkpoints.want(FINAL)

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use ringsum_protocol::Peer;
 use ringsum_secure::Stream;
+use tokio::io::AsyncWrite;
 
 use super::{Node, State};
 use crate::Level;
+use crate::desk::Order;
 use crate::net::{Acceptor, Purpose};
 use crate::rpc::{Request, Response, answer, next_request};
 
@@ -44,11 +46,33 @@ impl Node {
                     self.answer_query(&peer, query, &mut line).await?;
                     continue;
                 }
+                Request::Order(order) => {
+                    self.take_order(order, &mut line).await?;
+                    continue;
+                }
                 Request::Probe => self.probe().await.map_or(Response::Later, Response::Rate),
                 request => self.update(|state, now| self.reply(state, &peer, request, now)),
             };
             answer(&mut line, &reply).await?;
         }
+    }
+
+    async fn take_order(&self, order: Order, line: &mut (impl AsyncWrite + Unpin)) -> Option<()> {
+        let Some(desk) = &self.config.desk else {
+            let kind = if self.config.lockstep.is_some() { "is in lockstep" } else { "calls join()" };
+            let why = format!(
+                "its script {kind}, and owns its loop and its files, so only that script can save. \
+                 Send its workers the signal on which it does: `ringsum run` passes on SIGUSR1 and \
+                 SIGTERM. A script that uses ringsum.torch.Job takes this order"
+            );
+            return answer(line, &Response::Answer(Some(Err(why)))).await;
+        };
+        let (id, response) = (order.id, Response::Answer(desk.ask(order).await));
+        answer(line, &response).await?;
+        if matches!(response, Response::Answer(Some(_))) {
+            desk.note_sent(id);
+        }
+        Some(())
     }
 
     fn reply(&self, state: &mut State, caller: &Peer, request: Request, now: Duration) -> Response {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::client::{RpcClient, answer, next_request};
 pub use self::hedge::{first_response, shuffled};
+use crate::desk::{Answer, Order};
 use crate::status::{Metrics, RendezvousStatus, TransferStatus};
 
 #[derive(Serialize, Deserialize)]
@@ -25,6 +26,8 @@ pub enum Request {
     Probe,
     CatchUp(Query),
     Gather(gather::Message),
+    /// From a command, to any member.
+    Order(Order),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,4 +43,6 @@ pub enum Response {
     /// In bits a second.
     Rate(f64),
     CatchUp(Reply<WireShard>),
+    /// `None` while the order waits.
+    Answer(Option<Answer>),
 }

@@ -19,6 +19,7 @@ from ringsum.tools.cli import (
     drill,
     hosts,
     lab,
+    orders,
     plan,
     report,
     run,
@@ -43,6 +44,8 @@ app.command()(status.status)
 app.command()(hosts.hosts)
 app.command()(hosts.drain)
 app.command()(report.report)
+app.command()(orders.save)
+app.command()(orders.pause)
 app.command()(checkpoints.checkpoints)
 app.command()(checkpoints.rollback)
 app.command()(checkpoints.export)

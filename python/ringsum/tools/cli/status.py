@@ -37,7 +37,7 @@ def status(
     A job of `ringsum run` on this machine is found without any options.
     The exit code is 1 unless the job has a ring that can go on.
     """
-    observer = _find(coordinator, job)
+    observer = find(coordinator, job)
     if serve:
         _serve(observer, listen)
     if watch and not as_json:
@@ -56,7 +56,7 @@ def status(
         time.sleep(LOOK_EVERY_SECONDS)
 
 
-def _find(coordinator: str | None, job: str | None) -> Observer:
+def find(coordinator: str | None, job: str | None) -> Observer:
     local = [
         env
         for env in local_jobs.running()
@@ -68,7 +68,7 @@ def _find(coordinator: str | None, job: str | None) -> Observer:
         urls = ", ".join(sorted(env["RINGSUM_COORDINATOR"] for env in local))
         found = f"several jobs: {urls}" if local else "no job"
         raise typer.BadParameter(
-            f"say which to show, since `ringsum run` has {found} on this machine",
+            f"say which job, since `ringsum run` has {found} on this machine",
             param_hint="--coordinator",
         )
     return options.observer(coordinator, job)

@@ -37,6 +37,10 @@ class Observer:
         """Of one empty key, which no worker reads. Raises OSError if it fails."""
         self._core.try_a_write()
 
+    def order(self, id: int, what: str, limit: float, patience: float) -> tuple[bool, str] | None:
+        """Whether it was done, and the job's words. None at `limit`, or `patience` of silence."""
+        return self._core.order(id, what, limit, patience)
+
     def look(self) -> Status:
         try:
             seen = json.loads(self._core.look())

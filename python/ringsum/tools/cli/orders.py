@@ -1,0 +1,69 @@
+"""`ringsum save` and `ringsum pause`: orders to a running `Job`."""
+
+import secrets
+import time
+from typing import Annotated
+
+import typer
+
+from ringsum.core.errors import Error
+from ringsum.tools.cli import options
+from ringsum.tools.cli.status import find
+from ringsum.tools.watch import Observer, State, Status
+
+_SECONDS_FOR_A_RESTART = 30.0
+_TIMEOUT = 1200.0
+"""More than it takes a job to give up on its storage, and to say why."""
+_Timeout = Annotated[float, typer.Option(min=0, help="Seconds to wait for the checkpoint.")]
+
+
+def save(
+    coordinator: options.Coordinator = None,
+    job: options.JobName = None,
+    timeout: _Timeout = _TIMEOUT,
+) -> None:
+    """Have a running Job save a checkpoint, and return once that is confirmed.
+
+    The job is found as by `ringsum status`, and the secret comes from RINGSUM_SECRET.
+    """
+    _order("save", find(coordinator, job), timeout)
+
+
+def pause(
+    coordinator: options.Coordinator = None,
+    job: options.JobName = None,
+    timeout: _Timeout = _TIMEOUT,
+) -> None:
+    """Have a running Job save a checkpoint and end. The command that started it resumes it.
+
+    It returns once the checkpoint is confirmed. The job is found as by `ringsum status`.
+    """
+    _order("pause", find(coordinator, job), timeout)
+
+
+def _order(what: str, observer: Observer, timeout: float) -> None:
+    job, number, deadline = observer.job, secrets.randbits(63), time.monotonic() + timeout
+    if not (seen := observer.look()).metrics:
+        raise Error(f"cannot {what} job '{job}': {_trouble(seen)}")
+    if seen.state is State.BLOCKED:
+        typer.echo(f"waiting, since {_trouble(seen)}", err=True)
+    while (left := deadline - time.monotonic()) > 0:
+        if answer := observer.order(number, what, left, _SECONDS_FOR_A_RESTART):
+            is_done, text = answer
+            if not is_done:
+                raise Error(f"cannot {what} job '{job}': {text}")
+            return typer.echo(f"job '{job}' {text}")
+        if not (seen := observer.look()).metrics and not seen.rendezvous:
+            raise Error(
+                f"job '{job}' has stopped answering, and `ringsum checkpoints` shows what it has "
+                f"saved: {_trouble(seen)}"
+            )
+    raise Error(
+        f"job '{job}' has confirmed no checkpoint within {timeout:g} s, and may yet {what}: "
+        + _trouble(seen)
+    )
+
+
+def _trouble(seen: Status) -> str:
+    texts = (f"{finding.text}. {finding.fix}" for finding in seen.findings)
+    return next(texts, f"it is {seen.state.value}, so its step or its storage is slow")

@@ -71,6 +71,10 @@ impl Observer {
         Ok(None)
     }
 
+    fn store_warning(&self) -> Option<(String, &'static str)> {
+        self.observer.store_warning()
+    }
+
     fn try_a_write(&self, py: Python<'_>) -> PyResult<()> {
         py.detach(|| self.runtime.block_on(self.observer.try_a_write())).map_err(to_python)
     }

@@ -65,6 +65,11 @@ impl Observer {
         store.swap(key, store.find(key).await?.or_missing().version, &[]).await.map(drop)
     }
 
+    /// What was found at the last look, and its fix, if the store is filling up.
+    pub fn store_warning(&self) -> Option<(String, &'static str)> {
+        self.registry.store.usage()?.warning()
+    }
+
     /// `None` once no member has been heard for `patience`. To drop this takes the order back, unless
     /// a round has already carried it.
     pub async fn order(&self, order: Order, patience: Duration) -> Option<Answer> {

@@ -18,7 +18,7 @@ use ringsum_secure::{Secret, random};
 use serde::{Deserialize, Serialize};
 
 pub use embedded::Coordinator;
-pub use etcd::EtcdAccess;
+pub use etcd::{EtcdAccess, Usage};
 pub use guarded::{Guarded, Reading};
 use url::{Scheme, Url};
 pub use url::{is_another_live_store, route_to};
@@ -166,6 +166,12 @@ impl Store {
             Client::Embedded(client) => Ok(client.age_at(key, version).await?.is_some()),
             Client::Etcd(client) => client.is_at(key, version).await,
         }
+    }
+
+    /// How full etcd was when a guarded key was last read or inspected, if it said.
+    pub fn usage(&self) -> Option<Usage> {
+        let Client::Etcd(client) = &self.client else { return None };
+        client.usage()
     }
 
     /// For how long the store has lost nothing, if it can tell. etcd cannot.

@@ -92,6 +92,7 @@ impl Node {
                         node.config.job
                     )));
                 }
+                node.warn_of_a_full_store();
                 let stored = stored.map_err(|error| error.to_string());
                 let view = stored.as_ref().ok().and_then(|stored| stored.view.clone());
                 let ours = node.update(|State { worker, .. }, now| {
@@ -197,6 +198,17 @@ impl Node {
                 self.exit_if_lost(state.worker.failure());
                 self.stop(state);
             }
+        }
+    }
+
+    /// Once for each further tenth of its room.
+    fn warn_of_a_full_store(&self) {
+        if let Some(usage) = self.registry.store.usage()
+            && self.state.lock().worker.consensus().rank() == Some(0)
+            && self.store_tenths.swap(usage.tenths(), Relaxed) < usage.tenths()
+            && let Some((found, fix)) = usage.warning()
+        {
+            self.config.log.say(Level::Warning, format!("{found}. {fix}"));
         }
     }
 

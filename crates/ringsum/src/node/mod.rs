@@ -49,6 +49,8 @@ pub struct Node {
     pub registry: Registry,
     /// The last ring of which the run's note has been told.
     noted_ring: AtomicU32,
+    /// How full the store was when we last looked.
+    store_tenths: AtomicU32,
     pub bytes_sent: AtomicU64,
     /// Background traffic: responses to requests, and probes.
     pub background_bytes_sent: AtomicU64,
@@ -172,6 +174,7 @@ impl Node {
                 rpc,
                 registry,
                 noted_ring: AtomicU32::new(0),
+                store_tenths: AtomicU32::new(0),
                 bytes_sent: AtomicU64::new(0),
                 background_bytes_sent: AtomicU64::new(0),
                 bytes_received: AtomicU64::new(0),

@@ -7,6 +7,7 @@ mod messages;
 mod processes;
 mod seal;
 mod tls;
+mod usage;
 
 use prost::Message;
 use ringsum_secure::Secret;
@@ -20,6 +21,7 @@ use messages::{
 };
 pub(crate) use processes::Process;
 use processes::{LiveProcesses, ProcessList};
+pub use usage::Usage;
 
 use crate::failover::{Answer, Failover};
 use crate::url::Url;
@@ -80,6 +82,10 @@ impl Client {
         };
         let voters = Vec::from_iter(list.members.into_iter().filter(|member| !member.is_learner));
         Ok(self.processes.call(&voters, process_ids).await)
+    }
+
+    pub fn usage(&self) -> Option<Usage> {
+        *self.processes.usage.lock()
     }
 
     pub async fn write(&self, write: &Write) -> Result<Answer<bool>, StoreError> {

@@ -14,6 +14,7 @@ use hyper::Request;
 use hyper::client::conn::http1;
 use hyper::header::{ACCEPT_ENCODING, CONTENT_ENCODING, HOST};
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use prometheus_parse::{Scrape, Value};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -22,7 +23,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 use super::messages::Member;
-use super::{EtcdAccess, tls};
+use super::{EtcdAccess, Usage, tls};
 use crate::StoreError;
 use crate::url::Url;
 
@@ -96,6 +97,8 @@ pub(super) struct ProcessList {
     tls: Option<TlsConnector>,
     /// Each call begins at the next endpoint, so that a member that has restarted is soon met.
     calls: AtomicUsize,
+    /// As the member that answered last has it.
+    pub usage: Mutex<Option<Usage>>,
 }
 
 impl ProcessList {
@@ -104,6 +107,7 @@ impl ProcessList {
             endpoints: url.endpoints.clone(),
             tls: tls::connector(url, access, b"http/1.1")?,
             calls: AtomicUsize::new(ringsum_secure::random() as usize % url.endpoints.len()),
+            usage: Mutex::default(),
         })
     }
 
@@ -156,6 +160,7 @@ impl ProcessList {
             None => get_metrics(TcpStream::connect(endpoint).await.ok()?, endpoint).await?,
             Some(tls) => get_metrics(tls::connect(tls, endpoint).await.ok()?, endpoint).await?,
         };
+        *self.usage.lock() = Usage::from_metrics(&metrics);
         let peers = metrics.lines().filter(|line| line.starts_with(PEERS)).count();
         Some((Process::from_metrics(&metrics)?, peers))
     }

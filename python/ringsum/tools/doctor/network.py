@@ -116,6 +116,8 @@ def _store(observer: Observer, status: Status) -> Check:
         except (OSError, ValueError) as error:
             fix = "See `etcdctl alarm list`, and whether this user may write."
             return Check("store", Grade.FAILED, f"it answers, but took no write: {error}", fix)
+    if warning := observer.store_warning():
+        return Check("store", Grade.WARNING, *warning)
     return Check("store", Grade.OK, f"{status.coordinator} answers")
 
 

@@ -37,6 +37,10 @@ class Observer:
         """Of one empty key, which no worker reads. Raises OSError if it fails."""
         self._core.try_a_write()
 
+    def store_warning(self) -> tuple[str, str] | None:
+        """What the last look found, and its fix, if etcd is filling up."""
+        return self._core.store_warning()
+
     def order(self, id: int, what: str, limit: float, patience: float) -> tuple[bool, str] | None:
         """Whether it was done, and the job's words. None at `limit`, or `patience` of silence."""
         return self._core.order(id, what, limit, patience)

@@ -248,7 +248,5 @@ fn stored(key: &str, reading: Reading) -> Result<Stored, StoreError> {
 }
 
 fn decode<T: Record>(key: &str, value: Option<Vec<u8>>) -> Result<Option<T>, StoreError> {
-    value
-        .map(|bytes| records::decode(&bytes).ok_or_else(|| StoreError::foreign(key)))
-        .transpose()
+    value.map(|bytes| records::decode(&bytes).ok_or_else(|| StoreError::foreign(key))).transpose()
 }

@@ -22,7 +22,9 @@ use crate::Error;
 use crate::Level;
 use crate::config::Config;
 use crate::job_config::JobConfig;
-use crate::net::{Acceptor, DialError, Identity, Inbound, Patience, Purpose, has_ended_here, has_ended_on};
+use crate::net::{
+    Acceptor, DialError, Identity, Inbound, Patience, Purpose, has_ended_here, has_ended_on,
+};
 use crate::node::{Parts, last_closed};
 use crate::orders;
 use crate::registry::Registry;

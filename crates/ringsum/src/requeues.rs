@@ -51,8 +51,11 @@ async fn larger_count(
     store: &Store,
     launch: Launch,
 ) -> Result<Option<(u64, u64, Option<u64>)>, StoreError> {
+    if launch.id == 0 {
+        return Ok(None);
+    }
     let (key, ours) = (key_of(launch), (count_of(launch), None));
-    while launch.id != 0 {
+    loop {
         let entry = store.find(&key).await?.unchecked(); // A requeue may change the secret too.
         let stored = entry.value.and_then(|value| postcard::from_bytes(&value).ok());
         let (count, challenge) = stored.unwrap_or((0, None));
@@ -60,10 +63,9 @@ async fn larger_count(
             return Ok(Some((entry.version, count, challenge)));
         }
         if (count, challenge) == ours || store.swap(&key, entry.version, &encode(&ours)).await? {
-            break;
+            return Ok(None);
         }
     }
-    Ok(None)
 }
 
 fn key_of(launch: Launch) -> String {

@@ -267,7 +267,8 @@ impl World {
     /// Whether the earlier run's member of that name has ended, on this worker's machine.
     fn has_died_on_the_machine_of(&self, who: Incarnation) -> bool {
         let Some((earlier, view)) = &self.earlier else { return false };
-        let is_last = view.members.last().is_some_and(|it| it.worker.address.port() == who.0 as u16);
+        let is_last =
+            view.members.last().is_some_and(|it| it.worker.address.port() == who.0 as u16);
         match earlier {
             Earlier::Killed => true,
             Earlier::Hidden { .. } | Earlier::Closing { .. } => !is_last,

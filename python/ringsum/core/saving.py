@@ -65,7 +65,7 @@ class Writer:
         """What was to be removed while the store was silent."""
 
     def lead(self, announce: Callable[[Path | None], bool]) -> None:
-        """Makes this the run's own writer, which fences the last run's. See `Ring.announce_save`."""
+        """Makes this the run's own writer, which fences the last run's."""
         self._announce = announce
         announce(None)
 
@@ -164,7 +164,9 @@ class Writer:
         while True:
             holds_lease = self._announce(draft.folder.parent.resolve())
             is_replaced = self._is_replaced()
-            if is_replaced is not None or (holds_lease and not self._is_new(draft, rivals, targets)):
+            if is_replaced is not None or (
+                holds_lease and not self._is_new(draft, rivals, targets)
+            ):
                 break
             why = f"the store does not answer, and a later run may be using {draft.path}"
             if time.monotonic() > deadline:

@@ -69,7 +69,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &Path, adjust: impl Fn(&mut Config
         shares_model: false,
         same_start: false,
         history: None,
-desk: None,
+        desk: None,
         state_dir: Some(dir.into()),
         threads: None,
         log: Log::channel().0,

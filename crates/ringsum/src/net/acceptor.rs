@@ -184,7 +184,10 @@ impl Acceptor {
         }
     }
 
-    async fn welcome(identity: Identity, mut stream: Stream) -> Option<Result<Inbound, OtherRelease>> {
+    async fn welcome(
+        identity: Identity,
+        mut stream: Stream,
+    ) -> Option<Result<Inbound, OtherRelease>> {
         let us = identity.me.incarnation;
         let theirs = timeout(
             GREETING_TIMEOUT.max(identity.patience.get()),

@@ -59,7 +59,8 @@ impl Node {
 
     async fn take_order(&self, order: Order, line: &mut (impl AsyncWrite + Unpin)) -> Option<()> {
         let Some(desk) = &self.config.desk else {
-            let kind = if self.config.lockstep.is_some() { "is in lockstep" } else { "calls join()" };
+            let kind =
+                if self.config.lockstep.is_some() { "is in lockstep" } else { "calls join()" };
             let why = format!(
                 "its script {kind}, and owns its loop and its files, so only that script can save. \
                  Send its workers the signal on which it does: `ringsum run` passes on SIGUSR1 and \

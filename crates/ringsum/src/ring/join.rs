@@ -138,7 +138,13 @@ impl Ring {
             }
         }?;
         let (runtime, is_cancelled) = (Mutex::new(Some(runtime)), false.into());
-        Ok(Self { node, last_result: Mutex::new(None), runtime, is_cancelled, saves: Mutex::default() })
+        Ok(Self {
+            node,
+            last_result: Mutex::new(None),
+            runtime,
+            is_cancelled,
+            saves: Mutex::default(),
+        })
     }
 
     /// Fetches the job's model once more, for a caller that has spoilt the copy that it was given.

@@ -66,7 +66,7 @@ fn with_two_workers(test: impl FnOnce(&Ring, &dyn Fn() -> bool)) {
             shares_model: false,
             same_start: false,
             history: None,
-desk: None,
+            desk: None,
             state_dir: Some(dir.path().into()),
             threads: None,
             log: Log::channel().0,

@@ -1,10 +1,10 @@
-"""A proxy on loopback, through which a test delays or cuts a worker's connections."""
+"""Proxies on loopback, through which a test delays or cuts a worker's connections."""
 
 import select
 import socket
 import threading
-from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 
 
 class Relay(ExitStack):
@@ -40,3 +40,35 @@ class Relay(ExitStack):
                     if not (data := source.recv(1 << 16)) or not self._lets_through():
                         return
                     sink.sendall(data)
+
+
+@contextmanager
+def relay(url: str) -> Iterator[str]:
+    """Another way to the coordinator, which is cut when the block ends."""
+    host, port = url.removeprefix("ringsum://").rsplit(":", 1)
+    ends: dict[socket.socket, socket.socket] = {}
+    is_cut = threading.Event()
+
+    def carry() -> None:
+        while not is_cut.is_set():
+            for end in select.select([listener, *ends], [], [], 0.05)[0]:
+                if end is listener:
+                    near, far = listener.accept()[0], socket.create_connection((host, int(port)))
+                    ends.update({near: far, far: near})
+                elif end in ends:
+                    with suppress(OSError):
+                        if data := end.recv(1 << 16):
+                            ends[end].sendall(data)
+                            continue
+                    ends.pop(ends[end]).close()
+                    ends.pop(end).close()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        (thread := threading.Thread(target=carry)).start()
+        try:
+            yield f"ringsum://127.0.0.1:{listener.getsockname()[1]}"
+        finally:
+            is_cut.set()
+            thread.join()
+            for end in ends:
+                end.close()

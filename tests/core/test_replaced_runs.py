@@ -7,11 +7,15 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from ringsum import JoinError, Ring, SaveFailed, WorkerLost
+from relay import relay
+from ringsum import Collectives, JoinError, Ring, SaveFailed, WorkerLost
 from ringsum.core import drafts, files
 from ringsum.core.saving import Writer
 from saved_files import FORMS, contents, file_of, kept, saver, start, visible
 from support import until
+from threaded_job import crash
+
+LOCKSTEP = {"lockstep": True, "exit_on_loss": False}
 
 
 @pytest.fixture
@@ -74,6 +78,51 @@ def test_a_requeue_that_renames_the_job_still_fences_the_last_run(job, out, monk
     new.save(file_of("20"), out / "20")
     job.each(job._rings, Ring.close)
     launch(7, 0, 4).save(file_of("0"), out / "a later job with that id")
+
+
+@pytest.mark.parametrize("case", ["has saved", "is renamed by a requeue", "has yet to save"])
+def test_a_replaced_run_that_cannot_reach_the_store_saves_nothing(job, out, monkeypatch, case):
+    monkeypatch.setenv("SLURM_JOB_ID", "7")
+    monkeypatch.setenv("RINGSUM_JOB", "first")
+    with relay(job.coordinator.url) as url:
+        _, old = start(job, 2, coordinator=url)
+        if case != "has yet to save":
+            job.each(old, lambda group: group.save(file_of("10"), out / "last"))
+    monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
+    if case == "is renamed by a requeue":
+        monkeypatch.setenv("RINGSUM_JOB", "second")
+    _, [new] = start(job, 1, state_dir=out.with_name("new"))
+    if case == "has yet to save":
+        new.save(file_of("10"), out / "last")
+    for path in out / "last", out / "20":
+        errors = job.errors(old, lambda group, path=path: group.save(file_of("20"), path))
+        assert all("another run has taken" in str(error) for error in errors)
+    assert visible(out) == {"last": "10"}
+    new.save(file_of("30"), out / "30")
+
+
+def test_a_restart_marks_no_folder_if_it_knows_that_the_last_writer_has_ended(job, out):
+    for generation in range(2):
+        [ring], [group] = start(job, 1, generation=generation)
+        group.save(file_of("1"), out / str(generation))
+        crash(ring)
+    assert contents(out) == {"0": "1", "1": "1"}
+
+
+def test_with_no_store_a_run_saves_only_while_it_holds_its_lease(job, out, monkeypatch, caplog):
+    monkeypatch.setenv("RINGSUM_REPLACE_AFTER", "16")
+    # The writer is not among the first two members, which read the store in any case.
+    rings = job.each(
+        range(3), lambda n: job.join(f"w{n}", workers=3, rack=str(-n or "z"), **LOCKSTEP)
+    )
+    assert rings[0].members[-1] == "w0"
+    writer = job.each(rings, lambda ring: Collectives(ring, timeout=2))[0].writer
+    job.coordinator.close()
+    writer.save(file_of("1"), out / "last")
+    with pytest.raises(SaveFailed, match="Start the store"):
+        for last in itertools.count(1):
+            writer.save(file_of(str(last + 1)), out / "last")
+    assert visible(out) == {"last": str(last)}
 
 
 def test_a_loss_inside_a_save_is_not_passed_off_as_a_failure_that_may_be_caught(out):

@@ -2,21 +2,20 @@
 
 import contextlib
 import os
-import select
 import signal
 import socket
 import subprocess
 import sys
-import threading
-from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 import pytest
 import ringsum
+from lockstep_crew import SECRET, Crew, codes
+from relay import Relay, relay
 from ringsum.tools.watch.observer import Observer
 from ringsum.tools.watch.status import State
-from support import until
+from support import needs_root, until
 from threaded_job import Job, crash
 
 SHAPES = {"w": (8,)}
@@ -115,38 +114,6 @@ def test_a_worker_that_wakes_after_the_end_is_told_so_though_another_is_still_fr
                 worker.kill()
 
 
-@contextlib.contextmanager
-def relay(url: str) -> Iterator[str]:
-    """Another way to the coordinator, which is cut when the block ends."""
-    host, port = url.removeprefix("ringsum://").rsplit(":", 1)
-    ends: dict[socket.socket, socket.socket] = {}
-    is_cut = threading.Event()
-
-    def carry() -> None:
-        while not is_cut.is_set():
-            for end in select.select([listener, *ends], [], [], 0.05)[0]:
-                if end is listener:
-                    near, far = listener.accept()[0], socket.create_connection((host, int(port)))
-                    ends.update({near: far, far: near})
-                elif end in ends:
-                    with contextlib.suppress(OSError):
-                        if data := end.recv(1 << 16):
-                            ends[end].sendall(data)
-                            continue
-                    ends.pop(ends[end]).close()
-                    ends.pop(end).close()
-
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        (thread := threading.Thread(target=carry)).start()
-        try:
-            yield f"ringsum://127.0.0.1:{listener.getsockname()[1]}"
-        finally:
-            is_cut.set()
-            thread.join()
-            for end in ends:
-                end.close()
-
-
 def test_a_ring_that_is_cut_off_from_the_store_and_from_newcomers_gets_no_rival(
     job: Job, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -160,6 +127,40 @@ def test_a_ring_that_is_cut_off_from_the_store_and_from_newcomers_gets_no_rival(
             step(job, [old])
         new = job.join("new", SHAPES, workers=1, heartbeat_timeout=1)
         assert job.errors([old, new], lambda ring: ring.allreduce(ONES)) != [None, None]
+
+
+def test_a_launch_that_a_firewall_refuses_waits_for_a_ring_that_is_cut_off_from_the_store(
+    job: Job, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+) -> None:
+    monkeypatch.setenv("RINGSUM_REPLACE_AFTER", "16")
+    with Relay(lambda: True) as firewall, relay(job.coordinator.url) as url:
+        old = job.join("old", SHAPES, workers=1, coordinator=url, **firewall.settings)
+        step(job, [old])
+    new = job.join("new", SHAPES, workers=1)
+    assert "so would a firewall" in caplog.text
+    step(job, [new])
+    stepping = job.start(old.allreduce, ONES)
+    until(lambda: stepping.done() or "a new run may replace this one" in caplog.text)
+    old.cancel()
+    assert stepping.exception()
+
+
+@needs_root
+def test_a_killed_job_starts_again_at_once_if_any_worker_is_on_one_of_its_machines(
+    tmp_path: Path,
+) -> None:
+    """The rendezvous has a host on a new machine, which can know nothing by itself."""
+    with Crew(tmp_path, hosts=3) as crew:
+        old, (host, other) = crew.launch(2, lockstep=False), crew.start([2, 1])
+        for worker in old:
+            worker.kill()
+        codes(old)
+        host.tell("join(workers=2, lockstep=False)")
+        with crew.on("store"):
+            observer = Observer(crew.coordinator.url, "default", SECRET)
+            until(lambda: observer.look().rendezvous)
+        other.tell("join(workers=2, lockstep=False)")
+        assert isinstance(run := host.answer(), int) and other.answer() == run
 
 
 def test_a_ring_that_reaches_the_store_is_not_replaced_by_newcomers_that_cannot_reach_it(

@@ -39,7 +39,7 @@ def test_a_job_is_saved_once_and_then_paused_and_repeats_no_step(launch):
     assert saves(crew) == [saved]
 
     paused = step_of(order(crew, "pause"))
-    assert (folder.newest().step, folder.newest().tags) == (paused, ["paused"])
+    assert (folder.newest().step, folder.newest().tags) == (paused, ("paused",))
     last = history(crew.ends(LOST, LOST, LOST))[-1]
     assert last["step"] + 1 == paused
     refused = order(crew, "save")

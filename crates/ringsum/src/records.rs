@@ -151,7 +151,7 @@ fn outline_of(peer: &Peer) -> PeerOutline {
     (peer.name.clone(), peer.rack.clone(), peer.address, peer.incarnation.0)
 }
 
-fn peer((name, rack, address, incarnation): PeerOutline) -> Peer {
+pub fn peer((name, rack, address, incarnation): PeerOutline) -> Peer {
     Peer { name, host: String::new(), rack, address, incarnation: Incarnation(incarnation) }
 }
 

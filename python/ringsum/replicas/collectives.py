@@ -52,6 +52,7 @@ class _EveryProcess:
 
     def note_save(self, name: str, seconds: float) -> None:
         self._ring.real.note_save(name, seconds)
+
     def announce_save(self, folder: Path | None) -> bool:
         return self._ring.real.announce_save(folder)
 

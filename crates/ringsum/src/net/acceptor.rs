@@ -203,3 +203,41 @@ impl Acceptor {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ringsum_secure::connect;
+
+    use super::*;
+
+    async fn greet_as_0_1_0(mut stream: Stream) -> Stream {
+        let (version, job) = ("0.1.0".to_owned(), "job".to_owned());
+        let rest = b"\x03old\0\0\x7f\0\0\x01\x01\x05\x01\x05".to_vec();
+        write_value(&mut stream, &Greeting { version, job, rest }).await.unwrap();
+        stream
+    }
+
+    #[tokio::test]
+    async fn another_release_is_refused_by_name_whichever_end_dials() {
+        let secret = Secret::new(Some("secret"));
+        let listen = || Listener::bind(([127, 0, 0, 1], 0).into(), &secret).unwrap();
+        let (ours, mut theirs) = (listen(), listen());
+        let me = crate::records::peer(("new".into(), String::new(), ours.local_address(), 7));
+        let old = Peer { address: theirs.local_address(), ..me.clone() };
+        let patience = Patience::new(Duration::from_secs(60));
+        let identity =
+            Identity { job: "job".into(), secret: secret.clone(), me, source: None, patience };
+
+        let answering = async { greet_as_0_1_0(theirs.accept().await).await };
+        let (dialled, _) = tokio::join!(identity.dial(&old, Purpose::Call), answering);
+        let Err(DialError::Release(dialled)) = dialled else { panic!("it was not refused") };
+        let words =
+            format!("another release is refused: old runs ringsum 0.1.0, and new runs {VERSION}");
+        assert!(dialled.refusal("new").contains(&words));
+
+        let address = identity.me.address;
+        let mut acceptor = Acceptor::new(ours, identity).unwrap();
+        let dialling = async { greet_as_0_1_0(connect(address, &secret).await.unwrap()).await };
+        assert_eq!(tokio::join!(acceptor.next(), dialling).0.err(), Some(dialled));
+    }
+}

@@ -9,6 +9,8 @@ mod seal;
 mod tls;
 mod usage;
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use prost::Message;
 use ringsum_secure::Secret;
 use tonic::transport::Channel;
@@ -36,6 +38,9 @@ pub(crate) struct Client {
     processes: ProcessList,
     secret: Secret,
     user: login::User,
+    /// etcd 3.5.28 lists them only for root, so they are counted from their metrics. To ask again
+    /// would cost a login each time.
+    hides_members: AtomicBool,
 }
 
 impl Client {
@@ -45,6 +50,7 @@ impl Client {
             processes: ProcessList::new(url, access)?,
             secret: secret.clone(),
             user: login::User::new(access),
+            hides_members: AtomicBool::new(false),
         })
     }
 
@@ -75,11 +81,13 @@ impl Client {
 
     /// Asks after etcd's processes, until a majority of its members are found among `process_ids`.
     pub async fn processes(&self, process_ids: &[Process]) -> Result<LiveProcesses, StoreError> {
-        let list: MemberListResponse = match self.ask(MEMBER_LIST, &()).await {
-            // etcd 3.5.28 tells only root. The members are then counted from their metrics.
-            Err(StoreError::Denied(_)) => MemberListResponse::default(),
-            answer => answer?.value,
-        };
+        let mut list = MemberListResponse::default();
+        if !self.hides_members.load(Relaxed) {
+            match self.ask(MEMBER_LIST, &()).await {
+                Err(StoreError::Denied(_)) => self.hides_members.store(true, Relaxed),
+                answer => list = answer?.value,
+            }
+        }
         let voters = Vec::from_iter(list.members.into_iter().filter(|member| !member.is_learner));
         Ok(self.processes.call(&voters, process_ids).await)
     }

@@ -53,6 +53,14 @@ enum Earlier {
         reaches_store: bool,
         until: Duration,
     },
+    /// It has been killed, and our workers are on other machines, but perhaps for this one.
+    Moved {
+        stays: Option<u16>,
+    },
+    /// All its members are alive and cut off from the store. A firewall refuses for them until then.
+    Walled {
+        until: Duration,
+    },
     /// Our workers' processes have closed it, and its last member does so only then.
     Closing {
         until: Duration,
@@ -162,7 +170,10 @@ impl World {
                     let is_stored = self.view.1.as_ref().is_some_and(|ours| ours.run == view.run);
                     promise!("one side", is_stored, "a worker is in a run that was replaced");
                     promise!("agreement", self.misfit.is_none(), "a job started with a misfit");
-                    let is_alive = matches!(self.earlier, Some((Earlier::Hidden { .. }, _)));
+                    let is_alive = matches!(
+                        self.earlier,
+                        Some((Earlier::Hidden { .. } | Earlier::Walled { .. }, _))
+                    );
                     let is_in_it = view.run == EARLIER_RUN;
                     promise!("one side", is_in_it == is_alive, "a worker is in the wrong run");
                     self.figures.found_it_alive |= is_alive;
@@ -212,6 +223,15 @@ impl World {
             {
                 Earlier::Hidden { refuses, reaches_store: true, until: 4 * until }
             }
+            Earlier::Killed if size <= 12 && self.misfit.is_none() => {
+                let last = self.quorum.workers as u16 - 1;
+                match until.subsec_nanos() % 8 {
+                    0 => Earlier::Walled { until: until * 3 / 2 },
+                    1 => Earlier::Moved { stays: None },
+                    2 | 3 => Earlier::Moved { stays: Some(last) },
+                    _ => Earlier::Killed,
+                }
+            }
             earlier => earlier,
         };
         let closed = match earlier {
@@ -220,7 +240,10 @@ impl World {
             _ => 0,
         };
         view.members[..closed].iter().for_each(|it| self.note.close(it.worker.incarnation, ROUNDS));
-        if let Earlier::Hidden { until, .. } | Earlier::Closing { until } = earlier {
+        if let Earlier::Hidden { until, .. }
+        | Earlier::Walled { until }
+        | Earlier::Closing { until } = earlier
+        {
             self.calm_from = self.calm_from.max(until);
         }
         (self.view.1, self.earlier) = (Some(view.clone()), Some((earlier, view)));
@@ -231,13 +254,17 @@ impl World {
         let second = Duration::from_secs(1);
         let Some((earlier, _)) = self.earlier else { return Duration::ZERO };
         match earlier {
-            Earlier::Killed | Earlier::Closing { .. } => REFUSED_FOR + 2 * second,
+            Earlier::Killed | Earlier::Moved { stays: Some(_) } | Earlier::Closing { .. } => {
+                REFUSED_FOR + 2 * second
+            }
             // Four calls to its silent host with a pause after each, and one to its members before
             // and after the claim to be the host.
             Earlier::Finished | Earlier::Lost { is_requeued: true } => 6 * CALL_TIMEOUT + second,
-            Earlier::Lost { is_requeued: false } => SILENT_FOR + 3 * CALL_TIMEOUT,
+            Earlier::Lost { is_requeued: false } | Earlier::Moved { stays: None } => {
+                SILENT_FOR + 3 * CALL_TIMEOUT
+            }
             // A worker that has enrolled hears of the run only at its next enrolment.
-            Earlier::Hidden { refuses: true, .. } => 4 * second,
+            Earlier::Hidden { refuses: true, .. } | Earlier::Walled { .. } => 4 * second,
             Earlier::Hidden { refuses: false, .. } => 4 * second + 2 * CALL_TIMEOUT,
         }
     }
@@ -260,6 +287,7 @@ impl World {
             Earlier::Hidden { until, .. } if is_last && self.now >= until => answer(),
             Earlier::Hidden { refuses: false, .. } if is_last => Event::Silent,
             Earlier::Closing { until } if is_last && self.now < until => answer(),
+            Earlier::Walled { until } if self.now >= until => answer(),
             _ => Event::Gone,
         })
     }
@@ -271,8 +299,10 @@ impl World {
             view.members.last().is_some_and(|it| it.worker.address.port() == who.0 as u16);
         match earlier {
             Earlier::Killed => true,
-            Earlier::Hidden { .. } | Earlier::Closing { .. } => !is_last,
-            Earlier::Finished | Earlier::Lost { .. } => false,
+            Earlier::Hidden { .. } => !is_last,
+            Earlier::Closing { until } => !is_last || self.now >= *until,
+            Earlier::Moved { stays } => *stays == Some(who.0 as u16),
+            Earlier::Finished | Earlier::Lost { .. } | Earlier::Walled { .. } => false,
         }
     }
 
@@ -322,6 +352,7 @@ impl World {
 
     fn advance(&mut self, who: Incarnation, number: u64, event: Event) {
         let (now, is_dead_here) = (self.now, self.has_died_on_the_machine_of(who));
+        let earlier = self.earlier.as_ref().map(|(_, view)| view.clone());
         let Some(process) = self.process(who) else { return };
         if process.actions != number || process.found.is_some() {
             return;
@@ -329,8 +360,15 @@ impl World {
         if let Some(pause) = process.paused_until.checked_sub(now).filter(|left| !left.is_zero()) {
             return self.after(pause, Happening::Outcome(who, number, event));
         }
-        let port = process.me.address.port();
-        process.rendezvous.look_for_a_death(|member| is_dead_here && member.address.port() == port);
+        // A worker's earlier processes of this launch have been killed.
+        let is_dead = |member: &Peer| {
+            let is_earlier =
+                earlier.as_ref().is_some_and(|it| it.rank_of(member.incarnation).is_some());
+            member.address == process.me.address
+                && member.incarnation != who
+                && (is_dead_here || !is_earlier)
+        };
+        process.rendezvous.look_for_a_death(is_dead);
         let action = process.rendezvous.advance(event, now);
         (process.actions, process.is_waiting) = (number + 1, matches!(action, Action::Wait(_)));
         let delay = self.rng.up_to(LATENCY);
@@ -424,7 +462,9 @@ impl World {
                 let earlier = self.earlier.as_ref().map(|(earlier, _)| *earlier);
                 let is_alive = match earlier {
                     Some(Earlier::Closing { until }) => self.now < until,
-                    earlier => matches!(earlier, Some(Earlier::Hidden { .. })),
+                    earlier => {
+                        matches!(earlier, Some(Earlier::Hidden { .. } | Earlier::Walled { .. }))
+                    }
                 };
                 promise!("one side", !is_alive, "a run was replaced that is {earlier:?}");
                 self.figures.outwaited_silence |=

@@ -22,7 +22,7 @@ use ringsum_secure::{ConnectError, Secret, connect};
 use ringsum_store::{Entry, Guarded, Reading, Store, StoreError};
 use tokio::time::timeout;
 
-use crate::records::{self, Record, encode};
+use crate::portable::{self, Portable, encode};
 
 const KNOCKS_AT_ONCE: usize = 64;
 /// A worker that has just begun to listen reads its residual's files before it answers.
@@ -80,7 +80,7 @@ impl Registry {
     /// The view and its version, if another secret has signed it.
     async fn unverified_view(&self) -> Result<Option<(u64, View)>, StoreError> {
         let found = self.store.guarded(&self.keys.ring).unverified().await?;
-        Ok(found.and_then(|(version, view)| Some((version, records::decode(&view?)?))))
+        Ok(found.and_then(|(version, view)| Some((version, portable::decode(&view?)?))))
     }
 
     /// Whether a later start of our launch has begun a run with another secret.
@@ -95,7 +95,7 @@ impl Registry {
             return Ok(None);
         }
         let note = self.store.find(&self.keys.note).await?.unchecked().value.unwrap_or_default();
-        let note = records::decode::<RunNote>(&note).unwrap_or_default();
+        let note = portable::decode::<RunNote>(&note).unwrap_or_default();
         // The members of a large ring do not all get to note their close.
         let open = Vec::from_iter(note.open(&view).map(|member| member.address));
         let has_ended = self.launch.follows(view.launch)
@@ -146,7 +146,7 @@ impl Registry {
     pub async fn view_as_member(&self, me: Incarnation) -> Result<Stored, StoreError> {
         let key = &self.keys.ring;
         let lists_us = move |value: &[u8]| {
-            records::decode::<View>(value).is_some_and(|view| view.rank_of(me).is_some())
+            portable::decode::<View>(value).is_some_and(|view| view.rank_of(me).is_some())
         };
         let reading = self
             .on_view(|it| async move { it.read_as_owner(|view| view.is_none_or(lists_us)).await })
@@ -247,6 +247,6 @@ fn stored(key: &str, reading: Reading) -> Result<Stored, StoreError> {
     Ok(Stored { version, view, may_be_rolled_back, empty_for: None })
 }
 
-fn decode<T: Record>(key: &str, value: Option<Vec<u8>>) -> Result<Option<T>, StoreError> {
-    value.map(|bytes| records::decode(&bytes).ok_or_else(|| StoreError::foreign(key))).transpose()
+fn decode<T: Portable>(key: &str, value: Option<Vec<u8>>) -> Result<Option<T>, StoreError> {
+    value.map(|bytes| portable::decode(&bytes).ok_or_else(|| StoreError::foreign(key))).transpose()
 }

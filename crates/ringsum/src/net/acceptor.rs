@@ -222,7 +222,7 @@ mod tests {
         let secret = Secret::new(Some("secret"));
         let listen = || Listener::bind(([127, 0, 0, 1], 0).into(), &secret).unwrap();
         let (ours, mut theirs) = (listen(), listen());
-        let me = crate::records::peer(("new".into(), String::new(), ours.local_address(), 7));
+        let me = crate::portable::peer(("new".into(), String::new(), ours.local_address(), 7));
         let old = Peer { address: theirs.local_address(), ..me.clone() };
         let patience = Patience::new(Duration::from_secs(60));
         let identity =

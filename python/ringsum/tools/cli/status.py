@@ -57,21 +57,9 @@ def status(
 
 
 def find(coordinator: str | None, job: str | None) -> Observer:
-    local = [
-        env
-        for env in local_jobs.running()
-        if coordinator in (None, env["RINGSUM_COORDINATOR"]) and job in (None, env["RINGSUM_JOB"])
-    ]
-    if len(local) == 1:
-        return options.observer(*(local[0][key] for key in local_jobs.VARIABLES))
-    if coordinator is None:
-        urls = ", ".join(sorted(env["RINGSUM_COORDINATOR"] for env in local))
-        found = f"several jobs: {urls}" if local else "no job"
-        raise typer.BadParameter(
-            f"say which job, since `ringsum run` has {found} on this machine",
-            param_hint="--coordinator",
-        )
-    return options.observer(coordinator, job)
+    if local := local_jobs.find(coordinator, job):
+        return options.observer(*(local[key] for key in local_jobs.VARIABLES))
+    return options.observer(coordinator or "", job)
 
 
 def _serve(observer: Observer, listen: str) -> NoReturn:

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::VERSION;
 use crate::requeues::GENERATIONS_A_REQUEUE;
 
-pub trait Record: Serialize + DeserializeOwned {
+pub trait Portable: Serialize + DeserializeOwned {
     type Outline: Serialize + DeserializeOwned;
     /// What 0.1.0 had no place for.
     type Supplement: Serialize + DeserializeOwned;
@@ -28,16 +28,16 @@ pub trait Record: Serialize + DeserializeOwned {
     fn of_another_release(outline: Self::Outline, supplement: Option<Self::Supplement>) -> Self;
 }
 
-pub fn encode(value: &impl Record) -> Vec<u8> {
+pub fn encode(value: &impl Portable) -> Vec<u8> {
     encode_as(VERSION, value)
 }
 
-fn encode_as(release: &str, value: &impl Record) -> Vec<u8> {
+fn encode_as(release: &str, value: &impl Portable) -> Vec<u8> {
     let (outline, supplement) = value.summary();
     encoding::encode(&(outline, release, supplement, value))
 }
 
-pub fn decode<T: Record>(bytes: &[u8]) -> Option<T> {
+pub fn decode<T: Portable>(bytes: &[u8]) -> Option<T> {
     let (outline, rest) = postcard::take_from_bytes(bytes).ok()?;
     if rest.is_empty() {
         return Some(T::of_another_release(outline, None));
@@ -72,7 +72,7 @@ pub struct ViewOutline {
     rest: (Vec<Absentee>, Vec<WriteOff>, bool, u32, bool),
 }
 
-impl Record for View {
+impl Portable for View {
     type Outline = ViewOutline;
     /// With whether it is in lockstep.
     type Supplement = (LaunchOutline, bool);
@@ -112,7 +112,7 @@ pub struct NoteOutline {
     rest: (bool, Option<u64>, Option<(u32, u32, Position)>),
 }
 
-impl Record for RunNote {
+impl Portable for RunNote {
     type Outline = NoteOutline;
     /// Whether a loss has ended the run.
     type Supplement = bool;
@@ -134,7 +134,7 @@ impl Record for RunNote {
 }
 
 /// The host of a rendezvous.
-impl Record for (Peer, Launch) {
+impl Portable for (Peer, Launch) {
     type Outline = PeerOutline;
     type Supplement = LaunchOutline;
 
@@ -190,7 +190,7 @@ mod tests {
 
     #[test]
     fn another_release_learns_whom_to_call_and_how_the_run_ended_whatever_follows() {
-        fn read<T: Record>(value: &T) -> T {
+        fn read<T: Portable>(value: &T) -> T {
             let mut bytes = encode_as("9.0.0", value);
             bytes.truncate(bytes.len() - encoding::encode(value).len());
             decode(&[&bytes[..], &[0xff; 3]].concat()).unwrap()

@@ -21,6 +21,8 @@ pub struct Roster {
     pub conflict: Option<String>,
     /// That worker's name.
     refused: String,
+    /// It was refused for the sake of a namesake that has not enrolled since, and so may be dead.
+    may_be_a_restart: bool,
     pub last_run: Option<Doubt>,
     /// The highest [`Launch::restarts`](crate::Launch::restarts) of any that has come.
     pub restarts: u64,
@@ -32,9 +34,10 @@ impl Roster {
     pub fn enrol(&mut self, new: Founder, replaces: Option<Incarnation>, now: Duration) -> Reply {
         let name = new.worker.name.clone();
         match self.participants.get(&name).map(|(founder, _)| founder.worker.clone()) {
-            Some(bearer) if bearer == new.worker => {}
+            Some(bearer) if bearer == new.worker => self.may_be_a_restart &= name != self.refused,
             Some(bearer) if Some(bearer.incarnation) != replaces => {
                 self.refuse(&name, format!("two workers are named {name}"), now);
+                self.may_be_a_restart = true;
                 return Reply::NameTaken(bearer);
             }
             Some(_) => (self.arrival, self.conflict) = (now, None),
@@ -53,10 +56,11 @@ impl Roster {
 
     pub fn refuse(&mut self, name: &str, why: String, now: Duration) {
         (self.refused, self.conflict, self.arrival) = (name.to_owned(), Some(why), now);
+        self.may_be_a_restart = false;
     }
 
     pub fn has_given_up(&self, now: Duration) -> bool {
-        self.conflict.is_some() && now >= self.arrival + AFTER_CONFLICT
+        self.conflict.is_some() && !self.may_be_a_restart && now >= self.arrival + AFTER_CONFLICT
     }
 
     /// Forgets those that have stopped enrolling, and any earlier bearer of the host's own name.
@@ -109,7 +113,10 @@ mod tests {
         let (mut roster, every) = (Roster::default(), Duration::from_secs(2));
         let now = ENROLMENTS_MISSED * every;
         roster.enrol(founder("w1", 1), None, Duration::ZERO);
-        assert!(matches!(roster.enrol(founder("w1", 2), None, now), Reply::NameTaken(_)));
+        let refusal = roster.enrol(founder("w1", 2), None, Duration::ZERO);
+        assert!(matches!(refusal, Reply::NameTaken(_)));
+        assert!(!roster.has_given_up(now + AFTER_CONFLICT), "the first may be dead");
+        roster.enrol(founder("w1", 1), None, Duration::ZERO);
         roster.drop_the_gone(&founder("w0", 0).worker, every, now);
         roster.enrol(founder("w2", 3), None, now);
         assert!(roster.has_given_up(now + AFTER_CONFLICT), "another's arrival settles nothing");

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import ringsum
-from lockstep_crew import SECRET, Crew, codes
+from lockstep_crew import SECRET, Crew, ask, codes
 from relay import Relay, relay
 from ringsum.tools.watch.observer import Observer
 from ringsum.tools.watch.status import State
@@ -146,6 +146,7 @@ def test_a_launch_that_a_firewall_refuses_waits_for_a_ring_that_is_cut_off_from_
 
 
 @needs_root
+@pytest.mark.timeout(300)
 def test_a_killed_job_starts_again_at_once_if_any_worker_is_on_one_of_its_machines(
     tmp_path: Path,
 ) -> None:
@@ -161,6 +162,15 @@ def test_a_killed_job_starts_again_at_once_if_any_worker_is_on_one_of_its_machin
             until(lambda: observer.look().rendezvous)
         other.tell("join(workers=2, lockstep=False)")
         assert isinstance(run := host.answer(), int) and other.answer() == run
+
+
+@needs_root
+@pytest.mark.timeout(300)
+def test_a_job_that_has_failed_starts_again_at_once_on_other_machines(tmp_path: Path) -> None:
+    with Crew(tmp_path, hosts=2) as crew:
+        old, new = crew.launch(1, lockstep=False), crew.start([1])
+        ask(old, "ring._core.close(False)")
+        assert isinstance(ask(new, "join(workers=1, lockstep=False)")[0], int)
 
 
 def test_a_ring_that_reaches_the_store_is_not_replaced_by_newcomers_that_cannot_reach_it(

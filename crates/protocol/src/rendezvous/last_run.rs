@@ -127,7 +127,7 @@ pub enum Heard {
 pub struct LastRun {
     pub view: Arc<View>,
     pub note: RunNote,
-    /// For certain. Its ring can then commit nothing more without the store, whatever its lease.
+    /// A newcomer on that member's machine has made sure.
     pub has_lost_a_member: bool,
     last_round: Option<(Duration, Heard)>,
     rounds: u64,
@@ -230,6 +230,12 @@ impl LastRun {
             || self.refused_for.is_some() && (is_closed || self.has_ended_here())
     }
 
+    /// Whether a member has ended for certain. Its ring can then commit nothing more without the
+    /// store, whatever its lease.
+    fn is_broken(&self) -> bool {
+        self.has_lost_a_member || self.note.failed.iter().any(|&it| self.view.rank_of(it).is_some())
+    }
+
     fn has_ended_here(&self) -> bool {
         matches!(self.last_round, Some((_, Heard::Ended)))
     }
@@ -237,8 +243,7 @@ impl LastRun {
     /// Ask just after [`LastRun::note_challenge`].
     pub fn is_given_up(&self, orders: &Orders) -> bool {
         let is_silent = !self.is_heard() && self.silent_for >= orders.replace_after;
-        let refuses =
-            self.has_lost_a_member && self.refused_for.is_some_and(|time| time >= REFUSED_FOR);
+        let refuses = self.is_broken() && self.refused_for.is_some_and(|time| time >= REFUSED_FOR);
         (is_silent && self.challenge_lacks(orders.replace_after).is_zero())
             || (refuses && self.challenge_lacks(REFUSED_FOR).is_zero())
     }
@@ -274,7 +279,7 @@ impl LastRun {
                 "the job's last run ({names}) reaches the store, but cannot be reached from here; \
                  mend the network, end that run, or give this job a name of its own"
             ),
-            Some((_, Heard::Refusals)) if self.has_lost_a_member => {
+            Some((_, Heard::Refusals)) if self.is_broken() => {
                 "the job's last run refuses connections, and is replaced if that lasts".to_owned()
             }
             Some((_, Heard::Refusals)) => format!(

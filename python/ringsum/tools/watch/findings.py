@@ -60,6 +60,8 @@ def of_no_answer(job: str, unanswered: Sequence[Mapping[str, str]]) -> tuple[Sta
         return State.NOT_RUNNING, Finding(Cause.JOB, f"job '{job}' has ended", fix)
     text = "no worker answers; {name}, at {address}: {why}".format(**alive[0])
     fix = "Run this where that address can be reached. If it is wrong, set RINGSUM_ADVERTISE there."
+    if "another release" in alive[0]["why"]:
+        fix = "Run this command with the job's own release."
     return State.UNREACHABLE, Finding(Cause.JOB, text, fix)
 
 

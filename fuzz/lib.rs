@@ -54,6 +54,7 @@ pub fn config(job: &str, state_dir: &Path) -> Config {
         quorum: Quorum { workers: 1, min_workers: 1 },
         name: "w".into(),
         has_launcher: false,
+        host: String::new(),
         rack: String::new(),
         listen: None,
         advertise: None,
@@ -72,6 +73,8 @@ pub fn config(job: &str, state_dir: &Path) -> Config {
         state_dir: Some(state_dir.into()),
         threads: None,
         log: Log::channel().0,
+        record_from: None,
+        desk: None,
     }
 }
 

@@ -7,7 +7,7 @@
 use std::sync::LazyLock;
 
 use libfuzzer_sys::fuzz_target;
-use ringsum::{Ring, VERSION};
+use ringsum::{Ring, VERSION, portable};
 use ringsum_fuzz::{RUNTIME, SECRET, coordinator_url, join_alone, pour};
 use ringsum_protocol::{Incarnation, Peer, View};
 use ringsum_secure::{connect, write_value};
@@ -19,7 +19,7 @@ static TARGET: LazyLock<(Ring, Peer)> = LazyLock::new(|| {
     let ring = join_alone(JOB, tempfile::tempdir().unwrap().path());
     let store = Store::open(&coordinator_url(), &SECRET).unwrap();
     let value = RUNTIME.block_on(store.guarded(&format!("ringsum/{JOB}/ring")).peek()).unwrap();
-    let mut view: View = postcard::from_bytes(&value.unwrap()).unwrap();
+    let mut view: View = portable::decode(&value.unwrap()).unwrap();
     (ring, view.members.remove(0).worker)
 });
 

@@ -11,6 +11,7 @@
 //! - `observer` looks at a job from outside, and `status` is what it sees.
 //! - `record` keeps each round and fault, for `ringsum report`.
 //! - `ordering` gives a job an order from outside, and `desk` is where a member takes it.
+//! - `registry` is a job's keys in the store, and `portable` lays them out for every release.
 //! - `watchdog` ends the process after a loss.
 //! - `timeline` records what the threads do, when asked to.
 
@@ -28,7 +29,7 @@ mod node;
 mod observer;
 mod ordering;
 mod orders;
-mod portable;
+pub mod portable;
 mod record;
 mod registry;
 mod rendezvous;

@@ -101,10 +101,10 @@ def test_lhotse_does_not_split_a_shard_by_a_process_group_that_no_variable_names
             "world_size": int(os.environ.pop("WORLD_SIZE")),
         }
         torch.distributed.init_process_group("gloo", f"file://{os.getcwd()}/group", **place)
-        return Stream([range(100), range(100, ITEMS)], read, key=list)
+        return Stream([range(96), range(96, 192)], read, key=list)
 
     script = variant(Script, data=data, epochs=1)
-    check_each_item_once(launch(script, 2, GLOO_SOCKET_IFNAME="lo").ends(), epochs=1)
+    check_each_item_once(launch(script, 2, GLOO_SOCKET_IFNAME="lo").ends(), 1, range(192))
 
 
 def test_an_order_that_would_split_itself_by_rank_is_listed_whole(launch):

@@ -62,10 +62,13 @@ DDP does not notice that a script resumes on other data. But it is right with a 
 A coin that flips each item gives all six alike once in 4,096 launches, and both sides must be so unlucky. A dataset with such augmentation is not checked, and nor is a change to a small part of the data.
 Tensors are found as `pickle` meets them, since speech batches are mostly objects such as `BatchFeature`. The `Loader`'s like check had passed over those, and now looks inside too.
 
+A stream's `read` may keep a rank's part too, and its keys showed that only at a takeover. Those of one shard's first batch are now compared in the same way.
+A launcher's restart leaves that out, since the batch may take many seconds.
+
 An evaluation's data was not compared at all. Its length and a container's values now are, between the workers of one run. A dataset of the script's own class is still known there only by its length.
 
 A search for more of this kind found one. A job hid its rank from lhotse and WebDataset only if `RANK` was set. After `mp.spawn` and `init_process_group(rank=...)`, as in icefall, they
-ask the process group instead, and so each shard's reader kept only its part, with exit code 0. The variables are now always set while data is read.
+ask the process group instead, and so each shard's reader kept only its part, with exit code 0: 96 of 192 items counted on two workers. The variables are now always set while data is read.
 
 ## A task that changes the dataset
 

@@ -1,6 +1,5 @@
 """Data and objects that change under a job: it follows them, or refuses."""
 
-import os
 import random
 import tempfile
 from collections import UserDict
@@ -49,9 +48,15 @@ def test_other_data_of_the_same_length_is_refused_until_it_is_accepted(launch, p
     assert launch(variant(other, steps=11), 1).ends().result()["step"] == 11
 
 
-def test_a_dataset_that_keeps_its_ranks_part_is_refused_before_any_step(launch, tmp_path):
-    rank = lambda: int(os.environ["RINGSUM_NAME"][1:])  # noqa: E731
-    crew = launch(reading(lambda index: 2 * index + rank()), 2)
+@pytest.mark.parametrize("kind", ["dataset", "stream"])
+def test_data_that_keeps_its_ranks_part_is_refused_before_any_step(launch, tmp_path, kind):
+    def data(self):
+        rank = int(self.name[1:])
+        if kind == "dataset":
+            return Batches(Items(lambda index: 2 * index + rank), 4)
+        return Stream([0, 80], lambda at: torch.arange(at, at + 80).split(4)[rank::2], key=list)
+
+    crew = launch(variant(Script, data=data), 2)
     crew.wait_for(lambda: "no part for its rank" in crew.output())
     assert not crew.events("update") and not Folder(tmp_path / "exp").checkpoints()
 

@@ -1,4 +1,4 @@
-"""A few items of a dataset, by which a job tells other data of the same length from its own.
+"""A few items of the data, by which a job tells other data, or a rank's part, from its own.
 
 They cannot be part of the job's identity, which is compared exactly. An item may be unreadable on
 one machine, or augmented by a generator that the job does not seed.
@@ -11,9 +11,11 @@ from typing import Any
 
 import torch
 
+from ringsum.core.launchers import is_restart
 from ringsum.job.data import BatchId, Catalogue, Data, digest_of
 from ringsum.job.errors import JobError
 from ringsum.job.loaders import Loaders, Read
+from ringsum.job.order import SHARD_ORDER
 from ringsum.torch.contents import tensors_in
 
 _NAME = "data.sample"
@@ -26,7 +28,7 @@ class Sample:
     """A part of the state. A copy or a checkpoint whose items are not this worker's is refused."""
 
     def __init__(self, data: Data, accept: Sequence[str]) -> None:
-        self._is_accepted = bool({"data", _NAME} & {*accept})
+        self._is_accepted = any(name.partition(".")[0] in ("data", SHARD_ORDER) for name in accept)
         self._ours = self._jobs = self._launch = _read(data)
 
     def state_dict(self) -> dict[str, Any]:
@@ -36,7 +38,7 @@ class Sample:
         differing = [a != b for a, b in zip(self._ours, state["items"], strict=False)]
         if 2 * sum(differing) > len(differing) and not self._is_accepted:
             raise JobError(
-                "this worker's dataset gives other items than the job's did, at the same indices. "
+                "this worker's data gives other items than the job's did, at the same places. "
                 "Give every worker all of the same data, and no part for its rank. If it is meant "
                 f"to differ, set RINGSUM_ACCEPT={_NAME}. To start again, give the job a new folder"
             )
@@ -50,11 +52,15 @@ class Sample:
 
 def _read(data: Data) -> list[str]:
     """A digest of each item, or nothing unless all can be read again and again alike."""
-    digests = []
-    with closing(Loaders(Catalogue(data, 0, _NAME, is_training=True))) as loaders:
+    digests, catalogue = [], Catalogue(data, 0, "train", is_training=True)
+    places = [(BatchId(0, 0, 0), unit) for unit in data.sources[0].sample]
+    if not is_restart():  # A shard's first batch may take many seconds, to fill a shuffle's buffer.
+        firsts = [BatchId(0, at, 0) for at, source in enumerate(data.sources) if source.key]
+        places += zip(firsts, map(catalogue.unit, firsts), strict=True)
+    with closing(Loaders(catalogue)) as loaders:
         loaders.renew(_NAME, keeps_shards=False)
-        for unit in data.sources[0].sample:
-            reads = (loaders.read(BatchId(0, 0, 0), unit) for _ in range(_READS))
+        for place in places:
+            reads = (loaders.read(*place) for _ in range(_READS))
             try:
                 found = {_digest(each.result(_SECONDS_FOR_A_READ)) for each in reads}
             except futures.TimeoutError:
@@ -69,6 +75,8 @@ def _digest(read: Read) -> str | None:
     """Two machines may compute a value's last bits differently, and name a file differently."""
     if read.pickled is None:
         return None
+    if read.checksums:
+        return str(read.checksums)
     if tensors := tensors_in(batch := read.batch()):
         return digest_of(sorted([[*each.shape], _roughly(each)] for each in tensors))
     return digest_of(batch)

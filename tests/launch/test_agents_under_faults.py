@@ -100,6 +100,16 @@ def test_a_host_whose_workers_keep_failing_gives_way_to_a_spare(hosts, kind):
     assert hosts.finish(*"abcd") == [0] * 4
 
 
+def test_a_host_whose_worker_keeps_freezing_in_lockstep_gives_way_to_a_spare(hosts):
+    hosts.run("lockstep", "--hosts=3").start_with_spares("abc", "d")
+    for generation, ranks in (1, "abc"), (2, "adc"):
+        os.kill(frozen := hosts.seen("b")["pid"], signal.SIGSTOP)
+        until(lambda: has_ended(frozen))  # noqa: B023
+        hosts.await_steps(*ranks)
+        assert f"lost a worker on b; restart {generation} of 3" in hosts.log("a")
+    assert hosts.finish(*"abcd") == [0] * 4
+
+
 def test_a_job_of_join_fails_if_nobody_makes_up_for_a_lost_host(hosts):
     hosts.run("join", "--hosts=3").start(*"abc")
     hosts.await_steps(*"abc")

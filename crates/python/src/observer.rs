@@ -38,6 +38,10 @@ impl Observer {
         Ok(ip.map_err(to_python)?.to_string())
     }
 
+    fn last_loss(&self, py: Python<'_>) -> PyResult<Option<(u64, usize, Vec<String>)>> {
+        py.detach(|| self.runtime.block_on(self.observer.last_loss())).map_err(to_python)
+    }
+
     /// The status, as JSON.
     fn look(&self, py: Python<'_>) -> PyResult<String> {
         let status = py.detach(|| self.runtime.block_on(self.observer.look()));

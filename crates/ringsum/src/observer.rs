@@ -76,6 +76,13 @@ impl Observer {
         Ordering::new(&self.registry, &self.rpc, order).answer(patience).await
     }
 
+    /// The last run's generation and size, and the workers whose loss has ended it.
+    pub async fn last_loss(&self) -> Result<Option<(u64, usize, Vec<String>)>, StoreError> {
+        let (view, note) = (self.registry.peek_view().await?, self.registry.note().await?);
+        let ended = view.filter(|view| view.run == note.run).zip(note.loss);
+        Ok(ended.map(|(view, loss)| (view.launch.generation, view.quorum.workers, loss.workers)))
+    }
+
     pub async fn look(&self) -> Result<Status, StoreError> {
         let mut status = Status::default();
         let Stored { view, may_be_rolled_back, .. } = self.registry.inspect_view().await?;

@@ -13,6 +13,8 @@ from ringsum.launch.process import Process, kill_together
 
 _LAST_WORDS_SECONDS = 3.0
 """How long the rest of a lockstep job have to name a loss, before they are killed."""
+_AWAITS_ORDERS_SECONDS = 300.0
+"""In a fleet a failure may be the end of a save for another host's drain, so the roster decides."""
 _WATCHDOG_SECONDS = 1.5
 """One that outlives another's exit on a loss by so long is frozen or cut off."""
 
@@ -113,8 +115,7 @@ class Crew:
 
     def abandon(self) -> None:
         """The job has lost a worker, and cannot go on without it."""
-        self.is_lost = True
-        self._last_words = min(self._last_words, time.monotonic() + _LAST_WORDS_SECONDS)
+        self._lose(_LAST_WORDS_SECONDS)
 
     def dismiss(self, code: int) -> None:
         """Kills those that are left, since the job is over. Each has its last failure's code."""
@@ -130,7 +131,7 @@ class Crew:
             self._deadline = self.warned_until
         is_over = self.is_stopping or self.is_paused or self.finishers
         if not is_over and any(self.is_whole or _asks_for_all(worker) for worker in failed):
-            self.abandon()
+            self._lose(_LAST_WORDS_SECONDS if self.is_all_of_the_job else _AWAITS_ORDERS_SECONDS)
         for worker in ended:
             if self.is_lost:
                 self._note_loss(worker)
@@ -148,12 +149,15 @@ class Crew:
         if cause := self._cause():
             self._say(f"{fate(cause.name, cause.returncode or 0)}; {consequence}")
 
+    def _lose(self, seconds: float) -> None:
+        self.is_lost, self._last_words = True, min(self._last_words, time.monotonic() + seconds)
+
     def _note_loss(self, worker: Process) -> None:
         self._waiting.remove(worker)
         if worker.returncode:
             self._fallen.append(worker)
-        if worker.returncode == LOST:
-            self._last_words = min(self._last_words, time.monotonic() + _WATCHDOG_SECONDS)
+        if worker.returncode == LOST and self.is_all_of_the_job:
+            self._lose(_WATCHDOG_SECONDS)
         if cause := self._cause():
             self.code = _as_a_shell_gives(cause.returncode or 0)
 

@@ -11,10 +11,11 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import replace
-from functools import cache
+from functools import cache, partial
 
 from ringsum import _core
 from ringsum.core.errors import LOST, SettingError
+from ringsum.core.launchers import GENERATIONS, rank_in
 from ringsum.launch import rules
 from ringsum.launch.board import AGENTS_A_BUCKET, Board
 from ringsum.launch.roster import ENDED, Report, Roster, Terms, host_of
@@ -41,7 +42,7 @@ class Delegate:
         self._since_roll = self._since_epoch = self._next_look_at_the_ring = 0.0
         self._observer = cache(lambda: _core.Observer(board.url, board.job, board.secret))
         self._looker = ThreadPoolExecutor(1)
-        self._is_closed = threading.Event()
+        self._is_closed, self._has_news = False, threading.Event()
         threading.Thread(target=self._serve, name="delegate", daemon=True).start()
 
     @property
@@ -54,14 +55,17 @@ class Delegate:
 
     def offer(self, report: Report) -> None:
         """An agent that stops offering, as when a worker cannot be killed, misses roll calls."""
+        was_leaving = bool(self._offered and self._offered[0].is_leaving)
         self._offered = report, time.monotonic()
+        if report.is_leaving and not was_leaving:  # Or its workers' ends could pass for a failure.
+            self._has_news.set()
 
     def close(self) -> None:
-        self._is_closed.set()
+        self._is_closed = True
 
     def _serve(self) -> None:
-        pause = 0.0
-        while not self._is_closed.wait(pause) and not (self.roster and self.roster.phase == ENDED):
+        while not self._is_closed and not (self.roster and self.roster.phase == ENDED):
+            self._has_news.clear()
             try:
                 is_busy, self.trouble = self._look(), ""
             except (ConnectionError, PermissionError) as error:
@@ -72,7 +76,7 @@ class Delegate:
             except Exception as error:
                 self.error = error
                 return
-            pause = self.period * (random.uniform(0, 0.2) if is_busy else random.uniform(0.8, 1))
+            self._has_news.wait(self.period * (random.uniform(0, 0.2) + (0 if is_busy else 0.8)))
 
     def _look(self) -> bool:
         """Returns whether to look again soon."""
@@ -134,9 +138,19 @@ class Delegate:
                     f"this agent has {self._terms.shape}, and that on {host_of(other)} has "
                     f"{roster.shape}. Give every host the same, or this job a name of its own"
                 )
-        sight = rules.Sight(reports, self._since_roll, self._since_epoch, cache(self._stepping))
+        ages = self._since_roll, self._since_epoch
+        sight = rules.Sight(reports, *ages, cache(self._stepping), partial(self._lost, roster))
         decided = rules.decide(roster, self._terms, sight)
         return decided != roster and self._board.replace(decided)
+
+    def _lost(self, roster: Roster) -> set[int]:
+        try:
+            generation, workers, names = self._observer().last_loss() or (-1, 0, [])
+        except PermissionError:  # The last run had another secret.
+            return set()
+        ranks = map(rank_in, names if generation % GENERATIONS == roster.generation else [])
+        seats = {rank * roster.size // workers for rank in ranks if rank is not None}
+        return seats & {*range(len(roster.seats))}
 
     def _stepping(self) -> frozenset[str] | None:
         """All agents together ask the ring about twice a second, as `ringsum status` does."""

@@ -45,6 +45,8 @@ class Sight(NamedTuple):
     since_epoch: float
     stepping: Callable[[], Set[str] | None]
     """The members of a ring that can go on. None if this agent has asked too lately."""
+    lost: Callable[[], Set[int]]
+    """The seats that this generation's ring has blamed for its end, in lockstep."""
 
 
 def patience(terms: Terms, roster: Roster) -> float:
@@ -87,9 +89,9 @@ class _Decision:
         """Returns whether all that are present have answered the last roll call."""
         roster = self.roster
         answered = {agent for agent, report in self.reports.items() if report.roll == roster.roll}
-        is_overdue = self.sight.since_roll > patience(self.terms, roster)
-        if is_overdue and (silent := self.present - answered):
-            roster.tell(f"{_hosts(silent)} did not answer for {self.terms.lost_after:g} s")
+        limit = patience(self.terms, roster)
+        if self.sight.since_roll > limit and (silent := self.present - answered):
+            roster.tell(f"{_hosts(silent)} did not answer for {limit:.0f} s")
             self.present -= silent
         seated = {seat.agent for seat in roster.seats}
         gone = {agent for agent, report in self.reports.items() if report.is_leaving} - seated
@@ -199,7 +201,7 @@ class _Decision:
         succeeded = [report for report in staying.values() if report.is_done and not report.code]
         is_short = len(seats) < roster.size or any(map(self._is_silent, seats))
 
-        if any(report.has_finished for report in seats.values()):
+        if any(map(_has_the_result, seats.values())):
             self._enter(CLOSING)
         elif leaving and (roster.is_whole or not is_live or 2 * len(leaving) >= len(seats)):
             self._enter(CHANGING, f"{_hosts(leaving)} must leave, so all workers get SIGTERM")
@@ -252,7 +254,7 @@ class _Decision:
         roster = self.roster
         reports = [self._report(seat) for seat in roster.seats]
         is_signalled = any(report.is_leaving for report in reports)
-        if finishers := [report.code for report in reports if report.has_finished]:
+        if finishers := [report.code for report in reports if _has_the_result(report)]:
             self._end(_worst(finishers), "a worker failed after the last checkpoint")
         elif roster.phase == CLOSING:
             codes = {seat: self._final_code(seat) for seat in roster.seats}
@@ -278,13 +280,13 @@ class _Decision:
         has_failed = roster.phase == FAILING and not is_signalled
         has_lost_a_host = any(not seat.agent or self._is_silent(seat) for seat in roster.seats)
         # A `Job` that is told of a restart expects its folder, which its first run has made.
-        has_run = any(report.has_formed or report.code for report in reports if not is_signalled)
-        roster.restart_count += has_run or any(report.has_formed for report in reports)
+        roster.restart_count += any(r.has_formed or (r.code and has_failed) for r in reports)
         if time.time() - roster.started_at > FORGIVES_AFTER_SECONDS:
             roster.failures, roster.suspect = 0, ""
         if has_failed and (code == BROKEN or not has_lost_a_host or not terms.restarts):
-            blamed = [s.agent for s in roster.seats if self._report(s).code not in (0, LOST)]
-            why = f"a worker on {_hosts(blamed)} failed" if blamed else "it lost a worker"
+            culprits = {at for at, report in enumerate(reports) if report.code not in (0, LOST)}
+            blamed = [roster.seats[at].agent for at in sorted(culprits or self.sight.lost())]
+            why = f"it lost a worker on {_hosts(blamed)}" if blamed else "it lost a worker"
             if code == BROKEN or roster.failures >= terms.restarts:
                 return self._end(code, f"{why}, after {roster.failures} restarts")
             roster.failures += 1
@@ -312,6 +314,11 @@ class _Decision:
         self.roster.phase, self.roster.epoch = phase, self.roster.epoch + 1
         if line:
             self.roster.tell(line)
+
+
+def _has_the_result(report: Report) -> bool:
+    """Until a script has ended, it may go on to another `Job`."""
+    return report.has_finished and report.is_done and not (report.is_leaving and report.code)
 
 
 def _worst(codes: Iterable[int]) -> int:

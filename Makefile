@@ -15,7 +15,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload differential oldest-frameworks
 .PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
-.PHONY: job-promises
+.PHONY: job-promises agents
 
 # A release build, in .venv.
 build: toolchain
@@ -68,6 +68,13 @@ job-promises: everything
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) tests/promises plants --kinds job
 	$(PYTHON) tests/promises campaign --kinds job --seconds 800 $(OPTIONS)
+
+# Agents with frameworks and under faults at random, and then what 1,000 cost their store. Needs root.
+agents: everything
+	scripts/install-debian $(LAB_PACKAGES)
+	$(PYTHON) -m pytest -n 4 -m long tests/launch
+	$(PYTHON) -m benchmarks.agents --store coordinator
+	$(PYTHON) -m benchmarks.agents --store etcd
 
 # Needs 16 idle cores and 80 GiB. `OPTIONS="--workers 2 --trained 0.05"` needs 4 and 12.
 bench-checkpoints: everything

@@ -4,7 +4,7 @@ import signal
 import subprocess
 
 import pytest
-from hosts import RINGSUM, hosts  # noqa: F401
+from hosts import RINGSUM, SCRIPT, hosts  # noqa: F401
 from ringsum.core.names import expand
 from ringsum.lab import StoreKind
 from support import until
@@ -111,6 +111,16 @@ raise SystemExit({code})
     assert hosts.finish(*"abcd") == [code] * 4
     assert 0 < max(hosts.log(name).count("] ran") for name in "abcd") <= most_runs
     assert f"has failed with code {code}" in hosts.log("d")
+
+
+def test_a_drain_does_not_wait_for_workers_whose_ring_cannot_form(hosts):
+    hosts.env["RINGSUM_JOIN_TIMEOUT"] = "inf"
+    late = "import os, time\nwhile os.environ['RINGSUM_HOST'] == 'b': time.sleep(1)"
+    hosts.run("lockstep", "--hosts=2", script=late + SCRIPT).start(*"ab")
+    until(lambda: "only 1 of 2 workers" in hosts.log("a"))
+    assert hosts.cli("drain", "b").returncode == 0
+    hosts.await_steps("a")
+    assert hosts.finish(*"ab") == [0, 0]
 
 
 def test_an_agent_with_other_options_or_another_secret_is_refused_and_harms_nothing(hosts):

@@ -100,14 +100,26 @@ def test_a_host_whose_workers_keep_failing_gives_way_to_a_spare(hosts, kind):
     assert hosts.finish(*"abcd") == [0] * 4
 
 
+@pytest.mark.long
 def test_a_host_whose_worker_keeps_freezing_in_lockstep_gives_way_to_a_spare(hosts):
     hosts.run("lockstep", "--hosts=3").start_with_spares("abc", "d")
     for generation, ranks in (1, "abc"), (2, "adc"):
         os.kill(frozen := hosts.seen("b")["pid"], signal.SIGSTOP)
-        until(lambda: has_ended(frozen))  # noqa: B023
+        until(lambda: has_ended(frozen))
         hosts.await_steps(*ranks)
         assert f"lost a worker on b; restart {generation} of 3" in hosts.log("a")
     assert hosts.finish(*"abcd") == [0] * 4
+
+
+@pytest.mark.parametrize("victim", ["the wrapper", "the agent"])
+def test_a_script_in_a_session_of_its_own_does_not_outlive_its_run(hosts, victim):
+    hosts.run("join", "--hosts=1").command[:0] = ["setsid", "--fork", "--wait"]
+    hosts.start("a")
+    hosts.await_steps("a")
+    script = psutil.Process(hosts.seen("a")["pid"])
+    script.suspend()
+    (script.parent() if victim == "the wrapper" else hosts.agents["a"]).kill()
+    until(lambda: has_ended(script.pid))
 
 
 def test_a_job_of_join_fails_if_nobody_makes_up_for_a_lost_host(hosts):

@@ -54,6 +54,7 @@ dist.destroy_process_group()
 """
 
 
+@pytest.mark.long
 def test_a_scripts_second_job_is_healed_drained_paused_and_resumed_on_other_hosts(hosts):
     hosts.run("", "--hosts=3", "--wait=3", script=JOB).start_with_spares("abc", "d")
     hosts.signal_everything(signal.SIGKILL, "a")
@@ -77,6 +78,7 @@ def test_a_job_that_pauses_for_a_drain_goes_on_with_a_spare_and_loses_no_step(ho
     assert hosts.finish(*"ac") == [0, 0]
 
 
+@pytest.mark.long
 def test_replicas_share_one_process_group_over_the_job_and_restart_whole(hosts):
     hosts.run("", "--hosts=2", "--processes=2", script=REPLICAS).start(*"ab")
     assert hosts.codes(*"ab") == [0, 0]
@@ -84,6 +86,7 @@ def test_replicas_share_one_process_group_over_the_job_and_restart_whole(hosts):
     assert sorted(said) == [f"[w{rank // 2}] mean 1.5 {rank} {rank % 2}" for rank in range(4)]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("framework", ["transformers", "lightning"])
 def test_a_framework_resumes_from_its_checkpoint_after_a_worker_is_killed(hosts, framework):
     hosts.env |= {"TRIAL": json.dumps({"fault": [1, "pass", 11]}), "HF_HUB_OFFLINE": "1"}

@@ -13,7 +13,8 @@ FINISHED, JOINED, FORMED = "finished-", "joined-", "formed-"
 
 def report_joining() -> None:
     """Tells `ringsum run` which of a worker's processes is the script."""
-    _report(f"{JOINED}{os.getpgrp()}/{os.getpid()}")
+    for owner in (os.getpgrp(), os.environ.get(WORKER)):
+        _report(f"{JOINED}{owner}/{os.getpid()}")
     if folder := os.environ.get(REPORTS):  # In a script's next job, restarts are wanted again.
         Path(folder, f"{FINISHED}{os.environ.get(WORKER)}").unlink(missing_ok=True)
 

@@ -13,6 +13,7 @@ from ringsum.launch import rules
 from ringsum.launch.board import Board
 from ringsum.launch.crew import Crew
 from ringsum.launch.delegate import Delegate
+from ringsum.launch.janitor import kill_strays
 from ringsum.launch.meeting import MeetingPlace
 from ringsum.launch.process import Output, Process, kill_together
 from ringsum.launch.roster import (
@@ -125,6 +126,9 @@ class Agent:
     def _tend(self, crew: Crew, roster: Roster) -> None:
         now = self._busy_at = time.monotonic()
         crew.is_told_whole = roster.is_whole or self._layout.is_one_group
+        # Or each of a crash loop's generations would have all its restarts anew.
+        is_young = time.time() - roster.started_at < rules.FORGIVES_AFTER_SECONDS
+        crew.restarts = self._terms.restarts - roster.failures * is_young
         crew.is_told_over = roster.phase != RUNNING
         if roster.phase == FAILING and self._left_at is None:
             crew.abandon()
@@ -136,10 +140,10 @@ class Agent:
         crew.tend()
         if crew.code and now < crew.warned_until and not (was_stopping and crew.is_paused):
             self.leave(self._warning)
-        if roster.phase != CLOSING or not crew.awaits_a_ring:
+        if not ((roster.phase == CLOSING or crew.is_stopping) and crew.awaits_a_ring):
             self._not_stranded_at = now
         elif now - self._not_stranded_at > self._terms.lost_after:
-            crew.dismiss(0)
+            crew.dismiss(0)  # No ring will form, and they have nothing to save.
         if crew.is_lost and crew.is_done:
             crew.announce_loss("this generation is over")
         is_its_own_end = not (crew.is_lost or crew.is_stopping or crew.is_paused)
@@ -166,8 +170,7 @@ class Agent:
             for own in (layout.own(at, index) for index in range(layout.workers))
         ]
         crew = Crew(workers, folder, self._say)
-        crew.is_all_of_the_job = False
-        crew.restarts, crew.forgives_after = self._terms.restarts, rules.FORGIVES_AFTER_SECONDS
+        crew.is_all_of_the_job, crew.forgives_after = False, rules.FORGIVES_AFTER_SECONDS
         return crew
 
     def _stand_up(self) -> None:
@@ -176,6 +179,7 @@ class Agent:
             if not crew.is_done:
                 self._say("the job went on without this host, so its workers are killed")
             kill_together(crew.workers)
+            kill_strays(self._supervisor.directory)
             shutil.rmtree(self._supervisor.directory / "state", ignore_errors=True)
         self._crew = None
 

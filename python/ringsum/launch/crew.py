@@ -9,6 +9,7 @@ from pathlib import Path
 
 from ringsum.core.errors import BROKEN, LOST
 from ringsum.core.reporting import FINISHED, FORMED, JOINED, LOCKSTEP, PAUSED
+from ringsum.launch.janitor import kill_strays
 from ringsum.launch.process import Process, kill_together
 
 _LAST_WORDS_SECONDS = 3.0
@@ -83,8 +84,7 @@ class Crew:
     @property
     def awaits_a_ring(self) -> bool:
         """All that still run are in their first call of `join`."""
-        joining = [w for w in self._waiting if (self._reports / f"{JOINED}{w.pid}").exists()]
-        return bool(joining) and joining == self._waiting and {*joining}.isdisjoint(self.formed)
+        return {*self._waiting} <= {*self._reporting(JOINED)} - {*self.formed}
 
     def start(self) -> None:
         """Starts all the workers, as a new generation."""
@@ -181,6 +181,7 @@ class Crew:
 
     def _retire(self, worker: Process, code: int, consequence: str) -> None:
         self._waiting.remove(worker)
+        kill_strays(self._reports, worker.name)
         if code:
             self._say(f"{fate(worker.name, code)}; {consequence}")
             self.code = self.code or _as_a_shell_gives(code)
@@ -192,6 +193,7 @@ class Crew:
         return self.is_told_over or bool(self.finishers) or (has_ended and is_last)
 
     def _start(self, worker: Process) -> None:
+        kill_strays(self._reports, worker.name)
         (self._reports / f"{FORMED}{worker.name}").unlink(missing_ok=True)
         count = int(worker.env.get("RINGSUM_RESTART_COUNT") or 0) + worker.starts
         worker.start({"RINGSUM_RESTART_COUNT": str(count)} if count else None)

@@ -9,9 +9,10 @@ import math
 import random
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
 from dataclasses import replace
 from functools import cache, partial
+from queue import SimpleQueue
 
 from ringsum import _core
 from ringsum.core.errors import LOST, SettingError
@@ -23,7 +24,7 @@ from ringsum.launch.roster import ENDED, Report, Roster, Terms, host_of
 _LOOKS_A_SECOND = 500
 _SHORTEST_PERIOD_SECONDS = 0.2
 _SURVEYS_A_PERIOD = 3
-_RING_ANSWERS_SECONDS = 1.0
+_LOOK_SECONDS = 1.0
 
 
 class Delegate:
@@ -31,7 +32,8 @@ class Delegate:
 
     def __init__(self, board: Board, agent: str, terms: Terms) -> None:
         self.roster: Roster | None = None
-        self.heard_at = time.monotonic()
+        self.heard_at = self._read_at = time.monotonic()
+        """When all calls of a look last succeeded. A full etcd still answers reads."""
         self.trouble = ""
         """Why the last call of the store failed."""
         self.error: BaseException | None = None
@@ -39,9 +41,11 @@ class Delegate:
         self._offered: tuple[Report, float] | None = None
         self._filed: Report | None = None
         self._first_roll: int | None = None
-        self._since_roll = self._since_epoch = self._next_look_at_the_ring = 0.0
+        self._since_roll = self._since_epoch = self._asks_the_ring_at = 0.0
         self._observer = cache(lambda: _core.Observer(board.url, board.job, board.secret))
-        self._looker = ThreadPoolExecutor(1)
+        self._answers: SimpleQueue[frozenset[str]] = SimpleQueue()
+        self._answer: frozenset[str] | None = None
+        """Of the ring, for this look alone."""
         self._is_closed, self._has_news = False, threading.Event()
         threading.Thread(target=self._serve, name="delegate", daemon=True).start()
 
@@ -68,6 +72,7 @@ class Delegate:
             self._has_news.clear()
             try:
                 is_busy, self.trouble = self._look(), ""
+                self.heard_at = time.monotonic()
             except (ConnectionError, PermissionError) as error:
                 # Others could not answer either, so their time starts again.
                 is_busy, self.trouble, self._since_roll = False, str(error), 0.0
@@ -80,6 +85,7 @@ class Delegate:
 
     def _look(self) -> bool:
         """Returns whether to look again soon."""
+        self._answer = None if self._answers.empty() else self._answers.get()
         if not (roster := self._read()):
             return True
         if roster.phase == ENDED or not self._offered:
@@ -94,14 +100,14 @@ class Delegate:
             if not self._board.file(self._agent, report, roster):
                 return True
             self._filed = report
-        is_a_stranger = roster.shape != self._terms.shape
-        is_drawn = is_new or is_a_stranger or random.random() < _SURVEYS_A_PERIOD / self._crowd
+        is_due = is_new or roster.shape != self._terms.shape or self._answer is not None
+        is_drawn = is_due or random.random() < _SURVEYS_A_PERIOD / self._crowd
         return is_drawn and self._survey(roster)
 
     def _read(self) -> Roster | None:
         """The current roster, or None if this agent has just tried to write one."""
         known, found = self.roster, self._board.roster()
-        gap, self.heard_at = time.monotonic() - self.heard_at, time.monotonic()
+        gap, self._read_at = time.monotonic() - self._read_at, time.monotonic()
         if known and found and found.last_launch and found.last_launch[0] == known.identity:
             found = replace(known, phase=ENDED, code=found.last_launch[1])
         elif known and (not found or _age(found) < _age(known)):
@@ -112,7 +118,7 @@ class Delegate:
             self._board.replace(self._first_after(found))
             return None
         # A longer gap was this agent's own pause, or the store's.
-        passed = min(gap, self.period + _RING_ANSWERS_SECONDS)
+        passed = min(gap, self.period + _LOOK_SECONDS)
         self._since_roll = self._since_roll + passed if known and known.roll == found.roll else 0
         is_same_epoch = known and known.epoch == found.epoch
         self._since_epoch = self._since_epoch + passed if is_same_epoch else 0
@@ -139,7 +145,7 @@ class Delegate:
                     f"{roster.shape}. Give every host the same, or this job a name of its own"
                 )
         ages = self._since_roll, self._since_epoch
-        sight = rules.Sight(reports, *ages, cache(self._stepping), partial(self._lost, roster))
+        sight = rules.Sight(reports, *ages, self._stepping, partial(self._lost, roster))
         decided = rules.decide(roster, self._terms, sight)
         return decided != roster and self._board.replace(decided)
 
@@ -153,19 +159,24 @@ class Delegate:
         return seats & {*range(len(roster.seats))}
 
     def _stepping(self) -> frozenset[str] | None:
-        """All agents together ask the ring about twice a second, as `ringsum status` does."""
-        if time.monotonic() < self._next_look_at_the_ring:
-            return None
-        self._next_look_at_the_ring = time.monotonic() + max(1, self._crowd / 2)
-        look = self._looker.submit(self._observer().look)
-        if not wait([look], _RING_ANSWERS_SECONDS).done or look.exception():
-            look.cancel()
-            return frozenset()
-        status = json.loads(look.result())
-        if not status["ring"] or not status["metrics"] or status["metrics"]["blocked"]:
-            return frozenset()
-        members = frozenset(member["name"] for member in status["ring"]["members"])
-        return members.difference(status["metrics"]["silent"])
+        """The ring may be slow to answer, so its answer is for the next survey, which it starts.
+
+        All agents together ask about twice a second.
+        """
+        if self._answer is None and time.monotonic() > self._asks_the_ring_at:
+            self._asks_the_ring_at = math.inf
+            threading.Thread(target=self._ask_the_ring, daemon=True).start()
+        return self._answer
+
+    def _ask_the_ring(self) -> None:
+        members: frozenset[str] = frozenset()
+        with suppress(ConnectionError, PermissionError):
+            status = json.loads(self._observer().look())
+            if status["ring"] and status["metrics"] and not status["metrics"]["blocked"]:
+                members = frozenset(member["name"] for member in status["ring"]["members"])
+        self._answers.put(members)
+        self._asks_the_ring_at = time.monotonic() + max(1, self._crowd / 2)
+        self._has_news.set()
 
 
 def _age(roster: Roster) -> tuple[int, int]:

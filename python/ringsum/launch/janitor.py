@@ -9,6 +9,21 @@ import shutil
 import signal
 import sys
 from contextlib import suppress
+from pathlib import Path
+
+
+def kill_strays(directory: Path, worker: str = "w*") -> None:
+    """Kills those that joined a job from another process group, as the children of torchrun do.
+
+    Each has left a file, as `core/reporting.py` says. Its number may since have been used again.
+    """
+    for report in directory.glob(f"joined-{worker}/*"):
+        with suppress(OSError):
+            variables = Path("/proc", report.name, "environ").read_bytes().split(b"\0")
+            if b"_RINGSUM_REPORTS=" + bytes(directory) in variables:
+                os.killpg(os.getpgid(int(report.name)), signal.SIGKILL)
+    for folder in directory.glob(f"joined-{worker}"):
+        shutil.rmtree(folder, ignore_errors=True)
 
 
 def main(directory: str) -> None:
@@ -24,6 +39,7 @@ def main(directory: str) -> None:
     for group in groups:
         with suppress(ProcessLookupError):
             os.killpg(group, signal.SIGKILL)
+    kill_strays(Path(directory))
     # A process that is dying may still add a file.
     for _ in range(3):
         shutil.rmtree(directory, ignore_errors=True)

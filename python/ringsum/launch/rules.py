@@ -44,7 +44,7 @@ class Sight(NamedTuple):
     since_roll: float
     since_epoch: float
     stepping: Callable[[], Set[str] | None]
-    """The members of a ring that can go on. None if this agent has asked too lately."""
+    """The members of a ring that can go on. None while this agent does not know."""
     lost: Callable[[], Set[int]]
     """The seats that this generation's ring has blamed for its end, in lockstep."""
 
@@ -203,7 +203,7 @@ class _Decision:
 
         if any(map(_has_the_result, seats.values())):
             self._enter(CLOSING)
-        elif leaving and (roster.is_whole or not is_live or 2 * len(leaving) >= len(seats)):
+        elif leaving and (roster.is_whole or not is_live or not self._has_enough()):
             self._enter(CHANGING, f"{_hosts(leaving)} must leave, so all workers get SIGTERM")
         elif any(report.is_paused for report in seats.values()):
             self._enter(PAUSING)
@@ -218,6 +218,9 @@ class _Decision:
         elif len(seats) < self.wanted and not succeeded and self._may_restart_to_grow():
             newcomers = _hosts(self._fit(roster.spares))
             self._enter(CHANGING, f"the job grows by {newcomers}, so all workers get SIGTERM")
+
+    def _has_enough(self) -> bool:
+        return len(self._fit(self.roster.present)) >= self.terms.min_hosts
 
     def _may_restart_to_grow(self) -> bool:
         has_settled = self.roster.is_whole and self.sight.since_epoch > self.terms.wait
@@ -294,7 +297,7 @@ class _Decision:
             if blamed == [roster.suspect] and len(fit) > self.wanted:
                 roster.tell(f"{host_of(benched := roster.suspect)} failed twice, and is replaced")
             roster.suspect = blamed[0] if len(blamed) == 1 else ""
-        if len(fit) >= terms.min_hosts:
+        if self._has_enough():
             self._start(fit, benched)
         elif is_signalled:
             self._end(LOST, f"{len(fit)} hosts would be left, and it needs {terms.min_hosts}")

@@ -1,6 +1,7 @@
 """One host's agent: it runs workers while the roster gives it a seat, and waits while not."""
 
 import os
+import re
 import shutil
 import time
 from collections.abc import Sequence
@@ -34,6 +35,7 @@ from ringsum.launch.supervisor import Supervisor
 from ringsum.launch.variables import OF_A_PLACE, Layout
 
 _TICK_SECONDS = 0.1
+_SPEAKERS = 5
 _REMINDS_EVERY_SECONDS = 10.0
 _AWAITS_THE_STORE_SECONDS = 300.0
 """To tell the others that this host's workers have finished, or have paused."""
@@ -234,7 +236,12 @@ class Agent:
         for number, line in roster.news:
             if number > self._last_news:
                 self._last_news = number
-                self._say(line)
+                if self._speaks_for_all(roster) or host_of(self._name) in re.split("[ ,;]", line):
+                    self._say(line)
+
+    def _speaks_for_all(self, roster: Roster) -> bool:
+        """Slurm puts all hosts' lines in one file, so in a large fleet only the first few do."""
+        return self._name not in roster.present[_SPEAKERS:]
 
     def _remind(self, delegate: Delegate, roster: Roster | None) -> None:
         if time.monotonic() - self._reminded_at < _REMINDS_EVERY_SECONDS:
@@ -242,7 +249,7 @@ class Agent:
         self._reminded_at = time.monotonic()
         if delegate.trouble:
             self._say(delegate.trouble)
-        elif roster and roster.phase == GATHERING:
+        elif roster and roster.phase == GATHERING and self._speaks_for_all(roster):
             here = [*map(host_of, roster.present)]
             missing = self._terms.names.difference(here)
             who = f"missing: {some_of(missing)}" if missing else f"here: {some_of(here)}"

@@ -184,7 +184,7 @@ class _Decision:
         roster.master = self.reports[chosen[0]].address
         spares = self._fit(roster.spares)
         line = f"generation {roster.generation} starts on {size} of {self.wanted} hosts"
-        if missing := self.terms.names - {*map(host_of, self.present)}:
+        if size < self.wanted and (missing := self.terms.names - {*map(host_of, self.present)}):
             line += f", without {some_of(missing)}"
         self._enter(RUNNING, line + (f"; spares: {_hosts(spares)}" if spares else ""))
 

@@ -17,6 +17,7 @@ logger = logging.getLogger("ringsum")
 _OF_THE_MACHINE = (
     MemoryError,
     torch.cuda.OutOfMemoryError,
+    torch.distributed.DistError,
     getattr(torch, "AcceleratorError", MemoryError),  # From PyTorch 2.8
 )
 

@@ -7,6 +7,8 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
+from ringsum.core.errors import Error
+
 
 def is_fully_sharded(tensor: Any) -> bool:
     """Whether it is a DTensor that is cut along one dimension, as `fully_shard` cuts it."""
@@ -80,7 +82,10 @@ class _Announced:
 
     def __call__(self, output_tensor: Any, input_tensor: Any, group: Any, **options: Any) -> Any:
         self._announce(input_tensor, group.size())
-        return self._collective(output_tensor, input_tensor, group, **options)
+        try:
+            return self._collective(output_tensor, input_tensor, group, **options)
+        except RuntimeError as error:  # Or the batch would be blamed for it.
+            raise Error(f"a collective inside the replica has failed: {error}") from error
 
 
 def _groups_of(sharded: Any) -> Iterable[Any]:

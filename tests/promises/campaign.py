@@ -16,7 +16,7 @@ from threading import Lock
 
 from plants import PLANTS
 
-SHARES = {"job": 6, "sum": 2, "training": 4, "saves": 6, "scenes": 4, "talk": 4}
+SHARES = {"job": 6, "job_replicas": 3, "sum": 2, "training": 4, "saves": 6, "scenes": 4, "talk": 4}
 LONGEST_RUN = 900
 
 

@@ -5,7 +5,7 @@ import warnings
 
 import torch._dynamo  # noqa: F401  Imported once, so that forked workers start at once.
 
-from .faults import FAULTS
+from .faults import FAULTS, OF_A_PROCESS
 from .judge import judge
 from .nemesis import Nemesis
 
@@ -38,7 +38,9 @@ def draw(seed):
         save_every=pick([3, 7, 20]),
         keep=pick([1, 3]),
         generations=pick([True, False]),
-        faults=[*FAULTS],
+        faults=[each for each in FAULTS if each not in OF_A_PROCESS],
+        processes=[],
+        sharded=[],
         seconds=90,
         plant=None,
     )

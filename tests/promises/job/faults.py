@@ -1,9 +1,12 @@
 """What can be done to a job. A fault strikes before its first `yield`, or returns if it cannot."""
 
+import os
 import signal
 import time
+from contextlib import suppress
 from functools import partial
 
+import psutil
 from crew import record
 from machines import HUB
 
@@ -15,6 +18,8 @@ PLACES = dict(loss=0.5, update=0.5, score=0.3, then=0.5, write=0.1, read=0.1)
 """Where a fault may catch a worker, and the odds each time that one comes by."""
 ALONE = ["flip", "calm_pause", "second_launch", "usurp"]
 """These strike a whole job with no other fault, so that the documents say what must follow."""
+OF_A_PROCESS = ["kill_process", "freeze_process", "terminate_process"]
+"""These strike one process of a replica."""
 
 
 def until(is_so, seconds=PATIENCE):
@@ -55,6 +60,17 @@ def freeze(whom, world, victim, dice):
         each.send(signal.SIGCONT)
 
 
+def one_process(first, then, world, victim, dice):
+    """The one that a trap has caught, if any."""
+    with suppress(psutil.Error, IndexError, ProcessLookupError):
+        processes = psutil.Process(world.launch.process[victim].pid).children()
+        caught = [each for each in processes if each.status() == psutil.STATUS_STOPPED]
+        os.kill(pid := dice.choice(caught or processes).pid, first)
+        yield span(world, dice)
+        if then:
+            os.kill(pid, then)
+
+
 def span(world, dice):
     """About half outlast the ring's patience with a silent worker."""
     return dice.uniform(0.1, 2.2) * world.case.settings["heartbeat_timeout"]
@@ -85,7 +101,7 @@ def cut(whom, world, victim, dice):
 
 
 def reset(world, victim, dice):
-    world.machines.run(victim, "ss -K state established")
+    world.machines.run(victim, "ss -K state established not dst 127.0.0.1")
     yield 0.1
 
 
@@ -207,5 +223,8 @@ FAULTS = {
     "calm_pause": (calm_pause, 3),
     "second_launch": (second_launch, 3),
     "usurp": (usurp, 2),
+    "kill_process": (partial(one_process, signal.SIGKILL, None), 20),
+    "freeze_process": (partial(one_process, signal.SIGSTOP, signal.SIGCONT), 20),
+    "terminate_process": (partial(one_process, signal.SIGTERM, None), 4),
 }
 """Each with its share."""

@@ -17,6 +17,8 @@ class Launch:
         self.hosts = {f"w{rank}": host for rank, host in enumerate(hosts)}
         self.names, self.process, self.lives = [*self.hosts], {}, Counter()
         self.restart_at, self.restarts = {}, True
+        case, pick = nemesis.case, nemesis.dice.choice
+        self.layout = [pick(case.processes), pick(case.sharded)] if case.processes else [0, False]
         for name in self.names:
             self.start(name)
 
@@ -28,6 +30,7 @@ class Launch:
             dict(launch=self.number, name=name, life=self.lives[name], size=len(self.names)),
             CHECK_CASE=json.dumps(vars(nemesis.case)),
             CHECK_TERMS=json.dumps(self.terms),
+            CHECK_LAYOUT=json.dumps(self.layout),
             CHECK_HOST=host,
             CHECK_MACHINE=nemesis.machines.holder[host],
             RINGSUM_JOB=self.job,

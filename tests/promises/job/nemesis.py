@@ -20,6 +20,7 @@ from .launch import DONE, PAUSED, REFUSED, Launch
 
 HERE = Path(__file__).parent
 STEPS_BETWEEN_BURSTS = 5
+STAYS_STOPPED = "freeze", "freeze_all", "freeze_process", "twin"
 
 
 class Nemesis:
@@ -182,7 +183,7 @@ class Nemesis:
         victim = caught.name if is_ours else self.dice.choice(self.launch.names)
         fault = FAULTS[kind][0](self, victim, self.dice)
         began, seconds = time.time(), next(fault, None)
-        if caught and not (is_ours and kind in ("freeze", "freeze_all", "twin")):
+        if caught and not (is_ours and kind in STAYS_STOPPED):
             yield from self.release(caught.pid)
         if seconds is not None:
             record("fault", fault=kind, victim=victim, place=caught and place, began=began)

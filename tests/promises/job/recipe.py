@@ -43,13 +43,16 @@ class Net(nn.Module):
 
 
 class Recipe:
-    def __init__(self, case):
+    def __init__(self, case, shard=lambda module: None):
         torch.manual_seed(case.seed)
         self.case, self.job = case, None
         self.train, self.valid = Utterances(case.items, 1), Utterances(VALID, 2)
         self.model = nn.ModuleDict({"net": Net(case)})
         if case.gan:
             self.model["critic"] = nn.Linear(3, 1)
+        average = AveragedModel(self.model["net"], multi_avg_fn=get_ema_multi_avg_fn(0.9))
+        for each in *self.model.values(), average.module:
+            shard(each)
         self.optimizers = [
             torch.optim.AdamW(each.parameters(), 0.003)
             if case.adam
@@ -65,8 +68,7 @@ class Recipe:
             trail={"id": "start"},
         )
         if case.average:
-            mean = get_ema_multi_avg_fn(0.9)
-            self.state["average"] = AveragedModel(self.model["net"], multi_avg_fn=mean)
+            self.state["average"] = average
         when = {"steps": 11} if case.script == "endless" else case.evaluates
         self.tasks = {"valid": when, "thaw": {"steps": 10}}
 
@@ -75,7 +77,9 @@ class Recipe:
         if self.case.adds:
             self.job.add(frames=frames.sum(0), count=len(frames), items=sum(items) * 1_000_003)
         noise = 0.1 * torch.randn_like(frames) * random.random() * np.random.rand()
-        scores = self.model["net"](frames + noise - self.state["centre"], items[0] % 9 == 0)
+        # Under fully_shard, all of a step's batches must use the same parameters.
+        is_rare = (self.job.step if True in self.case.sharded else items[0]) % 9 == 0
+        scores = self.model["net"](frames + noise - self.state["centre"], is_rare)
         if turn:
             real, critic = torch.eye(3)[labels], self.model["critic"]
             return (softplus(critic(scores.detach())) + softplus(-critic(real))).sum(), len(items)
@@ -92,7 +96,8 @@ class Recipe:
         job, state = self.job, self.state
         if self.case.discards and job.step % 23 == 22:
             return job.discard()
-        nn.utils.clip_grad_norm_(self.parameters(turn).values(), 0.5)
+        clip = clip_as_whole if True in self.case.sharded else nn.utils.clip_grad_norm_
+        clip(self.parameters(turn).values(), 0.5)
         self.optimizers[turn].step()
         state["draws"][0] += random.random() + torch.rand(()).item()
         state["ballast"][job.step * 7919 % self.case.ballast] += 1
@@ -130,12 +135,25 @@ class Recipe:
         return digest(parts | {"optimizers": [each.state_dict() for each in self.optimizers]})
 
 
+def clip_as_whole(parameters, most):
+    """A norm of shards would not round as the replay's does."""
+    gradients = [each.grad for each in parameters if each.grad is not None]
+    norm = nn.utils.get_total_norm([*map(whole, gradients)]).item()
+    for each in gradients:
+        each.mul_(min(1.0, most / (norm + 1e-6)))
+
+
+def whole(tensor):
+    """All the processes of a sharded replica call it together."""
+    return tensor.full_tensor() if hasattr(tensor, "full_tensor") else tensor
+
+
 def digest(value):
     """Of every bit of nested containers, tensors and plain values."""
 
     def pieces(value):
         if isinstance(value, torch.Tensor):
-            value = value.detach().numpy()
+            value = whole(value.detach()).numpy()
         if isinstance(value, np.ndarray):
             yield f"{value.dtype.char}{value.shape}".encode() + value.tobytes()
         elif isinstance(value, dict):
@@ -154,7 +172,7 @@ def digest(value):
 
 def pack(tensors):
     """For a record, to the bit. What is None is left out."""
-    arrays = {name: np.asarray(each) for name, each in tensors.items() if each is not None}
+    arrays = {name: np.asarray(whole(each)) for name, each in tensors.items() if each is not None}
     return {
         name: [each.dtype.char, each.shape, base64.b64encode(each.tobytes()).decode()]
         for name, each in arrays.items()

@@ -13,12 +13,16 @@ from functools import partial
 from types import SimpleNamespace
 
 import machines
+import torch.distributed as dist
 from crew import record
 
-from job import traps
+from job import replica, traps
 from job.recipe import VALID, VALID_BATCH, Recipe, digest, pack
 
 machines.enter(os.environ["CHECK_MACHINE"])
+processes, is_sharded = json.loads(os.environ["CHECK_LAYOUT"])
+if processes:
+    replica.fork(processes)
 
 import ringsum  # noqa: E402
 from ringsum.torch import Batches, Job, Stream  # noqa: E402
@@ -30,7 +34,8 @@ QUORUM_TIMEOUT = 75
 """Under the checker's patience, so that a ring which cannot go on is seen to end and resume."""
 case = SimpleNamespace(**json.loads(os.environ["CHECK_CASE"]))
 terms = json.loads(os.environ["CHECK_TERMS"])
-recipe, me = Recipe(case), SimpleNamespace(ring=None, run=None, is_flipped=False)
+recipe = Recipe(case, replica.shard) if is_sharded else Recipe(case)
+me = SimpleNamespace(ring=None, run=None, is_flipped=False)
 
 
 def note_ring(ring, *arguments, usual=ringsum.Ring.__init__, **options):
@@ -93,7 +98,8 @@ def score(items):
 
 
 def note(what, own=None, **got):
-    trail, me.run = recipe.state["trail"], f"{me.ring.run_id:016x}"
+    trail = recipe.state["trail"]
+    me.run = me.run or replica.gathered(me.ring and f"{me.ring.run_id:016x}")[0]
     got |= dict(what=what, step=job.step, epoch=job.epoch, state=recipe.digest(), after=trail["id"])
     trail["id"] = digest(json.dumps(got, sort_keys=True))
     if not me.is_flipped:
@@ -102,7 +108,7 @@ def note(what, own=None, **got):
 
 def residual():
     """What this worker has yet to deliver, unless its ring is past the step that it applies."""
-    if "compression" in case.settings and os.environ["RINGSUM_NAME"] in job.members:
+    if me.ring and "compression" in case.settings and os.environ["RINGSUM_NAME"] in job.members:
         residuals = {key.partition(":")[2]: each for key, each in me.ring.residuals().items()}
         own = pack({name: residuals[name] for name, _ in recipe.model.named_parameters()})
         last = max((each.step for each in me.ring.write_offs), default=-1)
@@ -125,9 +131,10 @@ def update(turn):
     )
     traps.pass_by("update")
     recipe.update(turn)
-    if traps.take("flip"):
-        me.is_flipped = True
-        recipe.model["net"].last.weight.detach().numpy().view("i4")[0, 0] ^= 1 << 22
+    weight = recipe.model["net"].last.weight.detach()
+    if flips := traps.take("flip"):
+        (weight.to_local() if is_sharded else weight).numpy().view("i4")[0, 0] ^= 1 << 22
+    me.is_flipped = any(replica.gathered(flips))
 
 
 def judge(totals):
@@ -163,6 +170,7 @@ job = recipe.job = Job(
     log=log,
     progress=False,
     quorum_timeout=QUORUM_TIMEOUT,
+    replica=dist.group.WORLD if processes else None,
     **case.settings,
 )
 valid = Batches(list(range(VALID)), VALID_BATCH, list, num_workers=case.loaders // 2)

@@ -1,0 +1,51 @@
+"""Makes a worker a replica: its processes, and a parent that stands for them, as torchrun does."""
+
+import math
+import os
+import signal
+import time
+
+import torch
+import torch.distributed as dist
+
+from job.launch import REFUSED
+
+GRACE = 30
+
+
+def fork(processes):
+    """Returns only in the children, which stay in this process's group."""
+    os.environ.update(RINGSUM_REPLICA=os.environ["RINGSUM_NAME"][1:], GLOO_SOCKET_IFNAME="lo")
+    rendezvous, running = f"file://{os.getcwd()}/rendezvous-{os.urandom(8).hex()}", set()
+    for rank in range(processes):
+        if not (pid := os.fork()):
+            return dist.init_process_group("gloo", rendezvous, rank=rank, world_size=processes)
+        running.add(pid)
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    codes, looks_left = [], math.inf
+    while running and (looks_left := looks_left - 1):
+        if not (ended := os.waitpid(-1, os.WNOHANG))[0]:
+            time.sleep(0.02)
+            continue
+        running.remove(ended[0])
+        if code := os.waitstatus_to_exitcode(ended[1]):
+            codes.append(code)
+            looks_left = min(looks_left, 50 * (GRACE if code > 0 else 1))
+    for pid in running:
+        os.kill(pid, signal.SIGKILL)
+    os._exit(REFUSED if REFUSED in codes else 1 if min(codes, default=0) < 0 else [*codes, 0][0])
+
+
+def shard(net):
+    from torch.distributed.fsdp import fully_shard
+
+    for each in [*(x for x in net.children() if isinstance(x, torch.nn.Linear)), net]:
+        fully_shard(each)
+
+
+def gathered(value):
+    """From each process of this worker, which must all call it."""
+    if not dist.is_initialized():
+        return [value]
+    dist.all_gather_object(values := [None] * dist.get_world_size(), value)
+    return values

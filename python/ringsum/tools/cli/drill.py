@@ -26,6 +26,7 @@ def drill(
     command: options.Command,
     steps: Annotated[int, typer.Option(min=2, help="Stop each run after so many.")] = 100,
     workers: options.Workers = 2,
+    processes: options.Processes = None,
     writable: Annotated[
         list[Path] | None,
         typer.Option(
@@ -54,7 +55,8 @@ def drill(
         )
     scratch = Path(tempfile.mkdtemp(prefix="drill-")).resolve()
     guard = [] if unconfined else sandbox(scratch, writable or ())
-    launcher = [sys.executable, "-m", "ringsum", "run", "-n", str(workers), "--"]
+    launcher = [sys.executable, "-m", "ringsum", "run", "-n", str(workers)]
+    launcher += [*(("--processes", str(processes)) if processes else ()), "--"]
     trial = Trial([*guard, *launcher, *command], scratch, ignore or (), typer.echo)
     found = trial.differences(trial.unbroken(steps), resumed := trial.resumed())
     if not any(found):

@@ -19,6 +19,7 @@ from ringsum.job import load_checkpoint
 from ringsum.torch import Batches, Stream
 from safetensors.torch import load_file
 from torch import nn
+from torch.distributed.fsdp import fully_shard
 from torch.nn.functional import cross_entropy, softplus
 
 
@@ -29,6 +30,24 @@ def test_replicas_train_and_score_as_one_process_does(replicas, layout, count, p
     check_full(crew)
     assert crew.result()["seen"].tolist() == [2 * sum(range(ITEMS)), 2 * ITEMS]
     assert {name for each in history(crew) for name in each["members"]} == {*crew.processes}
+
+
+def test_a_sharded_model_may_be_compiled_and_sharded_in_lists(replicas):
+    class Compiled(Full):
+        epochs = 1
+
+        def make_state(self):
+            self.compiled = torch.compile(self.model, backend="eager")
+            return super().make_state() | {"compiled": self.compiled}
+
+        def shard(self, model):
+            if not self.is_replay:
+                fully_shard([model[0], model[1]])
+                fully_shard(model)
+
+    crew = replicas(Compiled, "sharded", 1).ends()
+    check_each_item_once(crew, 1)
+    check_full(crew)
 
 
 class Streamed(OnReplicas):

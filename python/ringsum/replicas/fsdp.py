@@ -19,6 +19,12 @@ def sharded_modules(module: torch.nn.Module) -> list[Any]:
     return [each for each in module.modules() if hasattr(each, "_get_fsdp_state")]
 
 
+def units(modules: Iterable[torch.nn.Module]) -> list[Any]:
+    """One module for each call of `fully_shard`, though a list's or a compiled one's share it."""
+    found = (each for module in modules for each in sharded_modules(module))
+    return [*{id(each._get_fsdp_state()): each for each in found}.values()]
+
+
 def reduces_gradients(sharded: Any) -> bool:
     """Not after `set_requires_gradient_sync(False)`, or `set_requires_all_reduce(False)`."""
     return all(group.reduce_grads and group.all_reduce_grads for group in _groups_of(sharded))

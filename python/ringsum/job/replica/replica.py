@@ -45,8 +45,7 @@ class Replica:
             raise JobError(_OWN_GROUP)
         self.rank, self.size = group.rank(), group.size()
         self.is_alone = not self._place.is_separate
-        modules = [each for each in objects.values() if isinstance(each, nn.Module)]
-        self._sharded = [*dict.fromkeys(x for each in modules for x in fsdp.sharded_modules(each))]
+        self._sharded = fsdp.units(each for each in objects.values() if isinstance(each, nn.Module))
         for each in self._sharded:
             fsdp.reshard(each)  # After a forward pass, `parameters()` would give whole copies.
         layout.check_layers(objects["model"])

@@ -64,10 +64,16 @@ def test_a_process_that_hangs_ends_its_replica(replicas, layout, seat):
     assert "has hung for 20 s" in crew.output("w1")
 
 
-def check_a_return(crew, seat):
+def test_a_hang_before_a_collective_of_the_update_ends_its_replica(replicas):
+    script = variant(Struck, faults=[("w1.1", "update", 4, HANG)], options={"step_timeout": 20})
+    check_a_return(crew := replicas(script, "sharded"), "w1.1", 1)
+    assert "and the job has gone on" in crew.output("w1")
+
+
+def check_a_return(crew, seat, code=-signal.SIGKILL):
     name = seat.partition(".")[0]
     codes = {each: crew.code(each) for each in crew.seats(name)}
-    assert codes == dict.fromkeys(codes, 1) | {seat: -signal.SIGKILL}, crew.output()
+    assert codes == dict.fromkeys(codes, 1) | {seat: code}, crew.output()
     crew.start(name)
     crew.wait_until_it_counts(seat)
     crew.release()

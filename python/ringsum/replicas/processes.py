@@ -31,14 +31,15 @@ logger = logging.getLogger("ringsum")
 
 _SECONDS_BETWEEN_LOOKS = 0.25
 _SECONDS_TO_FLUSH = 1.0
-_SECONDS_TO_FAIL = 10.0
+_SECONDS_TO_FAIL = 30.0
 T = TypeVar("T")
 
 
 class Processes:
     """If one dies, or is stopped for `patience` seconds, all exit with `code`.
 
-    So they do if one has kept the others waiting at a call for `hang` seconds.
+    So they do if one has kept the others waiting at a call for `hang` seconds, or if none has come
+    to a call for so long, as when one hangs before a collective, and the replica `is_left_behind`.
     """
 
     def __init__(
@@ -48,7 +49,8 @@ class Processes:
         self.rank, self.size = dist.get_rank(place.group), place.size
         self.group = place.new_group("gloo")
         """For tensors on the CPU."""
-        self._is_closed = self._is_lost = False
+        self._is_closed = self._is_lost = self._is_in_call = False
+        self.is_left_behind: Callable[[], bool] = bool
         self._shared_bytes = 0
         self._links: dict[int, Any] = {}
         """The first process has one to each of the others, and they have only that."""
@@ -85,6 +87,7 @@ class Processes:
         if self._is_closed:
             raise Error(f"{self.name} has closed its model, or was interrupted; restart it")
         self._calls[self.rank] += 1
+        self._is_in_call = True
         try:
             result = self._follow(what, own, servant) if self.rank else self._lead(what, work, own)
         except BaseException as error:
@@ -92,6 +95,8 @@ class Processes:
             is_anothers = any(each.is_set() for each in self._has_failed.values())
             self.fail(error) if is_anothers and isinstance(error, Error) else self.close()
             raise
+        finally:
+            self._is_in_call = False
         self._is_lost |= isinstance(result[1], WorkerLost)
         value: T = _unwrap(result)
         return value
@@ -111,18 +116,21 @@ class Processes:
     def fail(self, error: Error) -> None:
         """Has the others raise it too, at their next call, and closes.
 
-        It first hears from them all, since a death among them makes any collective raise.
+        It first hears from them all, since a death or a hang among them makes any collective raise.
         """
         if self._is_closed:
             return
         for rank in self._links:
             self._send(rank, "error", error)
         self.at_close.close()
-        deadline = time.monotonic() + _SECONDS_TO_FAIL
-        for rank in self._links:
-            while time.monotonic() < deadline and not self._has_left[rank].wait(0.01):
-                if rank and self._has_failed[rank].is_set():
-                    break
+        looks = range(int(_SECONDS_TO_FAIL * (2 if self.rank else 1) / _SECONDS_BETWEEN_LOOKS))
+        for rank, has_left in self._has_left.items():
+            has_answered = self._has_failed[rank] if rank else has_left
+            if not any(
+                has_left.is_set() or has_answered.wait(_SECONDS_BETWEEN_LOOKS) for _ in looks
+            ):
+                logger.error("%s: %s", self.name, error, exc_info=error.__cause__)
+                self.exit(f"process {rank} has not answered that")
         self.close()
 
     def close(self, word: str = "goodbye") -> None:
@@ -213,8 +221,13 @@ class Processes:
         It counts looks and not seconds, so a replica that is stopped and continued whole lives on.
         """
         looks, waits = dict.fromkeys(watched, 0), dict.fromkeys(watched, (0, 0))
+        own_calls, away = 0, 0
         while not self._is_closed:
             time.sleep(_SECONDS_BETWEEN_LOOKS)
+            is_away = own_calls == self._calls[self.rank] and not self._is_in_call
+            own_calls, away = self._calls[self.rank], away + 1 if is_away else 0
+            if away * _SECONDS_BETWEEN_LOOKS > hang and self.is_left_behind():
+                self.exit(f"it has hung for {hang:g} s, and the job has gone on")
             for rank, process in watched.items():
                 with suppress(psutil.Error):  # One that has ended leaves the others to be watched.
                     is_stopped = process.status() == psutil.STATUS_STOPPED

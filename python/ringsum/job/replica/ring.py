@@ -1,6 +1,6 @@
 """What every process of a replica sees of the ring, which only the first one has."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, TypeVar
 
 import numpy as np
@@ -8,7 +8,7 @@ import torch
 import torch.distributed as dist
 
 from ringsum.checkpoints import Shard
-from ringsum.core.buffers import Buffer, Concatenation
+from ringsum.core.buffers import Buffer, Bytes, Concatenation
 from ringsum.core.ring import Purpose, Ring
 from ringsum.core.state import SharedState
 from ringsum.core.step import Step
@@ -38,7 +38,8 @@ class ReplicaRing:
         self._shares = Shares(processes, _Own(state), 0 if is_sharded else None)
 
         def start(_: object) -> dict[str, Any]:
-            self.real = join(self._shares)
+            self.real = ring = join(self._shares)
+            processes.is_left_behind = lambda: bool(ring.behind) or ring.name not in ring.members
             return {key: getattr(self.real, key) for key in _FIXED}
 
         vars(self).update(self.call("the start", start))
@@ -118,14 +119,26 @@ def _own(buffers: Sequence[Buffer]) -> list[Buffer]:
 
 def _start_alike(processes: Processes, state: SharedState) -> None:
     """All take the first one's state, as under DDP, but keep their shards."""
-    header, buffers = state.describe()
+    header, ours = state.describe()
     header = processes.call("the first state", lambda _: header)
-    buffers = state.prepare(header) if processes.rank else buffers
-    whole = Concatenation([each for each in buffers if not isinstance(each, Shard)])
-    for start in range(0, whole.nbytes, _PIECE_BYTES):
-        piece = np.concatenate(whole.read(start, min(start + _PIECE_BYTES, whole.nbytes)))
+    rooms = state.prepare(header) if processes.rank else ours
+    whole, shards = _apart(rooms)
+    for start, piece in _pieces(whole):
         dist.broadcast(torch.from_numpy(piece), 0, processes.group)
         if processes.rank:
             whole.write(start, piece)
     if processes.rank:
+        # Most are in place, but one that the state has under two names is given new memory.
+        for start, piece in _pieces(_apart(ours)[1]):
+            shards.write(start, piece)
         state.loaded()
+
+
+def _apart(buffers: Sequence[Buffer]) -> tuple[Concatenation, Concatenation]:
+    whole = [each for each in buffers if not isinstance(each, Shard)]
+    return Concatenation(whole), Concatenation([x.own for x in buffers if isinstance(x, Shard)])
+
+
+def _pieces(buffers: Concatenation) -> Iterator[tuple[int, Bytes]]:
+    for start in range(0, buffers.nbytes, _PIECE_BYTES):
+        yield start, np.concatenate(buffers.read(start, min(start + _PIECE_BYTES, buffers.nbytes)))

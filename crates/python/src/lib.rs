@@ -36,6 +36,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(digest::digest, module)?)?;
     module.add_function(wrap_pyfunction!(plan::plan_cost, module)?)?;
     module.add_function(wrap_pyfunction!(shares::serve_share, module)?)?;
+    module.add_function(wrap_pyfunction!(shares::memory_file, module)?)?;
     module.add_class::<shares::Shares>()?;
     module.add_class::<config::Config>()?;
     module.add_class::<config::Log>()?;

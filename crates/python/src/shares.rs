@@ -1,6 +1,6 @@
 //! The memory that a replica's processes share, and their parts in its codec's work.
 
-use std::os::fd::{FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::sync::Arc;
 
 use numpy::PyArray1;
@@ -38,6 +38,12 @@ pub fn serve_share(
     values: usize,
 ) -> PyResult<Bound<'_, PyArray1<f32>>> {
     array_of(py, py.detach(|| ringsum::serve(own(socket), values))?)
+}
+
+/// `os.memfd_create`, which conda's Python lacks.
+#[pyfunction]
+pub fn memory_file() -> PyResult<RawFd> {
+    Ok(ringsum::memory_file()?.into_raw_fd())
 }
 
 fn own(socket: RawFd) -> OwnedFd {

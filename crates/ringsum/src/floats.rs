@@ -14,6 +14,13 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 const COLLAPSE_FROM_BYTES: usize = 32 << 20;
 const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 
+/// An empty file with no name, which the size of `/dev/shm` does not limit.
+pub fn memory_file() -> io::Result<File> {
+    let file = File::from(memfd_create("ringsum", MemfdFlags::CLOEXEC)?);
+    ringsum_secure::close_on_fork(&file);
+    Ok(file)
+}
+
 pub struct Floats {
     /// The addresses that we own, which start at most a huge page before the floats do.
     reserved: Range<usize>,
@@ -40,8 +47,7 @@ impl Floats {
     /// Zeros in a file with no name, which another process can map. They take no memory until they
     /// are written.
     pub(crate) fn shareable(len: usize) -> io::Result<Self> {
-        let file = File::from(memfd_create("ringsum", MemfdFlags::CLOEXEC)?);
-        ringsum_secure::close_on_fork(&file);
+        let file = memory_file()?;
         file.set_len(4 * len as u64)?;
         let mut floats = Self::of_file(&file, len)?;
         floats.file = Some(file);

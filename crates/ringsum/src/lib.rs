@@ -49,7 +49,7 @@ pub use backend::{
 };
 pub use config::{Config, Lockstep};
 pub use desk::{Answer, Desk, Order};
-pub use floats::Floats;
+pub use floats::{Floats, memory_file};
 pub use log::Log;
 pub use observer::Observer;
 pub use record::Recorder;

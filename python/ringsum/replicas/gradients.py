@@ -58,6 +58,7 @@ class Gradients:
         self._summing = Summing(processes, turns, memory, sums, parameters[0])
         self.is_sharded = self._summing.is_sharded
         self.averages = [shaped(*each) for each in zip(averages, parameters, strict=True)]
+        self._own_averages = [*map(self._summing.own_part, self.averages, parameters)]
         self._stand_ins = [*map(nn.Parameter, self.averages)]
         self.arrived: dict[int, Tensor | None] = {}
         """This pass's gradients, in the order in which they came. None once they are on the way."""
@@ -115,10 +116,7 @@ class Gradients:
         self.arrived[index] = gradient
         while self._next < len(self._buckets):
             bucket = self._buckets[self._next]
-            while (
-                self._missing < len(bucket)
-                and self._index[bucket[self._missing][0]] in self.arrived
-            ):
+            while self._missing < len(bucket) and bucket[self._missing].number in self.arrived:
                 self._missing += 1
             if self._missing < len(bucket):
                 return
@@ -157,7 +155,7 @@ class Gradients:
                 or (sharers and sharers[gradient.untyped_storage().data_ptr()] > 1)
             ):
                 gradient = torch.empty_like(parameter, dtype=getattr(parameter, "grad_dtype", None))
-            copy(self._summing.own_part(self.averages[index], parameter), private.local(gradient))
+            copy(self._own_averages[index], private.local(gradient))
             averages[parameter] = gradient
         self._summing.wait_for_copies()
         return averages
@@ -172,27 +170,26 @@ class Gradients:
         buckets: list[Bucket] = []
         end = 0
         for index in order:
-            if not buckets or end + self._sizes[index] - buckets[-1][0][1] > most:
+            if not buckets or end + self._sizes[index] - buckets[-1][0].start > most:
                 end = round_up(end, self._processes.size)
                 buckets.append([])
-            buckets[-1].append((self._parameters[index], end))
+            buckets[-1].append(self._summing.slot(index, self._parameters[index], end))
             end += self._sizes[index]
         return buckets
 
     def _send_next(self) -> None:
         bucket = self._buckets[self._next]
         self._next, self._missing = self._next + 1, 0
-        indices = [self._index[parameter] for parameter, _ in bucket]
+        indices = [slot.number for slot in bucket]
         gradients = [self.arrived.get(index) if self._share else None for index in indices]
         self.arrived.update((index, None) for index in indices if index in self.arrived)
         self._jobs.put(partial(self._carry, bucket, gradients, self._summing.mark()))
 
     def _carry(self, bucket: Bucket, gradients: list[Tensor | None], computed: Any) -> None:
         used = self._summing.sum(bucket, gradients, self._share, computed)
-        for (parameter, start), is_used in zip(bucket, used, strict=True):
+        for slot, is_used in zip(bucket, used, strict=True):
             if is_used and self._processes.rank == 0:
-                stand_in = self._stand_ins[self._index[parameter]]
-                self._real.add(stand_in, self._summing.total(parameter, start))
+                self._real.add(self._stand_ins[slot.number], slot.total)
 
 
 def _stop_at_exit(reference: "weakref.ref[Gradients]") -> None:

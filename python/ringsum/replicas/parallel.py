@@ -123,7 +123,10 @@ class DataParallel(parallel.DataParallel):
         super().follow(follower)
 
     def is_summing(self) -> bool:
-        return super().is_summing() and all(map(fsdp.reduces_gradients, self._layout.sharded))
+        """FSDP is asked once in a pass, and not about every layer at every gradient."""
+        if not (self._pass and self._pass.is_current()):
+            self._reduces = all(map(fsdp.reduces_gradients, self._layout.sharded))
+        return super().is_summing() and self._reduces
 
     def after_step(self) -> None:
         self._weighed = None

@@ -23,6 +23,7 @@ from typing import Any, NoReturn, TypeVar
 import psutil
 import torch.distributed as dist
 
+from ringsum import _core
 from ringsum.core.errors import LOST, Error, WorkerLost
 from ringsum.replicas.place import Place
 from ringsum.torch.errors import Unsupported
@@ -255,7 +256,7 @@ class Processes:
                     "container. Give replica= a group of this machine's processes"
                 )
             if self.rank == 0:
-                self._scratch = os.memfd_create("ringsum")
+                self._scratch = _core.memory_file()
                 for link in (listener.accept() for _ in pids[1:]):
                     self._links[link.recv()] = link
                 for _, link in sorted(self._links.items()):

@@ -7,7 +7,8 @@ copies a slice. On the CPU the processes take turns to add theirs, which costs f
 import socket
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
-from typing import Any
+from functools import cached_property
+from typing import Any, NamedTuple
 
 import torch
 import torch.distributed as dist
@@ -21,8 +22,18 @@ from ringsum.torch.bridges.simulated import SimulatedDevice
 ALIGNMENT = 16
 """In values. The codec is fastest on whole cache lines."""
 
-Bucket = list[tuple[Tensor, int]]
-"""Each parameter, and where its sum begins."""
+
+class Slot(NamedTuple):
+    """Where a parameter's sum lies."""
+
+    number: int
+    start: int
+    total: Tensor
+    own: Tensor
+    """This process's shard of it."""
+
+
+Bucket = list[Slot]
 
 
 class Summing:
@@ -31,43 +42,51 @@ class Summing:
     ) -> None:
         """`sums` is a part of the shared `memory`, and `parameter` is any of the model's."""
         self._rank, self._size = processes.rank, processes.size
-        self._turns, self._sums = turns, sums
+        self._turns, self._memory, self._sums, self._parameter = turns, memory, sums, parameter
         self.is_sharded = private.local(parameter) is not parameter
-        self._device = private.local(parameter).device
-        self._stream: Any = None
-        if self._device.type == "cuda":
-            self._stream, self._pinner = torch.cuda.Stream(self._device), CudaDevice(self._device)
-            self._pinner.pin(memory)  # So that a copy takes no core.
-        is_on_host = self._stream is None and SimulatedDevice.from_environment() is None
-        self._adds_in_turn = is_on_host and not self.is_sharded
-        self._group: Any = None if is_on_host or self.is_sharded else processes.place.new_group()
+        self._group: Any = None if self.is_sharded else processes.place.new_group()
+        self._is_simulated = SimulatedDevice.from_environment() is not None
         self._staging = torch.empty(0)
+
+    @cached_property
+    def _stream(self) -> Any:
+        """None on the CPU. Made on first use, since a script may move its model after wrapping."""
+        if (device := self._parameter.device).type != "cuda":
+            return None
+        self._pinner = CudaDevice(device)
+        self._pinner.pin(self._memory)  # So that a copy takes no core.
+        return torch.cuda.Stream(device)
+
+    def slot(self, number: int, parameter: Tensor, start: int) -> Slot:
+        total = shaped(self._sums[start:], parameter)
+        return Slot(number, start, total, self.own_part(total, parameter))
 
     def mark(self) -> Any:
         """Happens when what the calling thread has queued so far has been computed."""
-        return self._stream and torch.cuda.current_stream(self._device).record_event()
+        if self._stream is None:
+            return None
+        return torch.cuda.current_stream(self._stream.device).record_event()
 
+    @torch.no_grad()
     def sum(
         self, bucket: Bucket, gradients: Sequence[Tensor | None], factor: float, computed: Any
     ) -> list[bool]:
         """On the first process it returns once all have done it, with which parameters any used."""
-        with torch.no_grad():
-            if not self._adds_in_turn:
-                with self._beside_computation(computed):
-                    self._put(bucket, gradients, factor)
-            used = self._turns.wait(len(bucket))
-            for at, (place, gradient) in enumerate(zip(bucket, gradients, strict=True)):
-                if gradient is not None and self._adds_in_turn:
-                    total = self.total(*place)
-                    total.add_(gradient, alpha=factor) if used[at] else _scale(
-                        gradient, factor, total
-                    )
-                used[at] |= gradient is not None
+        adds_in_turn = self._stream is None and not (self.is_sharded or self._is_simulated)
+        if not adds_in_turn:
+            with self._beside_computation(computed):
+                self._put(bucket, gradients, factor)
+        used = self._turns.wait(len(bucket))
+        for at, (slot, gradient) in enumerate(zip(bucket, gradients, strict=True)):
+            if gradient is None:
+                continue
+            if adds_in_turn and used[at]:
+                slot.total.add_(gradient, alpha=factor)
+            elif adds_in_turn:
+                _scale(gradient, factor, slot.total)
+            used[at] = True
         self._turns.pass_on(used)
         return used
-
-    def total(self, parameter: Tensor, start: int) -> Tensor:
-        return shaped(self._sums[start:], parameter)
 
     def own_part(self, whole: Tensor, parameter: Any) -> Tensor:
         if not self.is_sharded:
@@ -82,35 +101,30 @@ class Summing:
         """Those that the calling thread has queued. It sleeps, where CUDA would have it spin."""
         if self._stream is not None:
             done = torch.cuda.Event(blocking=True)
-            torch.cuda.current_stream(self._device).record_event(done).synchronize()
+            torch.cuda.current_stream(self._stream.device).record_event(done).synchronize()
 
     def _put(self, bucket: Bucket, gradients: Sequence[Tensor | None], factor: float) -> None:
         if self.is_sharded:
-            for (parameter, start), gradient in zip(bucket, gradients, strict=True):
-                own = self.own_part(self.total(parameter, start), parameter)
-                own.zero_() if gradient is None else copy(private.local(gradient), own)
+            for slot, gradient in zip(bucket, gradients, strict=True):
+                slot.own.zero_() if gradient is None else copy(private.local(gradient), slot.own)
             return
-        first, (last, last_start) = bucket[0][1], bucket[-1]
-        values = round_up(last_start + last.numel() - first, self._size)
+        first, last = bucket[0].start, bucket[-1]
+        values = round_up(last.start + last.total.numel() - first, self._size)
         if len(self._staging) < values:
-            self._staging = torch.zeros(values, dtype=torch.float32, device=self._device)
-        for (parameter, start), gradient in zip(bucket, gradients, strict=True):
-            staged = shaped(self._staging[start - first :], parameter)
+            self._staging = self._parameter.new_zeros(values, dtype=torch.float32)
+        for slot, gradient in zip(bucket, gradients, strict=True):
+            staged = shaped(self._staging[slot.start - first :], slot.total)
             staged.zero_() if gradient is None else _scale(gradient, factor, staged)
         dist.all_reduce(summed := self._staging[:values], group=self._group)
-        copy(
-            *(
-                each[:values].view(self._size, -1)[self._rank]
-                for each in (summed, self._sums[first:])
-            )
-        )
+        shared = self._sums[first : first + values]
+        copy(summed.view(self._size, -1)[self._rank], shared.view(self._size, -1)[self._rank])
 
     @contextmanager
     def _beside_computation(self, computed: Any) -> Iterator[None]:
         if self._stream is None:
             yield
             return
-        torch.cuda.set_device(self._device)
+        torch.cuda.set_device(self._stream.device)
         self._stream.wait_event(computed)
         with torch.cuda.stream(self._stream):
             yield

@@ -48,6 +48,24 @@ def test_only_the_last_micro_batch_hides_any_of_the_sum() -> None:
     assert four["exposed_seconds"] == pytest.approx(one["seconds"] - 0.25)
 
 
+def test_servers_of_eight_are_sized_whole_or_sharded() -> None:
+    command = [sys.executable, "-m", "ringsum", "plan", "-n512", "--values=7e9", "--rate=25gbit"]
+    single, whole, sharded = (
+        json.loads(subprocess.check_output([*command, "--json", *more]))
+        for more in ([], ["--processes=8"], ["--processes=8", "--sharded"])
+    )
+    assert (whole["gpu_bytes"], sharded["gpu_bytes"]) == (16 * 7e9, 2 * 7e9)
+    assert whole["seconds"] - sharded["seconds"] == pytest.approx(4 * 7e9 * 7 / 8 / 25e9)
+    assert sharded["sent_bytes"] == single["sent_bytes"] == pytest.approx(7e9 / 2, rel=0.1)
+    assert sharded["memory_bytes"] - single["memory_bytes"] == pytest.approx(4 * 7e9)
+    assert single["core_seconds"] < sharded["core_seconds"] < 1.3 * single["core_seconds"]
+    assert (single["limited_by"], sharded["limited_by"]) == ("cores", "network threads")
+    text = subprocess.check_output([*command, "--processes=8", "--sharded"], text=True)
+    assert "8.75e+08 values, and has 14 GB on its GPU" in text
+    refused = subprocess.run([*command, "--sharded"], capture_output=True, text=True)
+    assert refused.returncode and "--processes" in refused.stderr
+
+
 def test_a_measured_slowness_scales_every_cost_of_the_cpu() -> None:
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
     command = ["taskset", "-c", cores, sys.executable, "-m", "ringsum", "plan", "--json"]

@@ -1,7 +1,8 @@
 """Predicts a step's time from its plan and the fleet. docs/benchmarks.md checks it against runs.
 
 A step is a pipeline. It runs at the pace of its slowest resource (the busiest link, the busiest
-uplink, or the cores), and takes longer than that by the time that its last chunk is on its way.
+uplink, the cores, or the network's threads), and takes longer than that by the time that its last
+chunk is on its way.
 """
 
 import math
@@ -17,6 +18,9 @@ _SECONDS_PER_VALUE = 1.9e-9
 _SECONDS_PER_BYTE = 1.35e-9
 _SECONDS_PER_MESSAGE = 45e-6
 _SECONDS_PER_TENSOR = 8e-6
+# To hand a chunk to another of a replica's processes, and hear back. See journal/shares.md.
+_SECONDS_PER_SHARED_JOB = 100e-6
+_TWO_NETWORK_THREADS_ABOVE = 1 << 28
 _VOTE_FAN_OUT = 16
 
 
@@ -38,6 +42,16 @@ class FleetSpec:
     narrow_first_hops: bool = True
     """As `compression` has them, and `bits` does not."""
     schedule: str = "auto"
+    processes: int | None = None
+    """In each worker, if that is a replica."""
+    is_sharded: bool = False
+    bus: float = 25e9
+    """Bytes a second between the host and each of a replica's GPUs."""
+
+    @property
+    def held_values(self) -> float:
+        """Of the model, by each process."""
+        return self.values / (self.processes or 1) if self.is_sharded else self.values
 
 
 @dataclass(frozen=True)
@@ -47,6 +61,9 @@ class Forecast:
     limits: dict[str, float]
     """The seconds that each resource would need by itself."""
     latency: float
+    """What follows the last gradient at best. In a replica, that includes `upload`."""
+    upload: float
+    """A replica's processes fetch their averages only after the commit."""
     core_seconds: float
 
     @property
@@ -75,16 +92,20 @@ def forecast(fleet: FleetSpec) -> Forecast:
         + cost.mean_bytes * _SECONDS_PER_BYTE
         + messages * _SECONDS_PER_MESSAGE
         + fleet.tensors * _SECONDS_PER_TENSOR
+        + 2 * cost.chunks * (1 - 1 / (fleet.processes or 1)) * _SECONDS_PER_SHARED_JOB
     )
+    network_threads = 1 + (fleet.values > _TWO_NETWORK_THREADS_ABOVE)
     uplink_links = fleet.rack_size / fleet.oversubscription
     limits = {
         "links": cost.busiest_bytes * seconds_per_byte,
         "uplinks": cost.uplink_bytes * seconds_per_byte / uplink_links,
         "cores": core_seconds / fleet.cores,
+        "network threads": fleet.slowness * cost.mean_bytes * _SECONDS_PER_BYTE / network_threads,
     }
 
     vote_hops = 2 * math.ceil(math.log(fleet.workers, _VOTE_FAN_OUT))
     hop = cost.mean_bytes / messages * seconds_per_byte + core_seconds / cost.chunks / 2
     latency = cost.hops * hop + (cost.hops + vote_hops) * fleet.round_trip / 2
     floor = 2 * (fleet.workers - 1) / fleet.workers * fleet.bits * fleet.values / fleet.rate
-    return Forecast(cost, floor, limits, latency, core_seconds)
+    upload = 4 * fleet.held_values / fleet.bus if fleet.processes else 0.0
+    return Forecast(cost, floor, limits, latency + upload, upload, core_seconds)

@@ -25,12 +25,19 @@ ADAMW_STATE_BYTES_PER_VALUE = 12
 class Memory:
     usual: int
     """In bytes, while all is well."""
+    shared: int
+    """The part of that which all of a replica's processes map. The first has the rest."""
     parts: dict[str, int]
     """The most bytes that each use can take."""
 
     @property
     def peak(self) -> int:
         return sum(self.parts.values())
+
+
+def held(values: float, state: float | None = None) -> float:
+    """The bytes of the model, its optimizer and its gradient."""
+    return 4 * values + (ADAMW_STATE_BYTES_PER_VALUE * values if state is None else state)
 
 
 def memory(
@@ -56,5 +63,6 @@ def memory(
         "skipped steps": may_skip * max(_SKIPPED_STEPS * gradient, _LEAST_SKIPPED_BYTES),
         "snapshot": min(state, 2 * state / min(max(workers - 1, 1), _MOST_DONORS)),
     }
-    usual = (residual + _SUMS + is_replica * _LOCAL_SUM + 0.1 + bits / 32) * gradient
-    return Memory(int(usual), {use: int(size) for use, size in parts.items() if size})
+    shared = (residual + _SUMS + is_replica * _LOCAL_SUM) * gradient
+    usual = shared + (0.1 + bits / 32) * gradient
+    return Memory(int(usual), int(shared), {use: int(size) for use, size in parts.items() if size})

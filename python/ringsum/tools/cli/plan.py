@@ -9,18 +9,27 @@ from ringsum.tools import sizing
 from ringsum.tools.cli import options
 from ringsum.tools.forecast import FleetSpec, forecast
 
+_CORES_PER_PROCESS = 4
+
 
 def plan(
     workers: Annotated[int, typer.Option("--workers", "-n", min=2)],
     values: Annotated[float, typer.Option(min=1, help="In a gradient.")],
     rate: options.Rate,
     processes: options.Processes = None,
+    sharded: Annotated[
+        bool, typer.Option("--sharded", help="The model is cut over a replica's processes.")
+    ] = False,
+    bus: Annotated[
+        float, typer.Option(min=1, help="Bytes a second from the host to each of a replica's GPUs.")
+    ] = FleetSpec.bus,
     tensors: Annotated[int, typer.Option(min=1, help="In a gradient.")] = FleetSpec.tensors,
     rack_size: options.RackSize = FleetSpec.rack_size,
     oversubscription: options.Oversubscription = FleetSpec.oversubscription,
     cores: Annotated[
-        float, typer.Option(min=0.01, help="For each worker's sum.")
-    ] = FleetSpec.cores,
+        float | None,
+        typer.Option(min=0.01, help="For each worker's sum. By default 8, or 4 for each process."),
+    ] = None,
     slowness: Annotated[
         float, typer.Option(min=0, help="A busy core's time over an Emerald Rapids Xeon's.")
     ] = FleetSpec.slowness,
@@ -44,6 +53,8 @@ def plan(
 ) -> None:
     """Predict the time of a step, and say what limits it."""
     assert rate is not None
+    if sharded and not processes:
+        raise typer.BadParameter("--sharded needs --processes, the number in each replica")
     if measure:
         from ringsum.lab.bench.slowness import measure_slowness
 
@@ -56,12 +67,15 @@ def plan(
         tensors=tensors,
         rack_size=rack_size,
         oversubscription=oversubscription,
-        cores=cores,
+        cores=cores or (_CORES_PER_PROCESS * processes if processes else FleetSpec.cores),
         slowness=slowness,
         round_trip=round_trip_ms * 1e-3,
         bits=bits,
         narrow_first_hops=narrow_first_hops,
         schedule=schedule,
+        processes=processes,
+        is_sharded=sharded,
+        bus=bus,
     )
     try:
         step = forecast(fleet)
@@ -72,13 +86,16 @@ def plan(
     memory = sizing.memory(
         values, workers, bits=bits, state=state_bytes, is_replica=bool(processes)
     )
+    replica = _of_a_replica(fleet, memory, state_bytes) if processes else {}
     if as_json:
         figures = {"seconds": step.seconds, "exposed_seconds": exposed, "floor_seconds": step.floor}
         figures |= {"core_seconds": step.core_seconds, "slowness": slowness}
         figures |= {"memory_bytes": memory.usual, "peak_memory_bytes": memory.peak}
+        figures |= {"sent_bytes": cost.mean_bytes, **replica}
         typer.echo(json.dumps(figures | {"limited_by": step.limited_by, "hops": cost.hops}))
         return
 
+    needed = step.core_seconds / step.limits["links"]
     limits = ", ".join(f"{name} {seconds:.3g} s" for name, seconds in step.limits.items())
     uses = ", ".join(f"{use} {size / 1e9:.2g}" for use, size in memory.parts.items())
     lines = {
@@ -88,14 +105,34 @@ def plan(
         "exposed": f"{exposed:.3g} s, after a last backward pass of {last_backward:.3g} s",
         "a float32 ring": f"{step.floor * 32 / bits:.3g} s at best",
         "CPU": f"{step.core_seconds:.2g} core-seconds a step, at a slowness of {slowness:.2f}",
+        "cores": f"{fleet.cores:g} are assumed, and {needed:.3g} would keep up with the links",
+        "wire": f"{cost.mean_bytes / 1e9:.3g} GB each way, for each worker and step",
         "each worker": f"{cost.sockets} connections, and "
         f"{memory.usual / 1e9:.3g} GB beside its gradient",
         "peak memory": f"{memory.peak / 1e9:.3g} GB through faults and restarts ({uses})",
     }
     if processes:
-        lines["each replica"] = (
-            f"{processes} processes, which are one worker here. Their own sum, and copying "
-            f"{4e-9 * values:.3g} GB to shared memory and back, come on top"
+        gb = {name: f"{size / 1e9:.3g} GB" for name, size in replica.items()}
+        lines["each server"] = (
+            f"is one worker. Its {processes} processes all map {gb['shared_bytes']} of that, with "
+            f"{memory.parts['residual'] / 1e9:.2g} GB of it in /dev/shm, and the first has the rest"
+        )
+        lines["each process"] = (
+            f"encodes {values / processes:.3g} values, and has {gb['gpu_bytes']} on its GPU "
+            f"for the {'sharded' if sharded else 'whole'} model, its optimizer and its gradient"
+        )
+        lines["each GPU's bus"] = (
+            f"{gb['download_bytes']} down, and after the commit {gb['upload_bytes']} up, in "
+            f"{step.upload:.2g} s of the times above. The sum among the GPUs comes on top"
         )
     for name, text in lines.items():
         typer.echo(f"{name:>14}  {text}")
+
+
+def _of_a_replica(fleet: FleetSpec, memory: sizing.Memory, state: float | None) -> dict[str, float]:
+    return {
+        "shared_bytes": memory.shared,
+        "gpu_bytes": sizing.held(fleet.values, state) * fleet.held_values / fleet.values,
+        "download_bytes": 4 * fleet.values / (fleet.processes or 1),
+        "upload_bytes": 4 * fleet.held_values,
+    }

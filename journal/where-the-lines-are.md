@@ -1,0 +1,48 @@
+# Where the Python's lines are
+
+The aim was 15,000 lines outside `lab/`, by removing rules. **It is missed: there are 27,700.** The first release had 28,800, and the redesign 22,100, before the agent, the report,
+the orders and `Job` on replicas were added. These counts are by `wc -l` and Python's `ast`, at cfe998d3. The judgements are model-labelled.
+
+| part | lines | of which code, less imports and `raise` |
+|---|--:|--:|
+| `torch/`: the wrapper, the hook, the backend, the bridges | 4,380 | 2,590 |
+| `torch/data/`: `Loader` | 1,700 | 1,070 |
+| `job/` | 5,590 | 3,530 |
+| `tools/` | 4,210 | 2,770 |
+| `core/` | 4,020 | 2,260 |
+| `checkpoints/` | 2,330 | 1,440 |
+| `launch/` | 1,870 | 1,230 |
+| `replicas/` | 1,810 | 1,060 |
+| `integrations/` | 1,700 | 1,020 |
+
+Of all lines, 4,640 are blank, 2,710 are comments and docstrings, 2,330 are imports, and 980 raise an error with its advice. That leaves 17,000.
+
+## The search for what could go
+
+| sought | how | found |
+|---|---|---|
+| Code that nothing calls | `vulture`, less the names in either release's guides and the frameworks' overrides | Nothing. The rest are hooks that Python, PyTorch or a library calls by name, or fields of a state. |
+| Code that exists twice | A search for runs of six like lines | Twelve pairs at 22,100 lines, none longer than eleven. They are signatures and lists of fields. |
+| What only the lab and tests use | Imports | 400 lines: the commands `bench`, `lab` and `check`, and the simulated device. The released guides name all four. To move them into `lab/` would change the count and nothing else, so they stay. |
+| What serves the old design | Reading `torch/`, the data side of `job/`, and most of `core/` | About 200 lines read the first release's checkpoints, which must keep loading. 150 guard a copy under `join`, which still goes on without a worker. |
+| What no guide promises | The same reading | Nothing of any size. Each rule that looked odd has a sentence in the released guides, and a test. |
+
+Coverage was not measured, so a branch that never runs may remain. `launch/`, `replicas/`, `integrations/` and most of `tools/` had only the first three searches.
+
+## What 15,000 would cost
+
+No set of small rules comes near. It takes whole features, each of which a guide of the first release or the fleet's brief promises.
+
+| without | lines, about | left | who loses |
+|---|--:|--:|---|
+| `Loader` | 1,700 | 26,000 | A script's own loop resumes in an epoch by its own means, and not on other workers. |
+| the five integrations | 1,700 | 24,300 | Lightning, Trainer, Accelerate, Fabric and SpeechBrain users wire the hook in by hand, and a kill can tear their checkpoint. |
+| `model.save`, collectives and the backend | 1,700 | 22,600 | They need Gloo beside ringsum, and a replaced run can overwrite a checkpoint. |
+| `DataParallel`, the hook and their replicas | 2,700 | 19,900 | Every script must become a `Job`. |
+| `report`, `status`, `doctor`, `plan`, `drill` and `compare` | 3,300 | 16,600 | Operators have only the log. |
+| `Job` on replicas | 1,700 | 14,900 | A worker is one GPU, and a model must fit in it. |
+
+So 15,000 lines are `Job` on single GPUs, its checkpoints, `join` and the launcher. We judge that a worse product, and did not build it.
+
+The cheapest real saving, at a release that may break scripts, is about 250 lines of `Loader`: those for a script that counts its own epochs, cycles its loader, or takes its batches ahead.
+Demanding `loader.epochs()` and one pass for each batch would also remove one of [the remaining inferences](what-is-still-inferred.md).

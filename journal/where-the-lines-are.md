@@ -22,7 +22,7 @@ Of all lines, 4,640 are blank, 2,710 are comments and docstrings, 2,330 are impo
 | sought | how | found |
 |---|---|---|
 | Code that nothing calls | `vulture`, less the names in either release's guides and the frameworks' overrides | Nothing. The rest are hooks that Python, PyTorch or a library calls by name, or fields of a state. |
-| Code that exists twice | A search for runs of six like lines | Twelve pairs at 22,100 lines, none longer than eleven. They are signatures and lists of fields. |
+| Code that exists twice | A search for runs of six like lines | About a dozen pairs, none longer than ten lines. They are signatures, imports and lists of fields. |
 | What only the lab and tests use | Imports | 400 lines: the commands `bench`, `lab` and `check`, and the simulated device. The released guides name all four. To move them into `lab/` would change the count and nothing else, so they stay. |
 | What serves the old design | Reading `torch/`, the data side of `job/`, and most of `core/` | About 200 lines read the first release's checkpoints, which must keep loading. 150 guard a copy under `join`, which still goes on without a worker. |
 | What no guide promises | The same reading | Nothing of any size. Each rule that looked odd has a sentence in the released guides, and a test. |

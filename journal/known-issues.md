@@ -2,9 +2,9 @@
 
 The ids follow that README's order: F for lost files, R for two runs at once, W for wrong numbers, and L for jobs that end or hang. The verdicts are model-labelled.
 
-1. The right result, or an error before any damage: **96**.
+1. The right result, or an error before any damage: **98**.
 2. The script's own order, and plain DDP under torchrun does the same: **18**.
-3. Still open: **12**.
+3. Still open: **10**.
 
 ## What was checked
 
@@ -12,7 +12,7 @@ Each part's author gave its verdicts. Someone who had written none of that code 
 
 - Each id stands once, and each named test exists. The Python tests were read and run. The Rust tests were not run again, and of the replicas' cases only the names were read.
 - Each verdict 2 but W26 is a test of `tests/differential/test_careless_scripts.py`, which runs one script under torchrun on DDP and on the wrapper. F6 to F10 and L3 had rested on a run by hand. W26 was run under torchrun by hand, with Lightning.
-- R1 and R4 went from 1 to 3, since their own evidence left a part open. F5 and F22 went from 3 to 2, and R2 from 3 to 1.
+- R1 and R4 went from 1 to 3, since their own evidence left a part open. Nobody has checked [their later fixes](two-rings.md). F5 and F22 went from 3 to 2, and R2 from 3 to 1.
 - Where the evidence is only one of the short names below, the cause is gone, and the issue's own script was not run again. The reproducers of such scenarios [were](attacks-on-lockstep.md).
 
 | short name | test | it shows |
@@ -46,10 +46,10 @@ Each part's author gave its verdicts. Someone who had written none of that code 
 | F21, F24 | saves through a launch's own link, or another run's | 1 | the same, and `test_a_save_inside_a_linked_folder_keeps_what_another_run_wrote_there` |
 | F22 | a torn file is confirmed if the function drops the error of its close, and the disk has room again before it returns | 2 | `test_a_writer_that_drops_the_error_of_its_close_leaves_a_torn_file`, where DDP's script also writes a draft, syncs it and renames it. Only the function sees that error. A short `.npy` file, as the guide's `np.save` would leave, is refused: `test_an_array_that_lacks_its_end_is_not_confirmed_though_the_disk_has_room`. |
 | F23 | a warning reaches the script's forks | 1 | `test_a_warning_reaches_the_script_alone_and_not_its_forks` |
-| R1 | a replaced run that cannot reach the store goes on saving | 3 | It removes nothing now: `test_with_no_store_nothing_is_removed_until_it_answers`. It can still add names, and put a later save of its own over one of its own. |
+| R1 | a replaced run that cannot reach the store goes on saving | 1 | `test_a_replaced_run_that_cannot_reach_the_store_saves_nothing`, `test_with_no_store_a_run_saves_only_while_it_holds_its_lease`. [Two cases](two-rings.md#a-replaced-runs-saves) are fenced later than the rest. |
 | R2 | a forked child's save raises after its parent has failed | 1 | Any forked child's save through a ring raises, and the last file stays: `test_a_forked_childs_save_raises_and_changes_no_file`. The frameworks' saves were not tried from a child. |
 | R3 | an empty store knows nothing of a silent run | 3 | `ringsum coordinator` now has a disk. A store that loses its data is [an assumption](../two-rings.md). `test_newcomers_do_not_replace_a_silent_run_that_the_store_has_forgotten` is expected to fail. |
-| R4 | a firewall refuses while the store forgets | 3 | `one_side_of_a_cut_that_refuses_goes_on_though_the_store_forgets` passes, but has no restarted workers. A whole new launch that is refused by a ring which is cut off from the store still starts beside it. |
+| R4 | a firewall refuses while the store forgets | 1 | `one_side_of_a_cut_that_refuses_goes_on_though_the_store_forgets`, `test_a_launch_that_a_firewall_refuses_waits_for_a_ring_that_is_cut_off_from_the_store`. Restarted workers beside a store that forgets fall under the assumption of R3. |
 | R5 | an etcd member has an old disk | 3 | The same assumption. `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign` is expected to fail. |
 | W1, W12, W13, L1, L12, L13, L14, L22, L30 | calls are mixed or refused after a missed, aborted or interrupted step | 1 | refused, and `test_a_call_that_the_others_do_not_make_ends_the_run` |
 | W2, L5 | a lone restart enters the script's next job, or is kept from it | 1 | faults |

@@ -49,3 +49,22 @@ certificates rather than passwords.
 **A missing client certificate looked like an outage.** With tonic's own TLS the error was "broken
 pipe", since in TLS 1.3 the refusal comes after the handshake. The client now makes the TLS
 connection itself, and listens for etcd's first bytes before it writes (`0bcedff`).
+
+## Filling etcd
+
+By default etcd keeps every old value, and takes no write beyond 2 GiB. These were measured with 256 workers on etcd 3.4.23, as its bytes in use.
+
+| | writes | bytes |
+|---|--:|--:|
+| a start | 5 | 45 kB |
+| 20 s of healthy steps | 0 | 0 |
+| a change of ring, as the mean of ten | 2 | 27 kB |
+| a close | 50 | 8 kB |
+
+So it holds about 79,000 changes. A machine lost each day writes 20 MB a year. The worst lasting case is a worker that is evicted and admitted every minute, which fills it in four weeks.
+
+We do not compact. That drops the history of every user of that etcd. Members read `/metrics` every 2 s anyway, so the ring's first
+member warns from half of the quota, and at each further tenth. So does the doctor. In that worst case two weeks are then left.
+
+No recent etcd could be run: Debian has 3.4.23, and conda-forge 3.4.16. The documented user was tried on 3.4.23, and 3.5.28's hidden member list still only through a proxy. etcd's issue 21663 says that 3.5.29 lists
+members again. Reading our code for it showed that each refused list cost a new login, so a client now asks once.

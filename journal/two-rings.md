@@ -33,6 +33,44 @@ majority of the ring must confirm it. A start also breaks the seals of [the coor
 If more workers die than `min_workers` allows, and are replaced only under new names on other machines, the job now blocks and must resume from a checkpoint. It
 always did so if they went silent, as preempted machines do.
 
+## A second launch that is refused
+
+A launch replaced a run after 5 s of refusals, if that run had not been to the store meanwhile. But a ring that is cut off from the store steps on for its lease of 450 s.
+
+| option | verdict |
+|---|---|
+| Always wait out the lease | Each relaunch after a kill of all workers would take 600 s, for 5 s. |
+| A lease of 4 s | Each outage of the store would stop the job. |
+| Have the ring write the time, so that an old death needs no wait | It trusts clocks across machines, and healthy rings would fill etcd. |
+| **Wait out the lease, unless one member is known to have ended** | Chosen. A ring that lacks a member commits nothing until the store has taken a new view. |
+
+A member is known to have ended if it noted so, or if a newcomer has its address and finds its abstract Unix socket free. The address alone would not do, since a proxy or a firewall on that machine
+refuses too. The newcomer tells the rendezvous's host. So only one restart pays: all workers were killed with no word, the launcher gives no later generation, and no machine is the same.
+That waits 600 s, as it always did when the machines were silent, and its log names `RINGSUM_REPLACE_AFTER=0`.
+
+## A replaced run's saves
+
+A run that could not reach the store still added files, and overwrote its own.
+
+| option | verdict |
+|---|---|
+| No save without the store | It closes the matter. But a job whose coordinator is preempted with it, or has died, would lose its last checkpoint. |
+| No save without the lease | Built, but not enough: a later generation does not wait for the lease. |
+| Have a later generation wait for it | 600 s for each requeue over silent machines. |
+| **The next run leaves a mark in the folder where the last one saves** | Built too. A run can harm only a folder that both share, and there it can see the mark. |
+
+The writer tells the store its folder when that changes. The next run's writer marks that folder as it starts, and each folder that it saves in, unless it knows the last writer to have ended. It removes the
+marks at its first save after 600 s. A healthy run pays a read and a write of the store at its start and for each new folder, and one more member reads the store every 2 s.
+
+Two cases get no mark at the start. A run that was cut off before its first save has named no folder, and is fenced by the next run's first save there. To the next run, a file that it saves until then is like
+one saved just before the restart. A requeue with a new secret on etcd cannot verify the folder's name, and relies on the lease and on the checks of each file's age. Marking the working folder
+would narrow the first, but would litter users' repositories.
+
+## A straggler from before a requeue
+
+A count of requeues, under the allocation's id, fences a run whose job a requeue has renamed. Slurm uses its ids again, so a worker that joined overwrote any count. An old run that joined late thereby
+lifted its own fence. It now challenges a larger count, and is refused if a live run answers within 6 s. A reused id pays those 6 s once.
+
 ## What is left, as an assumption
 
 The store must not lose a confirmed write at the very time that a part of the job is out of reach and is replaced: by a launcher that starts a live worker's name

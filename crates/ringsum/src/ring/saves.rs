@@ -44,9 +44,8 @@ pub struct Saves {
 impl Saves {
     fn mark(&mut self, folder: &Path, run: u64) {
         // It fails if this machine lacks that folder, and we then share nothing there.
-        if fs::File::create(mark_of(folder, run)).is_ok() {
-            self.marks.insert(mark_of(folder, run));
-        }
+        _ = fs::File::create_new(mark_of(folder, run));
+        self.marks.insert(mark_of(folder, run));
     }
 
     fn is_marked(&self, run: u64) -> bool {

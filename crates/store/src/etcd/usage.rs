@@ -3,7 +3,7 @@
 //! We do not compact it, since that would drop the history of its other users too. See
 //! journal/store-client.md.
 
-/// At the fastest that a job has been seen to write, the other half lasts for days.
+/// If one of 256 workers is evicted every minute, the other half lasts for two weeks.
 const WARN_FROM_TENTHS: u32 = 5;
 const FIX: &str = "Once it is full, no ring can form or change. Run `etcdctl compact` with its \
     current revision, as root, and start its members with --auto-compaction-retention=1h.";

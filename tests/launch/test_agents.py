@@ -123,6 +123,19 @@ def test_a_drain_does_not_wait_for_workers_whose_ring_cannot_form(hosts):
     assert hosts.finish(*"ab") == [0, 0]
 
 
+def test_a_host_whose_workers_have_finished_leaves_without_stopping_the_last_export(hosts):
+    export = "while env['RANK'] == '0' and not os.path.exists('exported'): time.sleep(0.1)\n"
+    script = SCRIPT.replace("if saves and", export + "if saves and")
+    hosts.run("lockstep", "--hosts=2", script=script).start(*"ab")
+    hosts.await_steps(*"ab")
+    (hosts.folder / "finish").touch()
+    until(lambda: len(hosts.processes("b")) == 2)
+    assert hosts.cli("drain", "b").returncode == 0
+    (hosts.folder / "exported").touch()
+    assert hosts.codes(*"ab") == [0, 0]
+    assert hosts.roster().generation == 0
+
+
 def test_an_agent_with_other_options_or_another_secret_is_refused_and_harms_nothing(hosts):
     hosts.run("lockstep", "--hosts=2").start(*"ab")
     hosts.await_steps(*"ab")

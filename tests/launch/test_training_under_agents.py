@@ -1,6 +1,7 @@
 """`Job`, Trainer, Lightning and replicas train under agents, and keep their work through faults."""
 
 import json
+import os
 import signal
 import sys
 from pathlib import Path
@@ -8,6 +9,7 @@ from pathlib import Path
 import pytest
 import torch
 from hosts import hosts  # noqa: F401
+from ringsum.launch.roster import host_of
 from support import until
 
 FRAMEWORKS = Path(__file__).parents[1] / "integrations" / "scripts"
@@ -87,12 +89,49 @@ def test_replicas_share_one_process_group_over_the_job_and_restart_whole(hosts):
 
 
 @pytest.mark.long
+def test_a_jobs_replica_is_restarted_alone_and_an_order_pauses_all_agents(hosts):
+    script = 'import torch; torch.distributed.init_process_group("gloo")' + JOB.replace(
+        "progress=False", "progress=False, replica=torch.distributed.group.WORLD"
+    )
+    options = "--hosts=2", "--processes=2", "--group=replica"
+    hosts.run("", *options, script=script).start(*"abc")
+    until(lambda: (roster := hosts.roster()) and roster.seats)
+    first, second = (host_of(seat.agent) for seat in hosts.roster().seats)
+    hosts.await_steps(first, second, members=4)
+    os.kill(hosts.seen(second)["pid"], signal.SIGKILL)
+    until(lambda: hosts.variable("RINGSUM_RESTART_COUNT", first, second) == ["0", "1"])
+    assert hosts.cli("pause").returncode == 0
+    assert hosts.codes(*"abc") == [75] * 3
+
+
+@pytest.mark.long
+def test_a_job_that_loses_a_host_and_every_worker_resumes_on_the_hosts_that_are_left(hosts):
+    script = JOB.replace("progress=False", "progress=False, save_every=5")
+    hosts.run("", "--hosts=3", script=script).start(*"abc")
+    hosts.await_steps(*"abc")
+    until(lambda: hosts.seen("a")["count"] > 20)
+    hosts.signal_everything(signal.SIGSTOP, "c")
+    for name in "ab":
+        os.kill(hosts.seen(name)["pid"], signal.SIGKILL)
+    until(lambda: hosts.variable("RINGSUM_GENERATION", *"ab") == ["1", "1"])
+    assert hosts.variable("RINGSUM_WORKERS", "a") == ["2"] and hosts.seen("a")["count"] > 5
+    assert hosts.finish(*"ab") == [0, 0]
+    hosts.signal_everything(signal.SIGCONT, "c")
+    assert hosts.codes("c") == [0]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("processes", [1, 2])
 @pytest.mark.parametrize("framework", ["transformers", "lightning"])
-def test_a_framework_resumes_from_its_checkpoint_after_a_worker_is_killed(hosts, framework):
-    hosts.env |= {"TRIAL": json.dumps({"fault": [1, "pass", 11]}), "HF_HUB_OFFLINE": "1"}
-    hosts.run("", "--hosts=2").command = [sys.executable, FRAMEWORKS / f"by_{framework}.py"]
+def test_a_framework_resumes_from_its_checkpoint_after_a_kill(hosts, framework, processes):
+    trial = {"fault": [1, "pass", 11], "ringsum": {"replica": 2} if processes > 1 else {}}
+    hosts.env |= {"TRIAL": json.dumps(trial), "HF_HUB_OFFLINE": "1"}
+    hosts.run("", "--hosts=2", *["--processes=2"] * (processes > 1))
+    hosts.command = [sys.executable, FRAMEWORKS / f"by_{framework}.py"]
     hosts.start(*"ab")
     assert hosts.codes(*"ab") == [0, 0]
     record = map(json.loads, (hosts.folder / "record-1-0.jsonl").read_text().splitlines())
-    assert next(value for kind, value in record if kind == "step") == 5
+    # On four processes step 5 has one batch, and Lightning's script records only steps of two.
+    first = 6 if (framework, processes) == ("lightning", 2) else 5
+    assert next(value for kind, value in record if kind == "step") == first
     assert torch.equal(*(torch.load(hosts.folder / f"weights-{rank}.pt") for rank in range(2)))

@@ -185,14 +185,22 @@ class Agent:
             shutil.rmtree(self._supervisor.directory / "state", ignore_errors=True)
         self._crew = None
 
+    @property
+    def _has_done_its_part(self) -> bool:
+        """Such a host may go while others finish, as rank 0 does with a last export."""
+        crew = self._crew
+        is_done = crew and crew.is_done and not (crew.code or crew.is_stopping or crew.is_lost)
+        return bool(is_done)
+
     def _report(self) -> Report:
         report = Report(
             self._terms.shape,
             self._terms.hosts,
             self._meeting.address,
-            is_leaving=self._left_at is not None,
+            self._terms.launch,
+            is_leaving=self._left_at is not None and not self._has_done_its_part,
             heeds_a_warning=self._warning > 0 and self._parting_code == 128 + self._warning,
-            has_given_up=self._has_given_up,
+            has_given_up=self._has_given_up or self._left_at is not None,
             ticket=self._seat.ticket,
             is_done=True,
         )
@@ -219,12 +227,13 @@ class Agent:
         if crew and is_cut_off and (self._left_at or unheard > _AWAITS_THE_STORE_SECONDS):
             if crew.is_paused:
                 return LOST
-            if crew.has_succeeded or not (crew.code or crew.is_stopping or crew.is_lost):
+            if crew.has_succeeded or self._has_done_its_part:
                 return 0
         if self._left_at is not None:
             # If the signal has gone to all, the job is about to stop, and its code is ours.
             has_spread = now - self._left_at > rules.SIGNAL_SPREADS_SECONDS + 2 * delegate.period
-            is_free = not roster or (self._name not in roster.present and roster.phase not in STOPS)
+            is_listed = roster and self._name in roster.present and not self._has_done_its_part
+            is_free = not (is_listed or (roster and roster.phase in STOPS))
             return self._parting_code if is_cut_off or (has_spread and is_free) else None
         if unheard > rules.GIVES_UP_AFTER_SECONDS:
             raise Error(f"the store has not answered for {unheard:.0f} s: {delegate.trouble}")

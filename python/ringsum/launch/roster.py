@@ -34,13 +34,14 @@ class Report(NamedTuple):
     hosts: int
     address: str = ""
     """Its MASTER_ADDR:MASTER_PORT for the next generation."""
+    launch: str = ""
     first_roll: int = 0
     roll: int = 0
     is_leaving: bool = False
     heeds_a_warning: bool = False
     """It leaves since a worker has quit on a warning of a time limit, which holds for all hosts."""
     has_given_up: bool = False
-    """Its workers have used up their restarts, so it takes no other seat."""
+    """It takes no other seat: its workers have used up their restarts, or it is about to exit."""
     ticket: int = 0
     """Of the seat that the rest is about."""
     is_done: bool = False
@@ -80,6 +81,8 @@ class Roster:
     epoch: int = 0
     """Counts changes of phase and arrivals. Agents time their waits from its last change."""
     roll: int = 1
+    roll_of_the_stop: int = 0
+    """The last before a generation ended with too few hosts for another."""
     present: list[str] = field(default_factory=list)
     """The agents that have missed no roll call since they last answered one."""
     draining: list[str] = field(default_factory=list)

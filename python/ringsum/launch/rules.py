@@ -21,7 +21,6 @@ from ringsum.launch.roster import (
     GATHERING,
     PAUSING,
     RUNNING,
-    STOPS,
     Report,
     Roster,
     Seat,
@@ -106,7 +105,7 @@ class _Decision:
         """A ring that steps with all its workers needs none, so a healthy job writes nothing."""
         roster = self.roster
         if has_changed:
-            return roster.phase in STOPS or (roster.phase == RUNNING and bool(roster.spares))
+            return roster.phase != RUNNING or bool(roster.spares)
         if self.sight.since_roll < patience(self.terms, roster) / 2:
             return False
         working = [at for at, seat in enumerate(roster.seats) if not self._has_ended(seat)]
@@ -124,9 +123,9 @@ class _Decision:
         if all(reports[agent].shape != roster.shape for agent in self.present):
             return True
         seated = {seat.agent for seat in roster.seats} & reports.keys()
-        if roster.phase == GATHERING or seated & self.present:
+        if not roster.size or seated & self.present:
             return False
-        last_heard = max((reports[agent].roll for agent in seated), default=0)
+        last_heard = max((reports[agent].roll for agent in seated), default=roster.roll_of_the_stop)
         return all(reports[agent].first_roll >= last_heard for agent in self.present)
 
     def _report(self, seat: Seat) -> Report:
@@ -181,7 +180,8 @@ class _Decision:
         chosen = [*filter(None, chosen)][:size]
         roster.seats = [Seat(agent, roster.serial + 1, roster.restart_count) for agent in chosen]
         roster.generation, roster.size, roster.started_at = roster.generation + 1, size, time.time()
-        roster.master = self.reports[chosen[0]].address
+        first = self.reports[chosen[0]]
+        roster.master, roster.launch = first.address, first.launch
         spares = self._fit(roster.spares)
         line = f"generation {roster.generation} starts on {size} of {self.wanted} hosts"
         if size < self.wanted and (missing := self.terms.names - {*map(host_of, self.present)}):
@@ -304,7 +304,7 @@ class _Decision:
         elif any(report.has_given_up for report in reports):
             self._end(code, "the workers of too many hosts have used up their restarts")
         else:
-            roster.seats = []
+            roster.seats, roster.roll_of_the_stop = [], roster.roll
             self._enter(GATHERING, f"{len(fit)} hosts are left, and it needs {terms.min_hosts}")
         return None
 

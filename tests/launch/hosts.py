@@ -58,6 +58,7 @@ class Hosts:
         keys = ("RINGSUM_COORDINATOR", "RINGSUM_JOB", "RINGSUM_SECRET")
         self.env = os.environ | {key: lab.env[key] for key in keys}
         self.options, self.command = [], []
+        self._signalled = []
 
     def run(self, kind, *options, script=SCRIPT):
         (self.folder / "train.py").write_text(script)
@@ -122,7 +123,7 @@ class Hosts:
         for process in processes:
             with suppress(psutil.NoSuchProcess):
                 process.send_signal(number)
-        return processes
+        self._signalled += processes
 
     def codes(self, *names):
         return [self.agents[name].wait() for name in names]
@@ -132,10 +133,11 @@ class Hosts:
         return self.codes(*names)
 
     def close(self):
+        for process in self._signalled:  # A frozen janitor would stay for good.
+            with suppress(psutil.NoSuchProcess):
+                process.resume()
         for name, agent in self.agents.items():
-            if agent.poll() is None:
-                self.signal_everything(signal.SIGCONT, name)
-                agent.kill()
+            agent.kill()
             agent.wait()
             print(f"---- {name}\n{self.log(name)}")
 

@@ -58,6 +58,11 @@ impl Cause {
         }
     }
 
+    /// What happened, without the advice.
+    pub fn in_brief(self) -> &'static str {
+        self.what_happened().split(',').next().unwrap_or_default()
+    }
+
     fn what_happened(self) -> &'static str {
         match self {
             Self::Died => "its process has died, and its own log may say why",

@@ -171,7 +171,7 @@ impl Recorder {
         let view = book.view.clone();
         book.is_scribe |= is_scribe(&self.me, &view, &loss.workers);
         let lost = loss.workers.iter().filter_map(|name| Some(view.find(name)?.0));
-        self.add(book, "lost", lost, loss.cause.word(), 0.0);
+        self.add(book, "lost", lost, loss.cause.in_brief(), 0.0);
         book.has_ended = true;
         self.wake.notify_all();
     }

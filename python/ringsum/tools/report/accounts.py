@@ -7,14 +7,9 @@ from itertools import pairwise
 import numpy as np
 
 from ringsum.tools.report.blame import Culprit, Culprits, Ending, of_ending
-from ringsum.tools.report.causes import USEFUL, Cause
+from ringsum.tools.report.causes import ADVICE, USEFUL, Cause
 from ringsum.tools.report.reading import NOBODY, STARTING, TRAINING, Column, Record, Run
 from ringsum.tools.report.rounds import Shares, divide, time_saving
-
-_BLAMED = (
-    *(Cause.SLOW, Cause.SKIPPED, Cause.NETWORK, Cause.FAULT, Cause.ABSENT),
-    *(Cause.REPEATED, Cause.RESTART),
-)
 
 
 @dataclass
@@ -61,7 +56,7 @@ def account_for(record: Record) -> Accounts:
         for cause in USEFUL:
             share.seconds[Cause.REPEATED] += share.seconds[cause] * is_lost
             share.seconds[cause] *= ~is_lost
-        why = f"the next run resumed from step {resumed_at}"
+        why = f"the next run resumed from step {resumed_at or 0:,}"
         share.blame[Cause.REPEATED][is_lost] = culprits.number(endings[at].culprit.workers, why)
     return Accounts(
         record,
@@ -70,7 +65,7 @@ def account_for(record: Record) -> Accounts:
         np.concatenate(edges),
         {key: np.concatenate([each[key] for each in tables]) for key in tables[0]},
         {cause: np.concatenate([each.seconds.pop(cause) for each in shares]) for cause in Cause},
-        {cause: np.concatenate([each.blame[cause] for each in shares]) for cause in _BLAMED},
+        {cause: np.concatenate([each.blame[cause] for each in shares]) for cause in ADVICE},
     )
 
 
@@ -122,7 +117,7 @@ def _with_gap_and_end(share: Shares) -> Shares:
     nobody = np.full(len(share.seconds[Cause.SUM]), NOBODY, np.int32)
     return Shares(
         {cause: np.pad(column, 1) for cause, column in share.seconds.items()},
-        {c: np.pad(share.blame.get(c, nobody), 1, constant_values=NOBODY) for c in _BLAMED},
+        {c: np.pad(share.blame.get(c, nobody), 1, constant_values=NOBODY) for c in ADVICE},
     )
 
 

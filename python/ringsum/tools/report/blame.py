@@ -12,17 +12,6 @@ FROZEN = "its process stood still"
 _FAULTS = "ring", "joined", "missing", "frozen", "slow", "left-slow", "left"
 """A later one says more."""
 _WHY = {"joined": "it joined", "slow": "its link is slow", "ring": "a connection broke"}
-_LOSSES = {
-    "died": "its process is gone",
-    "silent": "it went silent",
-    "partitioned": "some workers could not reach it",
-    "slow": "its link is slow",
-    "idle": "it handed in no gradient",
-    "late": "it did not come to a collective",
-    "passed": "it did not come to a collective",
-    "closed": "its script ended or failed",
-    "diverged": "it computed other bits than the rest",
-}
 _ROUNDS_APART = 3
 _COMMON_END_SHARE = 0.8
 
@@ -105,7 +94,7 @@ def of_ending(run: Run) -> Ending:
     last = [event for event in run.events if event.round > run.rounds["round"][-1]]
     time = max([run.rounds["time"][-1], *(event.time for event in last)])
     if losses := [event for event in last if event.what == "lost"]:
-        return Ending(time, False, Culprit(losses[0].who, _LOSSES.get(why := losses[0].why, why)))
+        return Ending(time, False, Culprit(losses[0].who, losses[0].why))
     if any(event.what == "finished" for event in last):
         return Ending(time, True, Culprit((), "its workers ended without an error"))
     if gone := [event for event in last if event.what in ("missing", "left")]:

@@ -28,3 +28,16 @@ class Cause(Enum):
 
 
 USEFUL = Cause.COMPUTE, Cause.UNEVEN, Cause.SUM
+
+_LATE = "Look at its accelerator, data loader and batch size."
+_FAILS = "Read its workers' logs, and drain it if that recurs."
+ADVICE = {
+    Cause.SLOW: _LATE,
+    Cause.SKIPPED: _LATE,
+    Cause.NETWORK: "Check its cable, card and switch port.",
+    Cause.FAULT: _FAILS,
+    Cause.ABSENT: "A spare host would have taken its place.",
+    Cause.REPEATED: "More frequent saves would have lost less.",
+    Cause.RESTART: _FAILS,
+}
+"""For each cause that a host can be blamed for."""

@@ -41,7 +41,7 @@ def draw(accounts: Accounts, summary: Summary) -> str:
         _incidents(shares, summary)
         _steps(steps, accounts, summary, bins)
         _pace(pace, accounts, bins)
-        _members(members, accounts, bins)
+        _members(members, accounts, summary, bins)
         zone = datetime.fromtimestamp(summary.ended).astimezone().tzinfo
         members.xaxis.set_major_locator(locator := dates.AutoDateLocator(zone))
         members.xaxis.set_major_formatter(formatter := dates.ConciseDateFormatter(locator, zone))
@@ -88,8 +88,7 @@ def _steps(axes: Axes, accounts: Accounts, summary: Summary, bins: Column) -> No
     ends, step = accounts.edges[1:], accounts.rows["step"]
     axes.plot(bins / _SECONDS_A_DAY, step[_rows_at(accounts, bins, done=True)], color=_LINE)
     if summary.saves:
-        times = np.array([save.time for save in summary.saves])
-        times = times[np.unique(np.searchsorted(bins, times) // 3, return_index=True)[1]]
+        times = _thinned([save.time for save in summary.saves], bins)
         saved = step[np.maximum(np.searchsorted(ends, times) - 1, 0)]
         axes.plot(times / _SECONDS_A_DAY, saved, ".", color=Cause.SAVING.colour, label="saved")
         axes.legend(loc="upper left")
@@ -109,17 +108,26 @@ def _pace(axes: Axes, accounts: Accounts, bins: Column) -> None:
     axes.stairs(figures[1], days, baseline=None, color=Cause.SLOW.colour, label="longest")
     axes.stairs(figures[0], days, baseline=None, color=_LINE, linewidth=1.5, label="median")
     axes.set(ylabel="seconds a step", yscale="log" if np.nansum(figures) else "linear")
-    axes.yaxis.set_major_locator(ticker.LogLocator(subs=(1, 3)))
     axes.yaxis.set(major_formatter="{x:g}", minor_formatter=ticker.NullFormatter())
     axes.margins(y=0.35)
+    low, high = axes.get_ylim()
+    axes.yaxis.set_major_locator(ticker.LogLocator(subs=(1, 2, 5) if high < 100 * low else (1,)))
     axes.legend(loc="upper left", ncols=2, borderaxespad=0)
 
 
-def _members(axes: Axes, accounts: Accounts, bins: Column) -> None:
+def _members(axes: Axes, accounts: Accounts, summary: Summary, bins: Column) -> None:
     members, rows = accounts.rows["members"], _rows_at(accounts, bins)
     counts = members[(rows[:-1] + rows[1:]) // 2]
     axes.stairs(counts, bins / _SECONDS_A_DAY, fill=True, color=_LINE, alpha=0.45)
+    days = _thinned([fault.time for fault in summary.faults], bins) / _SECONDS_A_DAY
+    top = np.full(len(days), members.max())
+    axes.plot(days, top, "v", color=Cause.FAULT.colour, clip_on=False, gid="faults-marked")
     axes.set(ylabel="workers", yticks=[0, members.max()])
+
+
+def _thinned(times: list[float], bins: Column) -> Column:
+    """Those whose marks would not cover one another."""
+    return np.take(times, np.unique(np.searchsorted(bins, times) // 3, return_index=True)[1])
 
 
 def _rows_at(accounts: Accounts, times: Column, *, done: bool = False) -> Column:

@@ -14,7 +14,8 @@ from ringsum.tools.report.reading import NOBODY
 
 _INCIDENTS = 12
 _ROUNDS_APART = 10
-_LEAST_SHARE_OF_THE_WORST = 0.02
+_LEAST_STEPS, _LEAST_SECONDS = 2, 0.1
+"""That an incident must have cost."""
 _PLANNED = *USEFUL, Cause.EVALUATING, Cause.STARTING, Cause.SAVING
 
 
@@ -38,6 +39,17 @@ class Incident:
     seconds: float
     hosts: list[str]
     workers: list[str]
+    why: str
+
+
+@dataclass(frozen=True)
+class Fault:
+    """A worker has gone from the ring, however little that cost."""
+
+    time: float
+    step: int
+    host: str
+    worker: str
     why: str
 
 
@@ -71,6 +83,7 @@ class Summary:
     """The costliest first."""
     incidents: list[Incident]
     """The costliest few, in the order of time."""
+    faults: list[Fault]
     saves: list[Save]
     remarks: list[str]
 
@@ -81,9 +94,10 @@ def summarize(accounts: Accounts) -> Summary:
     useful, known = sum(map(seconds.__getitem__, USEFUL)), np.ptp(edges) - seconds[Cause.UNRECORDED]
     running = known - seconds[Cause.STOPPED] - seconds[Cause.RESTART]
     incidents = sorted(_incidents(accounts), key=lambda each: -each.seconds)[:_INCIDENTS]
-    least = _LEAST_SHARE_OF_THE_WORST * incidents[0].seconds if incidents else 0
     saves = (e for run in runs for e in run.events if e.what == "saved" and e.time >= edges[0])
     step_times = np.diff(edges[rows["made"].nonzero()[0] + 1])
+    step_seconds = float(np.median(step_times)) if len(step_times) else 0.0
+    least = max(_LEAST_STEPS * step_seconds, _LEAST_SECONDS)
     return Summary(
         job=runs[-1].job,
         began=float(edges[0]),
@@ -93,12 +107,13 @@ def summarize(accounts: Accounts) -> Summary:
         step=int(rows["step"][-1]),
         steps_kept=int(rows["made"].sum() - rows["repeated"].sum()),
         steps_repeated=int(rows["repeated"].sum()),
-        step_seconds=float(np.median(step_times)) if len(step_times) else 0.0,
+        step_seconds=step_seconds,
         goodput=float(useful / known) if useful else 0.0,
         goodput_while_running=float(useful / running) if useful else 0.0,
         seconds={cause.key: round(value, 3) for cause, value in seconds.items()},
         hosts=_hosts(accounts),
         incidents=sorted((e for e in incidents if e.seconds >= least), key=lambda each: each.began),
+        faults=[*_faults(accounts)],
         saves=[Save(event.time, event.why, event.seconds) for event in saves],
         remarks=[*_remarks(accounts)],
     )
@@ -145,6 +160,17 @@ def _incidents(accounts: Accounts) -> Iterator[Incident]:
                 workers=[worker.name for worker in workers],
                 why=culprit.why,
             )
+
+
+def _faults(accounts: Accounts) -> Iterator[Fault]:
+    """Workers that go after a run's last round, and are no loss, have only ended before others."""
+    for run in accounts.record.runs:
+        for event in run.events:
+            has_left = event.what.startswith("left") and event.round <= run.rounds["round"][-1]
+            if (has_left or event.what == "lost") and event.time >= accounts.edges[0]:
+                row = max(np.searchsorted(accounts.edges[1:], event.time) - 1, 0)
+                for name, host in map(accounts.record.workers.__getitem__, event.who):
+                    yield Fault(event.time, int(accounts.rows["step"][row]), host, name, event.why)
 
 
 def _outcome(accounts: Accounts) -> str:

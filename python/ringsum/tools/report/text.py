@@ -4,11 +4,11 @@ from collections.abc import Iterator
 from datetime import datetime
 
 from ringsum.core.names import some_of
-from ringsum.tools.report.causes import USEFUL, Cause
+from ringsum.tools.report.causes import ADVICE, USEFUL, Cause
 from ringsum.tools.report.summary import Host, Incident, Summary
 
-_HOSTS_SHOWN = 5
-_WORKERS_SHOWN = 3
+_SHOWN = 5
+_STANDS_OUT_SHARE = 0.25
 _LEAST_SHARE = 0.0005
 _WORTH_NAMING_SHARE = 0.001
 
@@ -16,14 +16,15 @@ _WORTH_NAMING_SHARE = 0.001
 def lines(summary: Summary) -> Iterator[str]:
     yield f"{summary.job}: {span(summary)}"
     yield f"Goodput {summary.goodput:.1%}. {progress(summary)}"
-    yield verdict(summary)
+    if hosts := costly_hosts(summary):
+        yield f"{hosts[0].host} cost most. {harm(hosts[0], summary)}"
     yield from summary.remarks
     yield "\nWhere the time went"
     for cause, seconds, share in spending(summary):
         yield f"  {share:6.1%} {duration(seconds):>10}  {cause.label}"
-    if summary.hosts:
+    if hosts:
         yield "\nHosts that cost most"
-    for host in summary.hosts[:_HOSTS_SHOWN]:
+    for host in hosts[:_SHOWN]:
         yield f"  {duration(host.seconds):>17}  {host.host}: {workers_of(host)}"
     if summary.incidents:
         yield "\nWhat cost most"
@@ -32,6 +33,10 @@ def lines(summary: Summary) -> Iterator[str]:
             f"  {clock(each.began)} {duration(each.seconds):>10}  step {each.step}: "
             f"{cause_of(each.cause).label}. {culprit(each)}"
         ).rstrip()
+    if summary.faults:
+        yield f"\nWorkers that went: {len(summary.faults):,}. The latest:"
+    for gone in summary.faults[-_SHOWN:]:
+        yield f"  {clock(gone.time)}  step {gone.step}: {gone.worker} on {gone.host}: {gone.why}"
 
 
 def span(summary: Summary) -> str:
@@ -52,18 +57,19 @@ def progress(summary: Summary) -> str:
     )
 
 
-def worst_host(summary: Summary) -> Host | None:
+def costly_hosts(summary: Summary) -> list[Host]:
+    """In a long job every host is a little late now and then."""
     least = _WORTH_NAMING_SHARE * (summary.ended - summary.began)
-    return next((host for host in summary.hosts if host.seconds >= least), None)
+    named = {host for each in summary.incidents for host in each.hosts}
+    return [host for host in summary.hosts if host.seconds >= least or host.host in named]
 
 
-def verdict(summary: Summary) -> str:
-    if not (host := worst_host(summary)):
-        return f"No host cost the job as much as {_WORTH_NAMING_SHARE:.1%} of its time."
+def harm(host: Host, summary: Summary) -> str:
+    cause = cause_of(next(iter(host.causes)))
+    share = host.seconds / (summary.ended - summary.began)
     return (
-        f"{host.host} cost most: {duration(host.seconds)}, or "
-        f"{host.seconds / (summary.ended - summary.began):.1%} of the time. The largest part: "
-        f"{cause_of(next(iter(host.causes))).label.lower()}."
+        f"It cost {duration(host.seconds)}, or {share:.1%} of the time. "
+        f"Most of that: {cause.label.lower()}. {ADVICE[cause]}"
     )
 
 
@@ -76,9 +82,9 @@ def spending(summary: Summary) -> list[tuple[Cause, float, float]]:
 
 
 def workers_of(host: Host) -> str:
-    costs = [f"{name} {duration(seconds)}" for name, seconds in host.workers.items()]
-    more = f" and {len(costs) - _WORKERS_SHOWN} more" if len(costs) > _WORKERS_SHOWN else ""
-    return ", ".join(costs[:_WORKERS_SHOWN]) + more if len(costs) > 1 else next(iter(host.workers))
+    """Those that stand out."""
+    least = _STANDS_OUT_SHARE * max(host.workers.values())
+    return some_of(name for name, seconds in host.workers.items() if seconds >= least)
 
 
 def culprit(incident: Incident) -> str:

@@ -115,11 +115,11 @@ pub struct Metrics {
     pub stragglers_s: f64,
     /// Oldest first.
     pub recent: Vec<Sample>,
-    /// Its own, in its latest step.
+    /// Its own, in a recent step on average.
     pub flows: Vec<FlowStatus>,
 }
 
-/// What one member sent to another on another machine.
+/// What one member sent to another.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FlowStatus {
     pub sender: String,

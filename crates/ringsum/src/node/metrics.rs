@@ -20,13 +20,14 @@ const METERED_BYTES: u64 = 16 << 10;
 /// that it shares with the last one told of. An end that keeps coming up even so is behind the slow
 /// link.
 const SHARED_END_WEIGHT: f32 = 0.85;
+const LATEST_FLOW_WEIGHT: f32 = 0.25;
 
 #[derive(Default)]
 pub struct RecentSteps {
     recent: VecDeque<Kept>,
     last_commit: Duration,
     last_bottleneck: Option<Flow>,
-    /// Our own, in the latest step that was large enough, by the ranks of this view.
+    /// Our own, as moving averages, by the ranks of that view.
     flows: Vec<Flow>,
     flows_view: Option<Arc<View>>,
     /// The bytes sent for the ring, and as background traffic, that earlier votes have told of.
@@ -80,6 +81,17 @@ impl RecentSteps {
             summary,
             sum_energy,
         });
+    }
+
+    fn note_flow(&mut self, view: &Arc<View>, flow: Flow) {
+        if self.flows_view.replace(view.clone()).is_none_or(|last| last.ring != view.ring) {
+            self.flows.clear();
+        }
+        let Some(usual) = self.flows.iter_mut().find(|usual| usual.to == flow.to) else {
+            return self.flows.push(flow);
+        };
+        usual.bytes += LATEST_FLOW_WEIGHT * (flow.bytes - usual.bytes);
+        usual.busy_s += LATEST_FLOW_WEIGHT * (flow.busy_s - usual.busy_s);
     }
 
     fn flows(&self) -> Vec<FlowStatus> {
@@ -151,18 +163,16 @@ impl Node {
         };
         let readings = links.readings().filter(|(_, sent)| sent.bytes >= METERED_BYTES);
         let (view, last) = (consensus.view(), recent_steps.last_bottleneck);
-        recent_steps.flows_view = Some(view.clone());
-        recent_steps.flows.clear();
-        recent_steps.flows.extend(readings.filter_map(|(peer, sent)| {
+        let flows = readings.filter_map(|(peer, sent)| {
             let (to, busy_s) = (view.rank_of(peer)?, sent.busy_us as f32 / 1e6);
-            // Beside the flows inside a machine, any that leaves it would stand out.
-            let leaves_machine = self.me().address.ip() != view.members[to].worker.address.ip();
-            leaves_machine.then_some(Flow { from, to, bytes: sent.bytes as f32, busy_s })
-        }));
-        let flows = recent_steps.flows.iter().map(|&flow| {
-            let ends = [self.me(), &view.members[flow.to].worker];
+            let flow = Flow { from, to, bytes: sent.bytes as f32, busy_s };
+            recent_steps.note_flow(view, flow);
+            let ends = [self.me(), &view.members[to].worker];
             let shared = last.map_or(0, |last| shared_ends(view, last, ends));
-            Flow { busy_s: SHARED_END_WEIGHT.powi(shared) * flow.busy_s, ..flow }
+            let busy_s = SHARED_END_WEIGHT.powi(shared) * busy_s;
+            // Beside the flows inside a machine, any that leaves it would stand out.
+            let leaves_machine = ends[0].address.ip() != ends[1].address.ip();
+            leaves_machine.then_some(Flow { busy_s, ..flow })
         });
         Traffic::new(sent_bytes, background_bytes, flows)
     }

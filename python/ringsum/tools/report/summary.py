@@ -168,7 +168,7 @@ def _faults(accounts: Accounts) -> Iterator[Fault]:
         for event in run.events:
             has_left = event.what.startswith("left") and event.round <= run.rounds["round"][-1]
             if (has_left or event.what == "lost") and event.time >= accounts.edges[0]:
-                row = max(np.searchsorted(accounts.edges[1:], event.time) - 1, 0)
+                row = max(int(np.searchsorted(accounts.edges[1:], event.time)) - 1, 0)
                 for name, host in map(accounts.record.workers.__getitem__, event.who):
                     yield Fault(event.time, int(accounts.rows["step"][row]), host, name, event.why)
 

@@ -4,9 +4,19 @@ import statistics
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from ringsum.tools.watch.status import Sample, Status
+from ringsum.tools.watch.status import Metrics, Sample, Status
 
 _STEPS = 5
+
+
+def lately(metrics: Metrics, field: str) -> float:
+    """Zero if no recent step has that figure."""
+    return _median(metrics.recent[-_STEPS:], field) or 0.0
+
+
+def _median(samples: Sequence[Sample], field: str) -> float | None:
+    values = [value for s in samples if (value := getattr(s, field)) is not None]
+    return statistics.median(values) if values else None
 
 
 @dataclass(frozen=True)
@@ -19,8 +29,7 @@ class Figure:
     meaning: str
 
     def median(self, samples: Sequence[Sample]) -> float | None:
-        values = [value for s in samples if (value := getattr(s, self.field)) is not None]
-        return statistics.median(values) if values else None
+        return _median(samples, self.field)
 
     def now(self, status: Status) -> float | None:
         return self.median(status.metrics.recent[-_STEPS:]) if status.metrics else None

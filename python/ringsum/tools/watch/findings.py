@@ -90,8 +90,9 @@ def _missing(rendezvous: Rendezvous) -> list[str]:
     return sorted(expected - present, key=by_number) if present <= expected else []
 
 
-def of_ring(ring: Ring, metrics: Metrics) -> list[Finding]:
+def of_ring(ring: Ring, metrics: Metrics, advice: Finding | None = None) -> list[Finding]:
     found = [
+        *filter(None, [advice]),
         *_of_step(metrics),
         *_of_pace(ring, metrics),
         *_of_skips(metrics),
@@ -155,9 +156,9 @@ def _of_common_end(ring: Ring, flows: Sequence[_Flow]) -> Finding | None:
     """Every flow that a slow link holds up has one end behind it."""
     if len(flows) < _FLOWS_TO_CONVICT:
         return None
-    machines = set.intersection(*({_machine(end) for end in flow} for flow in flows))
+    machines = set.intersection(*({end.machine for end in flow} for flow in flows))
     racks = set.intersection(*({end.rack for end in flow} for flow in flows))
-    sharing = [member.name for member in ring.members if {_machine(member)} == machines]
+    sharing = [member.name for member in ring.members if {member.machine} == machines]
     if len(sharing) > 1:
         text = f"{some_of(sharing)} on a slow link, that of their machine {machines.pop()}"
         fix = f"{_MEND_LINK} Workers that share a link stay in the ring: stop them to go faster."
@@ -174,10 +175,6 @@ def _of_flow(flow: _Flow) -> Finding:
     text = f"the network holds steps up, most of all from {ends[0]} to {ends[1]}"
     fix = "If neither is named for a slow link soon, suspect an uplink or switch between them."
     return Finding(Cause.NETWORK, text, fix)
-
-
-def _machine(member: Member) -> str:
-    return member.address.rpartition(":")[0]
 
 
 def _of_compute(ring: Ring, metrics: Metrics) -> Iterator[Finding]:

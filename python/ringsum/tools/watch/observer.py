@@ -1,11 +1,16 @@
-"""Asks a job how it is: one read of the store and a few calls to members, whatever its size."""
+"""Asks a job how it is: one read of the store and a few calls to members, whatever its size.
+
+Only while racks may help does it ask every member, and then once a minute at most.
+"""
 
 import json
 import os
+import time
+from contextlib import suppress
 from typing import Any
 
 from ringsum import _core
-from ringsum.tools.watch import findings
+from ringsum.tools.watch import findings, racks
 from ringsum.tools.watch.status import (
     Absentee,
     Finding,
@@ -20,6 +25,8 @@ from ringsum.tools.watch.status import (
     WriteOff,
 )
 
+_SURVEY_EVERY_SECONDS = 60.0
+
 
 class Observer:
     """By default the secret is `RINGSUM_SECRET`. Raises ValueError if the URL makes no sense."""
@@ -28,6 +35,8 @@ class Observer:
         self.coordinator = coordinator
         self.job = job
         self._core = _core.Observer(coordinator, job, secret or os.environ.get("RINGSUM_SECRET"))
+        self._next_survey = 0.0
+        self._flows: list[racks.Flow] = []
 
     def local_ip(self) -> str:
         """The address that routes to the store. Raises ConnectionError if there is none."""
@@ -63,11 +72,20 @@ class Observer:
         ring, metrics = _ring(seen["ring"]), _metrics(seen["metrics"])
         return self._status(
             _state(metrics),
-            findings.of_ring(ring, metrics),
+            findings.of_ring(ring, metrics, self._advice(ring, metrics)),
             ring=ring,
             metrics=metrics,
             transfers=[Transfer(**each) for each in seen["transfers"]],
         )
+
+    def _advice(self, ring: Ring, metrics: Metrics) -> Finding | None:
+        if _state(metrics) is not State.STEPPING or not racks.may_help(metrics):
+            return None
+        if time.monotonic() >= self._next_survey:
+            self._next_survey = time.monotonic() + _SURVEY_EVERY_SECONDS
+            with suppress(ConnectionError, PermissionError):
+                self._flows = [racks.Flow(**each) for each in json.loads(self._core.survey())]
+        return racks.suggest(ring, metrics, self._flows)
 
     def _status(self, state: State, found: list[Finding], **parts: Any) -> Status:
         return Status(self.job, self.coordinator, state, found, **parts)

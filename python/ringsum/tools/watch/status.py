@@ -27,6 +27,7 @@ class Cause(str, Enum):
     LINK = "link"
     COMPUTE = "compute"
     EVICTED = "evicted"
+    RACKS = "racks"
     NETWORK = "network"
     WRITE_OFF = "write-off"
     ROLLBACK = "rollback"
@@ -39,6 +40,8 @@ class Finding:
     fix: str
     workers: list[str] = field(default_factory=list)
     """Those at fault, if any are."""
+    racks: list[list[str]] = field(default_factory=list)
+    """The hosts of each rack that is suggested, or its workers if the hosts' names will not do."""
 
 
 @dataclass(frozen=True)
@@ -47,6 +50,10 @@ class Worker:
     host: str
     rack: str
     address: str
+
+    @property
+    def machine(self) -> str:
+        return self.address.rpartition(":")[0]
 
 
 @dataclass(frozen=True)

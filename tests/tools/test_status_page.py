@@ -1,7 +1,6 @@
 """The page in real Chromium, and the metrics as Prometheus reads them."""
 
 import re
-import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -10,7 +9,7 @@ from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 import pytest
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Page, expect
 from prometheus_client.parser import text_string_to_metric_families
 from threaded_job import Job, crash
 
@@ -31,13 +30,6 @@ def server(job: Job) -> Iterator[subprocess.Popen[str]]:
 @pytest.fixture
 def url(server: subprocess.Popen[str]) -> str:
     return server.stdout.readline().split()[-1]
-
-
-@pytest.fixture
-def page() -> Iterator[Page]:
-    chromium = shutil.which("chromium") or pytest.skip("Chromium is not installed")
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=chromium).new_page()
 
 
 def test_the_page_follows_a_job_and_names_who_died(

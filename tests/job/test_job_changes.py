@@ -200,3 +200,20 @@ def test_a_load_fills_the_parts_that_were_declared_and_overwrites_no_constant():
     assert [*parts[4:]] == [["old"], ["new"]]
     found = [(*each["layers"], *each["weight"].tolist()) for each in (*stages, state["stage"])]
     assert found == [(at, at, at) for at in (0, 1, 2, 2)]
+
+
+@pytest.mark.parametrize(
+    "placeholder",
+    [lambda: None, lambda: torch.zeros(0), lambda: torch.zeros(2), list],
+    ids=["none", "another shape", "the same shape", "another type"],
+)
+def test_a_restart_may_declare_a_placeholder_for_what_the_first_launch_computed(placeholder):
+    def declared(state):
+        return State({"model": nn.Linear(1, 1), "norm": state})
+
+    first = {"mean": torch.ones(2), "deviation": torch.full([2], 3.0)}
+    source, target = declared(first), declared(later := dict.fromkeys(first, placeholder()))
+    for _ in range(2):
+        first["mean"] += 1
+        carry(source, target)
+        torch.testing.assert_close(later, first)

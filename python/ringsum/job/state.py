@@ -29,8 +29,9 @@ class Origins:
 
     def __init__(self, declared: Any) -> None:
         self._declared = declared
-        self._parts = dict(mutable_parts(declared))
-        self._keys = {(id(part), form_of(part)): keys for keys, part in self._parts.items()}
+        self._parts: dict[Keys, Any] = {}
+        self._keys: dict[object, Keys] = {}
+        self._know(dict(mutable_parts(declared)))
 
     def now(self) -> dict[Keys, Keys]:
         """Where each of them is, and where it was at first."""
@@ -39,6 +40,16 @@ class Origins:
 
     def homes(self, origins: Mapping[Keys, Keys]) -> dict[Keys, Any]:
         return {at: self._parts[first] for at, first in origins.items() if first in self._parts}
+
+    def adopt(self, origins: Mapping[Keys, Keys]) -> None:
+        """After a load. This script may have declared only a placeholder for a part, or none."""
+        loaded = dict(mutable_parts(self._declared))
+        self._know(self._parts | {first: loaded[at] for at, first in origins.items()})
+
+    def _know(self, parts: Mapping[Keys, Any]) -> None:
+        """An object under several keys keeps one, so that no load puts two parts into it."""
+        self._keys = {(id(part), form_of(part)): keys for keys, part in parts.items()}
+        self._parts = {keys: parts[keys] for keys in self._keys.values()}
 
 
 class State:
@@ -52,6 +63,7 @@ class State:
             if isinstance(each, dict | list) and not hasattr(each, "state_dict")
         }
         self.loads = 0
+        self._theirs: dict[str, dict[Keys, Keys]] = {}
         self._homes: dict[str, dict[Keys, Any]] = {}
         self._incoming: Unpacking | None = None
 
@@ -76,6 +88,7 @@ class State:
     def rooms(self, header: bytes) -> dict[str, Any]:
         """The tensors of the script's that the state with this header may be written into."""
         origins = Unpacking(json.dumps(json.loads(header)[_ORIGINS]).encode()).state()
+        self._theirs = origins
         self._homes = {k: each.homes(origins.get(k, {})) for k, each in self._origins.items()}
         ours = {k: state_of(each) for k, each in self._objects.items() if k not in self._homes}
         for name, homes in self._homes.items():
@@ -96,6 +109,8 @@ class State:
             if name in incoming:
                 with blaming(f"loading the job's {name} into this script's"):
                     load_into(each, incoming[name], self._homes.get(name))
+        for name, each in self._origins.items():
+            each.adopt(self._theirs.get(name, {}))
 
 
 def load_checkpoint(

@@ -61,6 +61,20 @@ def test_data_that_keeps_its_ranks_part_is_refused_before_any_step(launch, tmp_p
     assert not crew.events("update") and not Folder(tmp_path / "exp").checkpoints()
 
 
+def test_items_that_follow_a_state_which_only_the_first_launch_computes_are_not_refused(launch):
+    class Normalizing(Script):
+        def make_state(self):
+            self.shift = torch.tensor(0 if Path("exp").exists() else 200)
+            return super().make_state() | {"shift": self.shift}
+
+        def data(self):
+            return Batches(Items(lambda index: index + self.shift), 4, num_workers=1)
+
+    launch(variant(Normalizing, steps=3), 1).ends()
+    crew = launch(variant(Normalizing, epochs=1), 2).ends()
+    check_each_item_once(crew, 1, range(200, 200 + ITEMS))
+
+
 def test_a_validation_set_that_is_split_by_rank_is_refused_before_any_step(launch):
     def add_tasks(self):
         part = Batches(range(int(self.name[1:]), 40, 2), 4)

@@ -29,14 +29,17 @@ class Sample:
 
     def __init__(self, data: Data, accept: Sequence[str]) -> None:
         self._is_accepted = any(name.partition(".")[0] in ("data", SHARD_ORDER) for name in accept)
+        self._data = data
         self._ours = self._jobs = self._launch = _read(data)
 
     def state_dict(self) -> dict[str, Any]:
         return {"items": self._jobs}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
+        """The script's objects have been loaded. Items that follow those cannot be compared."""
         differing = [a != b for a, b in zip(self._ours, state["items"], strict=False)]
-        if 2 * sum(differing) > len(differing) and not self._is_accepted:
+        is_other = 2 * sum(differing) > len(differing) and not self._is_accepted
+        if is_other and _read(self._data) == self._ours:
             raise JobError(
                 "this worker's data gives other items than the job's did, at the same places. "
                 "Give every worker all of the same data, and no part for its rank. If it is meant "

@@ -85,6 +85,17 @@ def edited(**changes):
     return read
 
 
+def test_two_keys_that_begin_with_one_tensor_each_get_their_own_value(launch):
+    best = {"loss": torch.tensor(0.5), "errors": torch.tensor(7.0)}
+
+    def make_state(self):
+        return Upgraded.make_state(self) | {"best": dict.fromkeys(best, torch.tensor(torch.inf))}
+
+    options = {"start_from": edited(best=best)}
+    crew = launch(variant(Upgraded, make_state=make_state, options=options, steps=14), 1).ends()
+    assert crew.result()["best"] == best
+
+
 @pytest.mark.parametrize(
     ("start_from", "advice"),
     [

@@ -10,7 +10,7 @@ from torch.nn.modules.utils import consume_prefix_in_state_dict_if_present
 
 from ringsum.job.errors import JobError, blaming, whole
 from ringsum.job.recipe import Recipe
-from ringsum.torch.states import load_into
+from ringsum.torch.states import Keys, load_into, mutable_parts
 
 logger = logging.getLogger("ringsum")
 
@@ -50,13 +50,20 @@ def load(recipe: Recipe) -> Place:
         with blaming(f"loading start_from's {name}"):
             if name == "model" and saved[name].keys() != each.state_dict().keys():
                 consume_prefix_in_state_dict_if_present(saved[name], "module.")
-            load_into(each, saved[name])
+            load_into(each, saved[name], _homes(each, saved[name]))
     rates = [group.get("lr") for each in recipe.optimizers for group in each.param_groups]
     logger.warning(
         "the job goes on from start_from, at step %d and the start of epoch %d, with the rates %s",
         *(place.step, place.epoch, rates),
     )
     return place
+
+
+def _homes(declared: Any, saved: Any) -> dict[Keys, Any]:
+    """One object under two keys, as from `dict.fromkeys`, cannot take two different parts."""
+    parts, held = dict(mutable_parts(saved)), dict[int, Any]()
+    homes = ((at, home) for at, home in mutable_parts(declared) if at in parts)
+    return {at: home for at, home in homes if held.setdefault(id(home), parts[at]) is parts[at]}
 
 
 def _read(source: Any) -> Mapping[str, Any]:

@@ -1,5 +1,6 @@
 """Starts child processes, relays their output, notices their ends, and lets none outlive us."""
 
+import _thread
 import fcntl
 import logging
 import os
@@ -28,6 +29,7 @@ OnLine = Callable[[str, bool], None]
 _GRACE_SECONDS = 3.0
 _LOADER = "pt_data_worker"
 """What PyTorch names a DataLoader's process."""
+_LOOK_EVERY_SECONDS = 0.02
 _LONGEST_LINE_BYTES = 1 << 20
 
 
@@ -69,9 +71,8 @@ class Child:
         end = os.waitid(os.P_PID, self.popen.pid, os.WEXITED | os.WNOWAIT)
         is_killed = end and (end.si_code, end.si_status) == (os.CLD_KILLED, signal.SIGKILL)
         for pid in self._members() if self._is_stopping else [] if is_killed else self._joined():
-            with suppress(OSError):
-                if not Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].startswith(b"Z"):
-                    return os.pidfd_open(pid)
+            if _is_alive(pid):
+                return _watch(pid)
         return None
 
     def _joined(self) -> list[int]:
@@ -85,6 +86,31 @@ class Child:
 
     def _names(self) -> dict[int, str]:
         return _names_in_group(self.popen.pid) if self.popen.returncode is None else {}
+
+
+def _watch(pid: int) -> int:
+    """A descriptor that can be read once the process has ended.
+
+    A pidfd would do, but conda's Python has none, and nor has RHEL 8's kernel.
+    """
+
+    def wait() -> None:
+        try:
+            os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+        except ChildProcessError:
+            while _is_alive(pid):
+                time.sleep(_LOOK_EVERY_SECONDS)
+        os.eventfd_write(ended, 1)
+
+    ended = os.eventfd(0)
+    _thread.start_new_thread(wait, ())  # `threading` would take locks, which Ctrl-C can leave held.
+    return ended
+
+
+def _is_alive(pid: int) -> bool:
+    with suppress(OSError):
+        return not Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].startswith(b"Z")
+    return False
 
 
 def _send(number: int, pids: Sequence[int]) -> None:
@@ -116,7 +142,7 @@ def _names_in_group(group: int) -> dict[int, str]:
 
 
 class Supervisor:
-    """One thread serves all the children, so that a thousand of them cost little.
+    """One thread relays for all the children, so that a thousand of them cost little.
 
     It takes no lock that a launcher waits on. Ctrl-C raises at any point in the launcher's thread,
     and so could leave that lock held, and no child would ever be reaped.
@@ -167,7 +193,7 @@ class Supervisor:
         child = Child(popen, self.directory, lifeline)
         self._tell_janitor(f"+{popen.pid}")
         pipes = [_Pipe(popen.stdout, on_line, False), _Pipe(popen.stderr, on_line, True)]
-        exit_watch = os.pidfd_open(popen.pid)
+        exit_watch = _watch(popen.pid)
         for pipe in pipes:
             self._selector.register(pipe.file, selectors.EVENT_READ, partial(self._relay, pipe))
         reap = partial(self._reap, child, exit_watch, pipes)

@@ -99,6 +99,8 @@ class Roster:
     suspect: str = ""
     """The agent whose worker alone caused the last of those."""
     code: int = 0
+    is_held: bool = False
+    """It has paused on request, and not for a signal, so no scheduler should start it again."""
     last_launch: tuple[str, int] | None = None
     """Its identity and code, for its agents that have yet to hear of its end."""
     news: list[tuple[int, str]] = field(default_factory=list)

@@ -266,6 +266,7 @@ class _Decision:
         elif self.sight.since_epoch < SIGNAL_SPREADS_SECONDS and roster.phase != FAILING:
             pass  # Spares may yet be signalled too.
         elif roster.phase == PAUSING and not is_signalled:
+            roster.is_held = True
             self._end(LOST, "it has saved and paused")
         elif any(report.heeds_a_warning for report in reports):
             self._end(LOST, "its workers have quit on a warning")

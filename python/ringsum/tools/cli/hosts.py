@@ -1,5 +1,6 @@
 """`ringsum hosts` and `ringsum drain`: a fleet's hosts, as its agents list them."""
 
+import os
 import time
 from dataclasses import replace
 from typing import Annotated
@@ -13,9 +14,21 @@ from ringsum.launch.roster import ENDED, Roster, host_of
 from ringsum.tools.cli import local_jobs, options
 
 _LOOK_EVERY_SECONDS = 0.5
+_HELD = 76
+
+Result = Annotated[
+    bool,
+    typer.Option(
+        "--result",
+        help="For a batch script: exit with 1 unless the launch in RINGSUM_LAUNCH has ended, and "
+        f"with {_HELD} after a pause that was asked for, so that 75 means requeue.",
+    ),
+]
 
 
-def hosts(coordinator: options.Coordinator = None, job: options.JobName = None) -> None:
+def hosts(
+    coordinator: options.Coordinator = None, job: options.JobName = None, result: Result = False
+) -> None:
     """Show which hosts train, which are spares, and what has happened to them.
 
     Once the job has ended, the exit code is the job's.
@@ -29,7 +42,10 @@ def hosts(coordinator: options.Coordinator = None, job: options.JobName = None) 
         typer.echo(f"  spare  {host_of(agent)}")
     for _, line in roster.news:
         typer.echo(line)
-    raise typer.Exit(roster.code)
+    launch = os.environ.get("RINGSUM_LAUNCH", roster.launch)
+    if result and (roster.phase, roster.launch) != (ENDED, launch):
+        raise Error(f"job {board.job} has no result: its agents still run, died or never started")
+    raise typer.Exit(_HELD if result and roster.is_held else roster.code)
 
 
 def drain(

@@ -19,15 +19,15 @@ logger = logging.getLogger("ringsum")
 
 
 class _Pausing(transformers.TrainerCallback):
-    is_signalled = _is_agreed = False
+    is_signalled = is_agreed = False
 
     def on_step_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
         dist.all_reduce(signalled := torch.tensor(int(self.is_signalled), device=args.device))
-        self._is_agreed = bool(signalled) and not control.should_training_stop
-        control.should_save |= self._is_agreed
+        self.is_agreed = bool(signalled) and not control.should_training_stop
+        control.should_save |= self.is_agreed
 
     def on_save(self, args: Any, state: Any, *_: Any, **__: Any) -> None:
-        if self._is_agreed:
+        if self.is_agreed:
             dist.barrier()  # Rank 0's callbacks may still be at work on the checkpoint.
             logger.warning("saved step %d after SIGTERM, and paused", state.global_step)
             raise SystemExit(LOST)
@@ -47,8 +47,9 @@ def pausing_on_sigterm(trainer: transformers.Trainer) -> Iterator[None]:
         yield
     finally:
         trainer.remove_callback(pausing)
-        if is_ours and not pausing.is_signalled:  # Else a second signal would cut the exit short.
-            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        if is_ours:  # A launcher's own signal may yet come, and must not cut the exit short.
+            is_ending = pausing.is_signalled or pausing.is_agreed
+            signal.signal(signal.SIGTERM, signal.SIG_IGN if is_ending else signal.SIG_DFL)
 
 
 def outlasting_sigterm(loader: Any) -> Any:

@@ -38,6 +38,11 @@ def test_a_sound_machine_passes_and_finds_its_peers(job: Job) -> None:
     assert well >= {"address", "store", "secret", "peers", "descriptors", "memory", "residual"}
 
 
+@pytest.mark.parametrize(("size", "grade"), [("16", "ok"), ("8", "failed"), ("12", "failed")])
+def test_replicas_may_have_their_ranks_from_one_launch(size: str, grade: str) -> None:
+    assert grades(command("doctor", "--processes=8", WORLD_SIZE=size).stdout)["replica"] == grade
+
+
 def test_the_machine_is_checked_even_without_a_coordinator() -> None:
     done = command("doctor", "--values=1e6")
     assert done.returncode == 0

@@ -54,12 +54,18 @@ def memory(
 
 
 def replica(processes: int) -> Check:
-    """Its launcher counts only its own processes, so the job's size must come from elsewhere."""
+    """A launcher that counts only one replica's processes cannot tell the job's size."""
     names = ("RINGSUM_REPLICA", "RINGSUM_WORKERS")
     index, count = (os.environ.get(name, "") for name in names)
     if index.isdigit() and count.isdigit():
         return Check("replica", Grade.OK, f"number {index} of {count}, with {processes} processes")
-    fix = "Set RINGSUM_REPLICA to this server's number, from 0, and RINGSUM_WORKERS to their count."
+    size = os.environ.get("WORLD_SIZE", "")
+    if size.isdigit() and int(size) > processes and int(size) % processes == 0:
+        return Check("replica", Grade.OK, f"one of {int(size) // processes} in one process group")
+    fix = (
+        "Start it as the job, by `ringsum run --hosts`. Or set RINGSUM_REPLICA to this server's "
+        "number, from 0, and RINGSUM_WORKERS to their count."
+    )
     return Check("replica", Grade.FAILED, "it cannot tell which replica this is", fix)
 
 

@@ -6,6 +6,7 @@ export VIRTUAL_ENV := $(CURDIR)/.venv
 PYTHON := .venv/bin/python
 DEVELOP := .venv/bin/maturin develop --release
 LAB_PACKAGES := etcd-server iproute2 nftables openmpi-bin
+FLEET_PACKAGES := bubblewrap etcd-client munge openssl slurm-client slurmctld slurmd
 SPEECH_PACKAGES := $(foreach language,en es fr it ru,asterisk-core-sounds-$(language)-wav)
 SPEECH_PACKAGES += $(SPEECH_PACKAGES:-wav=)
 # A test starts several processes of its own. Below 3 cores this is 0: one test at a time.
@@ -15,7 +16,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload differential oldest-frameworks
 .PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
-.PHONY: job-promises agents
+.PHONY: job-promises agents slurm
 
 # A release build, in .venv.
 build: toolchain
@@ -27,7 +28,7 @@ demo: toolchain
 
 # Thousands of processes import the package, and some may not write bytecode.
 test: everything
-	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES) bubblewrap chromium etcd-client openssl
+	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES) $(FLEET_PACKAGES) chromium
 	cargo test --workspace
 	$(PYTHON) -m compileall -q python
 	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -ra
@@ -195,9 +196,16 @@ rehearsal: everything
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.rehearsal $(OPTIONS)
 
-# One wheel for every supported Python, in dist/. Installing it needs no Rust.
+# The guide to a fleet: its wheel, and faults on Slurm and Kubernetes. Needs root, and 10 minutes.
+slurm: everything
+	scripts/install-debian $(LAB_PACKAGES) $(FLEET_PACKAGES)
+	$(PYTHON) -m pytest -n $(TEST_JOBS) -m "" -k "$(TESTS)" tests/fleet
+
+# One wheel for every supported Python, in dist/. Zig links it against an old glibc.
 wheel: toolchain
-	.venv/bin/maturin build --release --out dist
+	$(PYTHON) -m pip install --quiet ziglang==0.15.2
+	rm -f dist/ringsum-*.whl
+	.venv/bin/maturin build --release --zig --compatibility manylinux_2_28 --out dist
 
 everything: toolchain
 	$(DEVELOP) --extras accelerate,bench,lightning,plot,speechbrain,test,torch,transformers

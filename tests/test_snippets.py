@@ -50,25 +50,3 @@ def test_a_snippet_runs(tmp_path, language, code, script):
     path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
     env = {**os.environ, "PATH": path, "OMP_NUM_THREADS": "1"}
     subprocess.run(["bash", "-euo", "pipefail", "-c", command], cwd=tmp_path, env=env, check=True)
-
-
-STAND_INS = {
-    "srun": 'while [[ $1 == --* ]]; do shift; done; exec "$@"',
-    "torchrun": 'while [[ $1 == --* ]]; do shift; done; [[ $1 == *.py ]] && set -- python "$@"\n'
-    'for _ in 1 2 3; do "$@" && exit; done; exit 1',
-    "python": "[ -e ran ] && exit 0; touch ran; exit $CODE",
-    "openssl": "echo secret",
-}
-
-
-@pytest.mark.parametrize("code", ["1", "70"])
-def test_a_slurm_script_restarts_a_worker_unless_it_is_broken(tmp_path, code):
-    blocks = (block[3] for block in BLOCK.finditer((ROOT / "docs/running-a-fleet.md").read_text()))
-    (script,) = (each for each in blocks if "#SBATCH" in each)
-    for name, lines in STAND_INS.items():
-        (tmp_path / name).write_text(f"#!/bin/bash\n{lines}\n")
-        (tmp_path / name).chmod(0o755)
-    env = dict.fromkeys(["HOME", "TMPDIR"], str(tmp_path))
-    env |= {"PATH": f"{tmp_path}:{os.environ['PATH']}", "CODE": code}
-    done = subprocess.run(["bash", "-c", script], cwd=tmp_path, env=env, check=False)
-    assert (done.returncode == 0) == (code == "1")

@@ -37,12 +37,12 @@ def test_without_a_secret_only_the_same_user_gets_in(file, monkeypatch):
     assert stat.S_IMODE(file.stat().st_mode) == 0o600
 
 
-def test_a_guides_slurm_script_leaves_a_job_without_a_secret_working(file):
-    lines = (Path(__file__).parents[2] / "docs" / "running-a-fleet.md").read_text().splitlines()
-    (line,) = [each for each in lines if "umask 077" in each]
-    subprocess.run(
-        ["sh", "-c", line.replace("openssl rand -hex 32", "echo " + "a" * 64)], check=True
-    )
+def test_the_guides_secret_is_private_and_leaves_a_job_without_a_secret_working(file):
+    blocks = (Path(__file__).parents[2] / "docs" / "running-a-fleet.md").read_text().split("```sh")
+    (block,) = [each.partition("```")[0] for each in blocks if "umask 077" in each]
+    script = block.replace("openssl rand -hex 32", "echo " + "a" * 64)
+    subprocess.run(["sh", "-c", script], cwd=file.parent, check=True)
+    assert stat.S_IMODE(file.with_name("fleet.env").stat().st_mode) == 0o600
     ringsum.Coordinator().close()
 
 

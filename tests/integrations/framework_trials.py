@@ -69,7 +69,7 @@ def script(framework):
 
 
 def run(framework, folder, *, workers=3, restarts=0, command=None, env=None, pods=False, **options):
-    """With `pods`, the workers have only the variables of the Kubernetes manifest."""
+    """With `pods`, the workers have only the variables of 0.1.0's Kubernetes manifest."""
     folder.mkdir(exist_ok=True)
     for record in folder.glob("record-*"):
         record.unlink()

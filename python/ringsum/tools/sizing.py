@@ -1,4 +1,4 @@
-"""The most memory that a worker needs besides its gradient. docs/running-a-fleet.md explains it."""
+"""The most memory that a worker needs besides its gradient. docs/fleet-reference.md explains it."""
 
 from dataclasses import dataclass
 

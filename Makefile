@@ -202,10 +202,12 @@ slurm: everything
 	$(PYTHON) -m pytest -n $(TEST_JOBS) -m "" -k "$(TESTS)" tests/fleet
 
 # One wheel for every supported Python, in dist/. Zig links it against an old glibc.
+# With Zig's own unwinder in place of libgcc_s, Python crashes when it ends a thread that is in Rust.
 wheel: toolchain
 	$(PYTHON) -m pip install --quiet ziglang==0.15.2
 	rm -f dist/ringsum-*.whl
-	.venv/bin/maturin build --release --zig --compatibility manylinux_2_28 --out dist
+	.venv/bin/maturin build --release --zig --compatibility manylinux_2_28 --out dist \
+		-- -C link-arg=$$(cc -print-file-name=libgcc_s.so.1)
 
 everything: toolchain
 	$(DEVELOP) --extras accelerate,bench,lightning,plot,speechbrain,test,torch,transformers

@@ -62,3 +62,7 @@ maturin with zig links against glibc 2.28, in 2 min 12 s on four cores. Running 
 conda-forge's glibc 2.28 and Python 3.10 found what a check of its symbols would not: that Python has no
 `os.pidfd_open` and no `os.memfd_create`, so `ringsum run` died at its first worker. RHEL 8's kernel predates
 pidfds too. A thread now waits for each child. An old kernel has not been tried.
+
+It also found that every worker summed and then crashed at its exit. Zig links LLVM's unwinder into the library. Python ends
+a daemon thread by `pthread_exit`, for which glibc unwinds with libgcc_s, and Rust's frames then read one unwinder's
+context with the other. The wheel is now linked against libgcc_s, which manylinux allows.

@@ -73,7 +73,7 @@ def not_the_first(crew):
     ("kind", "seconds"),
     [
         ("job", 3),
-        ("trainer", 3),
+        pytest.param("trainer", 3, marks=long),
         # Longer than KillWait, which must not apply.
         pytest.param("job", 40, marks=long),
         pytest.param("trainer", 40, marks=long),

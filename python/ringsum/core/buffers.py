@@ -12,7 +12,7 @@ from ringsum.core.errors import Error
 
 Bytes = NDArray[np.uint8]
 
-_DEVICE_BYTES = 2 << 20
+DEVICE_BYTES = 2 << 20
 
 
 class DeviceBuffer(Protocol):
@@ -41,16 +41,16 @@ def read(buffer: Buffer, start: int, stop: int) -> Iterator[Bytes]:
     if isinstance(buffer := flat(buffer), np.ndarray):
         yield buffer[start:stop]
         return
-    for at in range(start, stop, _DEVICE_BYTES):
-        yield buffer.read(at, min(at + _DEVICE_BYTES, stop))
+    for at in range(start, stop, DEVICE_BYTES):
+        yield buffer.read(at, min(at + DEVICE_BYTES, stop))
 
 
 def write(buffer: Buffer, start: int, values: Bytes) -> None:
     if isinstance(buffer := flat(buffer), np.ndarray):
         buffer[start : start + len(values)] = values
         return
-    for at in range(0, len(values), _DEVICE_BYTES):
-        buffer.write(start + at, values[at : at + _DEVICE_BYTES].copy())
+    for at in range(0, len(values), DEVICE_BYTES):
+        buffer.write(start + at, values[at : at + DEVICE_BYTES].copy())
 
 
 class Concatenation:

@@ -3,6 +3,7 @@
 import json
 import signal
 import zlib
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from traceback import walk_tb
 from types import TracebackType
@@ -29,6 +30,13 @@ class SharedState(Protocol):
 
     def loaded(self) -> None:
         """They have all been written. Until then, the model is of no use."""
+
+
+class Spread(ABC):
+    """A state that lies in several processes, and so is better read there."""
+
+    @abstractmethod
+    def checksum(self) -> int: ...
 
 
 class Arrays:
@@ -67,13 +75,15 @@ class Access:
     def digest(self) -> int | None:
         """Of the state as it is now. None if the script cannot give it yet."""
         try:
-            return self._checksum()
+            return self.checksum()
         except BaseException as error:
             if self.is_interrupt(error, error.__traceback__):
                 raise
             return None
 
-    def _checksum(self) -> int:
+    def checksum(self) -> int:
+        if isinstance(self._state, Spread):
+            return self._state.checksum()
         header, buffers = self._state.describe()
         checksum = zlib.crc32(header)
         for buffer in Concatenation(buffers).buffers:

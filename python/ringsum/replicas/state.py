@@ -4,6 +4,7 @@ It is the first process's bytes, and then each other's, without those that are t
 """
 
 import json
+import zlib
 from collections.abc import Sequence
 from typing import Any
 
@@ -11,14 +12,14 @@ import numpy as np
 import torch
 import torch.distributed as dist
 
-from ringsum.core.buffers import Buffer, Bytes
-from ringsum.core.state import Access, SharedState
+from ringsum.core.buffers import DEVICE_BYTES, Buffer, Bytes
+from ringsum.core.state import Access, SharedState, Spread
 from ringsum.replicas.processes import Processes
 
 _PIECE_BYTES = 16 << 20
 
 
-class Shares:
+class Shares(Spread):
     """A `SharedState` on the first process. On all, it serves the methods named `_own`."""
 
     def __init__(self, processes: Processes, own: SharedState, common: int | None) -> None:
@@ -27,6 +28,8 @@ class Shares:
         self._all = range(processes.size)
         self._holders = range(1) if common is None else self._all
         self._common = common or 0
+        self.window = np.frombuffer(processes.share(DEVICE_BYTES), np.uint8)
+        """Bytes pass through it, since a socket is several times slower."""
 
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
         described = self.ask(self._holders, "describe_own")
@@ -42,6 +45,10 @@ class Shares:
     def loaded(self) -> None:
         self.ask(self._all, "finish_own", self._common)
 
+    def checksum(self) -> int:
+        """Each process reads its own bytes, and all at once."""
+        return zlib.crc32(repr(self.ask(self._holders, "checksum_own")).encode())
+
     def release(self) -> None:
         self._access.described = None
 
@@ -52,25 +59,30 @@ class Shares:
         header, size, _ = self._access.describe()
         return header.decode(), size
 
-    def read_own(self, start: int, stop: int) -> Bytes:
-        return np.concatenate(self._access.read(start, stop))
+    def checksum_own(self) -> int:
+        return self._access.checksum()
+
+    def read_own(self, start: int, stop: int) -> None:
+        np.concatenate(self._access.read(start, stop), out=self.window[: stop - start])
 
     def prepare_own(self, described: list[tuple[str, int]]) -> None:
         header, size = described[self._processes.rank % len(described)]
         self._access.prepare(header.encode(), size)
 
-    def write_own(self, start: int, values: Bytes) -> None:
-        self._access.write(start, values)
+    def write_own(self, start: int, length: int) -> None:
+        self._access.write(start, self.window[:length])
 
     def finish_own(self, common: int) -> None:
         self.release()
         is_first, group = self._processes.rank == 0, self._processes.group
         for start in range(0, common, _PIECE_BYTES):
             stop = min(start + _PIECE_BYTES, common)
-            piece = self.read_own(start, stop) if is_first else np.empty(stop - start, np.uint8)
+            piece = np.empty(stop - start, np.uint8)
+            if is_first:
+                np.concatenate(self._access.read(start, stop), out=piece)
             dist.broadcast(torch.from_numpy(piece), dist.get_global_rank(group, 0), group)
             if not is_first:
-                self.write_own(start, piece)
+                self._access.write(start, piece)
         self._access.finish()
 
     def _parts(self, described: list[tuple[str, int]]) -> list[Buffer]:
@@ -88,9 +100,9 @@ class _Part:
         self._offset, self.nbytes = offset, size - offset
 
     def read(self, start: int, stop: int) -> Bytes:
-        span = self._offset + start, self._offset + stop
-        values: Bytes = self._shares.ask(self._rank, "read_own", *span)[0]
-        return values
+        self._shares.ask(self._rank, "read_own", self._offset + start, self._offset + stop)
+        return self._shares.window[: stop - start].copy()
 
     def write(self, start: int, values: Bytes) -> None:
-        self._shares.ask(self._rank, "write_own", self._offset + start, values)
+        self._shares.window[: len(values)] = values
+        self._shares.ask(self._rank, "write_own", self._offset + start, len(values))

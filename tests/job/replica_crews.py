@@ -22,11 +22,11 @@ LAYOUTS = pytest.mark.parametrize("layout", ["whole", "sharded"])
 
 
 class OnReplicas(Script):
-    layout = "whole"
+    layout, backend = "whole", "gloo"
 
     def __init__(self):
         if not self.is_replay:
-            dist.init_process_group("gloo", os.getenv("TEST_RENDEZVOUS"), **_place())
+            dist.init_process_group(self.backend, os.getenv("TEST_RENDEZVOUS"), **_place())
             self.options = {**self.options, "replica": dist.group.WORLD}
         super().__init__()
         if not self.is_replay:

@@ -8,6 +8,7 @@ import pytest
 import torch
 from job_scripts import (
     ITEMS,
+    NEEDS_CUDA,
     check_against_plain_pytorch,
     check_each_item_once,
     counts,
@@ -30,6 +31,17 @@ def test_replicas_train_and_score_as_one_process_does(replicas, layout, count, p
     check_full(crew)
     assert crew.result()["seen"].tolist() == [2 * sum(range(ITEMS)), 2 * ITEMS]
     assert {name for each in history(crew) for name in each["members"]} == {*crew.processes}
+
+
+@NEEDS_CUDA
+@LAYOUTS
+@pytest.mark.parametrize("backend, processes", [("gloo", 2), ("nccl", 1)])
+def test_replicas_train_and_resume_on_a_gpu(replicas, layout, backend, processes):
+    for epochs in 1, 2:
+        script = variant(OnReplicas, device="cuda", backend=backend, epochs=epochs)
+        crew = replicas(script, layout, 2, processes).ends()
+    check_each_item_once(crew, 2)
+    check_against_plain_pytorch(crew)
 
 
 def test_a_sharded_model_may_be_compiled_and_sharded_in_lists(replicas):

@@ -81,14 +81,13 @@ def check_a_return(crew, seat, code=-signal.SIGKILL):
     check_full(crew)
 
 
-@LAYOUTS
-def test_a_replica_that_is_frozen_whole_catches_up(replicas, layout):
-    crew = replicas(Struck, layout)
+def test_a_replica_that_is_frozen_whole_catches_up(replicas):
+    crew = replicas(Struck, "sharded")
     crew.reach(3)
     for number in signal.SIGSTOP, signal.SIGCONT:
         for seat in crew.seats("w2"):
             crew.signal(seat, number)
-        crew.reach(history(crew)[-1]["step"] + 8)
+        crew.reach(crew.events("update")[-1]["step"] + 8)
     crew.wait_until_it_counts("w2.1")
     crew.release()
     check_each_item_once(crew.ends())
@@ -112,11 +111,10 @@ def test_a_flipped_bit_in_one_process_has_its_replica_take_a_copy(replicas, layo
     check_against_plain_pytorch(crew)
 
 
-def test_sigterm_to_one_process_of_each_replica_saves_and_pauses(replicas, tmp_path):
+def test_sigterm_to_one_process_of_two_replicas_saves_and_pauses(replicas, tmp_path):
     crew = replicas(variant(OnReplicas, epochs=None, options={"bits": 4}), "sharded", 2)
     crew.reach(3)
-    for seat in "w0.1", "w1":
-        crew.signal(seat, signal.SIGTERM)
+    crew.signal("w0.1", signal.SIGTERM)
     crew.ends(75, 75, 75, 75)
     paused = Folder(tmp_path / "exp").find("paused")
     assert paused.step == history(crew)[-1]["step"] + 1

@@ -35,10 +35,11 @@ _FAILED = 1
 
 class Replica:
     def __init__(self, group: Any, objects: Mapping[str, Any], options: Mapping[str, Any]) -> None:
-        if not isinstance(group, dist.ProcessGroup):
-            raise JobError("replica= takes a process group, after init_process_group()")
-        if group.size() != dist.get_world_size():
+        if not dist.is_initialized() or not isinstance(group, dist.ProcessGroup | int):
+            raise JobError("replica= takes a process group or its size, after init_process_group()")
+        if (group if isinstance(group, int) else group.size()) != dist.get_world_size():
             raise JobError(_OWN_GROUP)
+        group = dist.group.WORLD
         self._place = Place(group, own_ranks=True)
         is_in_fleet = options.get("coordinator") or any(map(os.getenv, _OF_A_FLEET))
         if is_in_fleet and not self._place.is_separate:

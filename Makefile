@@ -68,7 +68,7 @@ checkpoint-faults: everything
 job-promises: everything
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) tests/promises plants --kinds job
-	$(PYTHON) tests/promises campaign --kinds job --seconds 800 $(OPTIONS)
+	$(PYTHON) tests/promises campaign --kinds job job_replicas --seconds 800 $(OPTIONS)
 
 # Agents with frameworks and under faults at random, and then what 1,000 cost their store. Needs root.
 agents: everything

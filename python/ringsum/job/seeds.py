@@ -19,7 +19,13 @@ def number_of(*key: object) -> int:
 
 
 def seed_everything(*key: object) -> None:
-    """Seeds the global generators of Python, NumPy and PyTorch. docs/job.md lists the keys."""
+    """Seeds the global generators of Python, NumPy and PyTorch. A job gives these keys:
+
+    a loss   seed, "train", *job.batch
+    a score  seed, the evaluation's name, *job.batch
+    update   seed, "update", job.step, the turn, which is 0 but for a GAN
+    a task   seed, "task", the evaluation's or the function's name, job.step
+    """
     seed = number_of(*key)
     random.seed(seed)
     np.random.seed(divmod(seed, 1 << 32))

@@ -1,4 +1,4 @@
-"""`Job(replica=)`: the processes of one server, as one worker. See docs/replicas.md.
+"""`Job(replica=)`: the processes of one server, as one worker. See docs/job.md.
 
 Every process runs the whole state machine, on the same committed rounds, and has a seat of its own
 in the ledger. Only the first has a ring. It sends one note and one gradient for them all.

@@ -65,6 +65,10 @@ FSDP reduces a layer once for each time that it ran. The first round that sees t
 - A hang was first seen only as a process that is late for a call. One that hangs before `clip_grad_norm_` leaves nobody at a call, so a replica now also ends when it has been away for `step_timeout` and the ring has gone on.
 - A sibling's death makes Gloo raise inside `update`, which looks like the script's fault and would end the job for good. So an error counts only once every process has answered it.
 
+## The check
+
+`tests/promises` has the kind `job_replicas`. Its 21 runs with drawn seeds found no wrong result. In two, a process was killed while its replica started, and a sibling raised Gloo's own error. Any error now waits for the others' answer, so that the death is named.
+
 ## Not shown
 
 - NCCL, a GPU, or more than four replicas.

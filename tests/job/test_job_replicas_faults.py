@@ -1,11 +1,13 @@
 """One process's fault ends its replica alone, and costs the job nothing but time."""
 
+import os
 import signal
 import subprocess
 import sys
 import time
 
 import pytest
+import torch
 from crews import Crew
 from job_scripts import check_against_plain_pytorch, check_each_item_once, history, variant
 from replica_crews import LAYOUTS, Full, OnReplicas, check_full, replicas  # noqa: F401
@@ -68,6 +70,16 @@ def test_a_hang_before_a_collective_of_the_update_ends_its_replica(replicas):
     script = variant(Struck, faults=[("w1.1", "update", 4, HANG)], options={"step_timeout": 20})
     check_a_return(crew := replicas(script, "sharded"), "w1.1", 1)
     assert "and the job has gone on" in crew.output("w1")
+
+
+def test_a_death_while_a_replica_starts_is_named(replicas):
+    class Stillborn(OnReplicas):
+        def add_tasks(self):
+            if self.name == "w0":
+                torch.distributed.broadcast = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
+
+    crew = replicas(Stillborn, "sharded", 1).ends(-signal.SIGKILL, 1)
+    assert "process 0 died" in crew.output() and "Traceback" not in crew.output()
 
 
 def check_a_return(crew, seat, code=-signal.SIGKILL):

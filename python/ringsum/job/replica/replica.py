@@ -5,11 +5,12 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
+import psutil
 import torch.distributed as dist
 from torch import nn
 
 from ringsum.core import launchers
-from ringsum.core.errors import Error
+from ringsum.core.errors import Error, JoinError
 from ringsum.core.settings import resolve
 from ringsum.job.errors import JobError
 from ringsum.job.machine import Parts
@@ -85,9 +86,14 @@ class Replica:
     def together(self, options: Mapping[str, Any]) -> Iterator[Parts]:
         """Around the whole run. A process that is stopped is as silent as a worker can be."""
         given = resolve(shares_model=True, **{**options, **(_NOBODY if self.is_alone else {})})
-        self.processes = Processes(
-            given.name, self._place, given.heartbeat_timeout, given.step_timeout, _FAILED
-        )
+        try:
+            self.processes = Processes(
+                given.name, self._place, given.heartbeat_timeout, given.step_timeout, _FAILED
+            )
+        except (RuntimeError, OSError, EOFError, psutil.Error) as error:
+            raise JoinError(
+                f"the processes of {given.name} could not meet, as when one has died: {error}"
+            ) from error
         self._passes = Passes(self.processes, self._sharded)
         try:
             with self.failing_together(), self._passes.guarding():
@@ -100,8 +106,10 @@ class Replica:
         """All end with the same code, and none blames the script for what a death has caused."""
         try:
             yield
-        except Error as error:
-            self.processes.fail(error)
+        except Exception as error:
+            own = Error(f"process {self.rank} of {self.processes.name} raised {error!r}")
+            own.__cause__ = error
+            self.processes.fail(error if isinstance(error, Error) else own)
             raise
 
     def connect(

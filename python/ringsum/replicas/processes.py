@@ -225,7 +225,7 @@ class Processes:
         own_calls, away = 0, 0
         while not self._is_closed:
             time.sleep(_SECONDS_BETWEEN_LOOKS)
-            is_away = own_calls == self._calls[self.rank] and not self._is_in_call
+            is_away = own_calls == max(self._calls) and not self._is_in_call
             own_calls, away = self._calls[self.rank], away + 1 if is_away else 0
             if away * _SECONDS_BETWEEN_LOOKS > hang and self.is_left_behind():
                 self.exit(f"it has hung for {hang:g} s, and the job has gone on")

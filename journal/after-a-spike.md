@@ -79,6 +79,7 @@ In ordinary training flushes hardly show: the gate's compression at 256 workers 
 
 ## What is left
 
+- A large fall now [spoils only its flush](after-a-fall.md).
 - The limit is a cliff. With gradients that waver, a spike just under it can be flushed a few steps late.
 - A worker that is killed just after a spike, and comes back, brings its residual: two bad steps then.
 - A spike in a few blocks that hardly moves its tensor's energy now drains by 8% a step, where the

@@ -36,8 +36,8 @@ pub struct Codec {
     measures: Measures,
     /// Of our own residuals in this attempt, by tensor.
     fates: Vec<Fate>,
-    /// Whether each of our own tensors is all zeros, once a step that drains has had to know.
-    are_zero: Vec<OnceLock<bool>>,
+    /// The size of the largest value in each of our own tensors, once this attempt has had to know.
+    largest: Vec<OnceLock<f32>>,
     /// See [`Context::delivers_all`].
     delivers_all: bool,
     /// The tensor by which the caller divides sums, and this attempt's sums of its two values.
@@ -66,7 +66,7 @@ impl Codec {
             key: Key(seed).child(1),
             measures: Measures::new(0..dimensions.len()),
             fates: vec![Fate::Counts; dimensions.len()],
-            are_zero: vec![OnceLock::new(); dimensions.len()],
+            largest: vec![OnceLock::new(); dimensions.len()],
             delivers_all: false,
             divisor: None,
             early: settings.early(),
@@ -115,7 +115,7 @@ impl Codec {
         self.fates.fill(Fate::Counts);
         self.divisor.iter_mut().for_each(|(_, sum)| _ = sum.take());
         self.delivers_all = delivers_all;
-        self.are_zero.fill_with(OnceLock::new);
+        self.largest.fill_with(OnceLock::new);
         let (flushes, is_plain) = (self.state.flushes(), delivers_all || self.state.is_draining());
         self.layout.set_flushes(flushes.map(|bits| is_plain.then_some(PLAIN_BITS).or(bits)));
     }
@@ -201,7 +201,7 @@ impl Codec {
         assert_eq!(job.staged.len(), job.residual.len());
         let context = self.context(job.step);
         with_standard_floats(|| {
-            encode::encode(self.level, context, (measures, &self.fates, &self.are_zero), job)
+            encode::encode(self.level, context, (measures, &self.fates, &self.largest), job)
         })
     }
 

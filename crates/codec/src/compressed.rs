@@ -1,7 +1,7 @@
 //! The one pass in which a worker sums, quantizes and stages a run of compressed blocks.
 
 use crate::block::{BlockCodec, Compressor, Outgoing};
-use crate::feedback::Feedback;
+use crate::feedback::{Backlog, Feedback};
 use crate::header::{Content, Header};
 use crate::holdback::{Holdback, Pacing};
 use crate::hop::{Hop, Outcome};
@@ -12,8 +12,8 @@ use crate::message;
 use crate::simd::{Kernel, LANES, PREFETCH_BLOCKS, Vector, inlined, rarely};
 use crate::stage::{Ledger, Stage};
 use crate::vectors::{
-    Aligned, ORDINARY_ENERGY, blocks, blocks_mut, energy, load, prefetch_ahead, store, stream,
-    zeros,
+    Aligned, ORDINARY_ENERGY, Values, blocks, blocks_mut, energy, load, prefetch_ahead, store,
+    stream, zeros,
 };
 use crate::weights::Weigher;
 
@@ -35,6 +35,7 @@ impl<const N: usize> Kernel for Sum<'_, N> {
             gradient,
             children,
             mut sieve,
+            largest,
             residual,
             staged,
             extra_bits,
@@ -43,9 +44,13 @@ impl<const N: usize> Kernel for Sum<'_, N> {
             ..
         } = self.0;
         let bits = run.hop_bits(extra_bits);
-        let (feedback, share) = match run.is_flush {
-            true => (Feedback::ALL, 1.0),
-            false => (Feedback::at_width(context.settings, bits), context.share),
+        let (feedback, share, limit) = match run.is_flush {
+            true => (Feedback::ALL, 1.0, f64::INFINITY),
+            false => (
+                Feedback::at_width(context.settings, bits),
+                context.share,
+                Backlog::limit(context.settings),
+            ),
         };
         let compressor = Compressor::new(context, bits);
         let mut weigher = Weigher::new(context.state.matrix(run.tensor), run);
@@ -87,6 +92,19 @@ impl<const N: usize> Kernel for Sum<'_, N> {
             let residual_energy = energy::<V, N>(residual);
             // Loading the block again is cheaper than the copy that the compiler would keep.
             let residual = std::hint::black_box(residual);
+
+            let mut share = share;
+            if residual_energy > limit * input.fresh_energy && input.energy > 0.0 {
+                rarely();
+                let live = live_energy::<V, N>(input.values, residual, run.block_len);
+                let carried = f64::from(share * share) * live;
+                // A rare row's input is often tiny, and that is no fall.
+                let most = limit * input.fresh_energy.max(f64::from(largest()).powi(2));
+                if carried > most {
+                    share *= (most / carried).sqrt() as f32;
+                    extras.marks.backlog = Backlog::of(carried).max(extras.marks.backlog);
+                }
+            }
 
             let (mut sent, mut fed) = ((input.values, input.energy), (residual, residual_energy));
             if let Some((held, staged, Aligned(parts))) = &mut holdback {
@@ -158,4 +176,20 @@ impl<const N: usize> Kernel for Sum<'_, N> {
         }
         ledger.close()
     }
+}
+
+/// Of a residual, without the values that wait because their input is zero.
+#[inline(always)]
+fn live_energy<V: Vector, const N: usize>(
+    input: &Values<N>,
+    residual: &Values<N>,
+    len: usize,
+) -> f64 {
+    V::call(inlined!(move || {
+        let (mask, mut live) = (Mask::of::<V, N>(input, len).unwrap_or_default(), *residual);
+        for i in 0..N {
+            live[i] = mask.clear(i, V::load(&live[i])).to_array();
+        }
+        energy::<V, N>(&live)
+    }))
 }

@@ -16,7 +16,7 @@ use crate::message::Message;
 use crate::outliers::{Outliers, Sieve};
 use crate::plain::Sends;
 use crate::simd::{self, Level};
-use crate::source::{All, Source};
+use crate::source::{Largest, Source};
 use crate::sparse::{self, Extras, Marks, Part, Reader};
 use crate::vectors::power_of_two;
 use crate::{compressed, plain, waiting};
@@ -86,7 +86,7 @@ pub enum Cause {
 pub(crate) fn encode(
     level: Level,
     context: Context<'_>,
-    (measures, fates, are_zero): (&Measures, &[Fate], &[OnceLock<bool>]),
+    (measures, fates, largest): (&Measures, &[Fate], &[OnceLock<f32>]),
     mut job: Encode<'_>,
 ) -> Result<Encoded, BadValue> {
     let Context { layout, settings, .. } = context;
@@ -119,11 +119,12 @@ pub(crate) fn encode(
         });
         let (mut extras, bytes) = (Extras::default(), offset.bytes_of(&run, job.extra_bits));
         let peak = context.state.recent(run.tensor).peak * f64::from(context.weight).powi(2);
-        let is_zero = |tensor| {
-            *are_zero[run.tensor]
-                .get_or_init(|| simd::run(level, All(tensor, |value| value == 0.0)))
+        let largest = || {
+            let of =
+                |tensor| *largest[run.tensor].get_or_init(|| simd::run(level, Largest(tensor)));
+            tensor.map_or(0.0, of)
         };
-        let drains = context.state.is_draining() && tensor.is_some_and(is_zero);
+        let drains = context.state.is_draining() && tensor.is_some() && largest() == 0.0;
         let sends_all = run.is_always_plain || context.delivers_all || drains;
         let sends = if sends_all { Sends::All } else { Sends::Live };
         let hop = Hop {
@@ -131,6 +132,7 @@ pub(crate) fn encode(
             run,
             gradient,
             sieve: Sieve::new(tensor.unwrap_or(Source::ABSENT), peak),
+            largest: &largest,
             children: &children,
             residual: zeros.as_deref().unwrap_or(&job.residual[values.clone()]),
             staged: &mut job.staged[values],
@@ -144,12 +146,13 @@ pub(crate) fn encode(
             fit_together(&run, &extras.outliers, &job.message[bytes])
         });
         let Some(outcome) = outcome else {
-            let finite = simd::run(level, All(gradient, f32::is_finite));
+            let finite = simd::run(level, Largest(gradient)).is_finite();
             let cause = if finite { Cause::Overflow } else { Cause::NotFinite };
             return Err(BadValue { tensor: run.tensor, cause });
         };
 
-        extras.marks = Marks { is_empty: marks.is_absent && !outcome.has_sent, ..marks };
+        let (is_empty, theirs) = (marks.is_absent && !outcome.has_sent, marks.backlog);
+        extras.marks = Marks { is_empty, backlog: extras.marks.backlog.max(theirs), ..marks };
         if !extras.is_none() {
             all_extras.resize_with(index, Extras::default);
             all_extras.push(extras);
@@ -172,7 +175,8 @@ fn combine(is_absent: bool, fate: Fate, children: &mut Children<Part<'_>>) -> Ma
     // Late members flush their residuals before their callers have seen the step to throw away.
     let is_unwanted = |marks: Marks| is_discarded && marks.is_absent && !marks.is_discarded;
     children.retain(|child| !child.extras.marks.is_empty && !is_unwanted(child.extras.marks));
-    Marks { is_absent, is_discarded, ..Marks::default() }
+    let backlog = children.iter().map(|child| child.extras.marks.backlog).max().unwrap_or_default();
+    Marks { is_absent, is_discarded, backlog, is_empty: false }
 }
 
 fn perform(level: Level, hop: Hop<'_>, waits: bool, sends: Sends) -> Option<Outcome> {

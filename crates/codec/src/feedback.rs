@@ -8,10 +8,14 @@
 //! - A value whose input is zero feeds back nothing: see `mask`.
 //!
 //! All of that applies only to the *share* of the residual that a step can carry, and the rest
-//! waits. A step that lacks gradients has a smaller share: see `Load`.
+//! waits. A step that lacks gradients has a smaller share: see `Load`. So has one whose gradient
+//! has fallen far below the residual: see `Backlog`.
 //!
 //! A residual too large for this to hide is delivered by a flush: see `spikes`.
 
+use serde::{Deserialize, Serialize};
+
+use crate::bits::Bits;
 use crate::grid;
 use crate::settings::Settings;
 use crate::simd::rarely;
@@ -37,6 +41,45 @@ impl Load {
 
     pub fn residual_weight_after(self, settings: &Settings) -> f32 {
         self.weight.max(self.residual_weight - settings.feedback * self.weight)
+    }
+}
+
+/// The energy of a block's residual that was too large for its step, to the power of two below.
+///
+/// However far a gradient falls, the share of a residual has at most 100 times the input's norm,
+/// and so at most 8 times that norm is fed back. The result then cannot show how much is left,
+/// so the message says it, and all members decide from that whether to flush.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Backlog(u16);
+
+impl Backlog {
+    pub const NONE: Self = Self(0);
+    const BITS: usize = 11;
+    const FRACTION_BITS: u32 = f64::MANTISSA_DIGITS - 1;
+
+    /// The most energy that a share may have, relative to the input's. Only a flush can deliver the
+    /// rest, so a job that has none has no limit.
+    pub fn limit(settings: &Settings) -> f64 {
+        let has_flushes = settings.flush_above.is_finite() && !settings.feedback_is_fixed();
+        if has_flushes { 1e4 } else { f64::INFINITY }
+    }
+
+    pub fn of(energy: f64) -> Self {
+        Self((energy.to_bits() >> Self::FRACTION_BITS) as u16)
+    }
+
+    pub fn energy(self) -> f64 {
+        f64::from_bits(u64::from(self.0) << Self::FRACTION_BITS)
+    }
+
+    pub fn write(self, bits: &mut Bits) {
+        if bits.push_flag(self != Self::NONE) {
+            bits.push(self.0.into(), Self::BITS);
+        }
+    }
+
+    pub fn read(bits: &mut Bits) -> Self {
+        if bits.take_flag() { Self(bits.take(Self::BITS) as u16) } else { Self::NONE }
     }
 }
 

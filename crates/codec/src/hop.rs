@@ -8,19 +8,21 @@ use crate::outliers::Sieve;
 use crate::source::Source;
 use crate::sparse::{Extras, Part};
 
-/// All but the `sieve` are cut to the run.
+/// All but the `sieve` and `largest` are cut to the run.
 pub struct Hop<'a> {
     pub context: Context<'a>,
     pub run: Run,
     pub gradient: Source<'a>,
     pub sieve: Sieve<'a>,
+    /// The size of the largest value in our whole tensor. Its first call reads them all.
+    pub largest: &'a dyn Fn() -> f32,
     pub children: &'a [Part<'a>],
     pub residual: &'a [f32],
     pub staged: &'a mut [f32],
     pub holdback: Option<Holdback<'a>>,
     pub extra_bits: i8,
     pub message: &'a mut [u8],
-    /// Takes the message's masks, and our own outliers.
+    /// Takes the message's masks, and our own outliers and backlog.
     pub extras: &'a mut Extras,
 }
 

@@ -95,21 +95,21 @@ impl<'a> Source<'a> {
     }
 }
 
-/// Whether every value of a source passes a test.
-pub(crate) struct All<'a, F>(pub Source<'a>, pub F);
+/// The size of a source's largest value. It is NaN if any value is.
+pub(crate) struct Largest<'a>(pub Source<'a>);
 
-impl<F: Fn(f32) -> bool> Kernel for All<'_, F> {
-    type Output = bool;
+impl Kernel for Largest<'_> {
+    type Output = f32;
 
     #[inline(always)]
-    fn run<V: Vector>(self) -> bool {
-        let mut block = [[0.0; LANES]; BLOCK_LEN / LANES];
+    fn run<V: Vector>(self) -> f32 {
+        let (mut block, mut most) = ([[0.0; LANES]; BLOCK_LEN / LANES], 0);
         for index in 0..self.0.value_count().div_ceil(BLOCK_LEN) {
             self.0.read::<V, _>(index, &mut block);
-            if !block.as_flattened().iter().all(|&value| self.1(value)) {
-                return false;
+            for value in block.as_flattened() {
+                most = value.abs().to_bits().max(most);
             }
         }
-        true
+        f32::from_bits(most)
     }
 }

@@ -10,6 +10,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use crate::bits::Bits;
+use crate::feedback::Backlog;
 use crate::header::Header;
 use crate::layout::{Form, Layout, Offset, Run};
 use crate::mask::{Mask, Masks};
@@ -27,10 +28,13 @@ pub struct Marks {
     pub is_empty: bool,
     /// The last step's sum was thrown away, and their residuals with it.
     pub is_discarded: bool,
+    /// The largest that any of them has.
+    pub backlog: Backlog,
 }
 
 impl Marks {
-    const USUAL: Self = Self { is_absent: false, is_empty: false, is_discarded: false };
+    const USUAL: Self =
+        Self { is_absent: false, is_empty: false, is_discarded: false, backlog: Backlog::NONE };
     pub const ABSENT: Self = Self { is_absent: true, is_empty: true, ..Self::USUAL };
 }
 
@@ -75,6 +79,7 @@ pub fn pack(
         if marks.is_empty {
             continue;
         }
+        marks.backlog.write(&mut bits);
         outliers.write(&mut bits, &mut values);
         if run.form == Form::Plain || !bits.push_flag(!masks.is_empty()) {
             values.extend_from_slice(bytes);
@@ -137,11 +142,12 @@ impl<'a> Reader<'a> {
         let Extras { marks, masks, outliers } = &mut part.extras;
         if let Some(bits) = &mut self.bits {
             let [is_absent, is_empty, is_discarded] = [(); 3].map(|()| bits.take_flag());
-            let read = Marks { is_absent, is_empty, is_discarded };
+            let read = Marks { is_absent, is_empty, is_discarded, ..Marks::USUAL };
             *marks = if self.is_absent { Marks::ABSENT } else { read };
             if marks.is_empty {
                 return part;
             }
+            marks.backlog = Backlog::read(bits);
             *outliers =
                 Outliers::read(if run.form == Form::Plain { 0 } else { run.blocks }, bits, rest);
             if run.form != Form::Plain && bits.take_flag() {

@@ -104,6 +104,7 @@ impl Energies {
         self.outlier_peak = self.outlier_peak.max(other.outlier_peak);
         self.marks.is_absent |= other.marks.is_absent;
         self.marks.is_discarded |= other.marks.is_discarded;
+        self.marks.backlog = self.marks.backlog.max(other.marks.backlog);
     }
 }
 
@@ -179,7 +180,11 @@ impl SpikeWatch {
         let limit = square(above * weight) * (1.0 - grid::noise(bits));
         // A residual that came with a returning worker is not in the estimate.
         let is_drowned = drowned > fresh && limit.is_finite();
-        if is_drowned || self.residual > limit * gradient {
+        // A backlog would have drowned the sum, if its least feedback outweighs every block.
+        let backlog = energies.marks.backlog.energy();
+        if square(Feedback::least_fraction(settings)) * backlog > energies.peak {
+            self.flush_bits = Some(PLAIN_BITS);
+        } else if is_drowned || self.residual > limit * gradient {
             let flushed = (ERRORS_IN_A_STEP * grid::noise(bits)).min(1.0) * self.residual;
             // What drowned the gradient may be only the least part of such a residual.
             let unseen = drowned / square(Feedback::least_fraction(settings) * f64::from(share));

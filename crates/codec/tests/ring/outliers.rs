@@ -28,6 +28,69 @@ fn no_spike_of_any_size_or_extent_leaves_a_large_error() {
     }
 }
 
+/// Takes ordinary steps. Only the flush, which is one of the first two, may have a large error.
+fn assert_one_step_takes_it_back(ring: &mut Ring, usual_error: f64, what: &str) {
+    let errors = Vec::from_iter((0..20).map(|_| ring.gaussian_step(1.0) / usual_error));
+    assert!(errors[0].min(errors[1]) < WORST_STEP, "{what}: {errors:?}");
+    assert!(errors[2..].iter().all(|&error| error < 2.0), "{what}: {errors:?}");
+}
+
+#[test]
+fn a_spike_that_comes_first_or_lasts_is_taken_back_in_one_step() {
+    for tree in [Tree::stars(&[(8, 2)]), Tree::both_ways(&[2, 3, 4])] {
+        let [(_, usual_error), _] = settled(tree.clone(), 2);
+        let cases = [(0, 1), (0, 3), (20, 5), (20, 30), (120, 5), (120, 30)];
+        for (size, (before, steps)) in
+            [300.0, 1e4, 1e9, 1e19].into_iter().flat_map(|size| cases.map(|case| (size, case)))
+        {
+            for workers in [1, tree.workers()] {
+                let mut ring = Ring::new(tree.clone(), vec![tensor(&[8, 128])], tuned(2, &[]));
+                (0..before).for_each(|_| _ = ring.gaussian_step(1.0));
+                for _ in 0..steps {
+                    let spike =
+                        ring.gradients(|worker, _| if worker < workers { size } else { 1.0 });
+                    ring.step(&spike).unwrap();
+                }
+                let what = format!("{size} on {workers}, for {steps} steps after {before}");
+                assert_one_step_takes_it_back(&mut ring, usual_error, &what);
+            }
+        }
+    }
+}
+
+#[test]
+fn so_is_a_large_residual_that_one_of_256_workers_brings() {
+    for (mut ring, usual_error) in settled(Tree::both_ways(&[2, 3, 4, 6]), 2) {
+        for size in [1e3, 1e6, 1e19] {
+            ring.residuals[2] = ring.gradients(|_, _| size).swap_remove(0);
+            assert_one_step_takes_it_back(&mut ring, usual_error, &format!("{size}"));
+        }
+    }
+}
+
+#[test]
+fn a_worker_whose_gradient_is_sometimes_tiny_causes_no_flush() {
+    for (mut ring, _) in settled(Tree::both_ways(&[2, 3, 4]), 2) {
+        for step in 0..64 {
+            let gradients = ring.gradients(|worker, _| if worker == step { 1e-6 } else { 1.0 });
+            ring.step(&gradients).unwrap();
+            assert!(!ring.codec.layout().is_flush(), "{step}");
+        }
+    }
+}
+
+#[test]
+fn a_large_residual_that_waits_under_zeros_causes_no_flush() {
+    for (mut ring, _) in settled(Tree::flat(4, 2), 2) {
+        ring.residuals[1][7] = 1e9;
+        for _ in 0..5 {
+            let gradients = ring.gradients(|_, at| if at == 7 { 0.0 } else { 1.0 });
+            assert_eq!(ring.step(&gradients).unwrap()[7], 0.0);
+            assert!(!ring.codec.layout().is_flush());
+        }
+    }
+}
+
 #[test]
 fn a_flipped_exponent_in_the_first_step_leaves_no_error() {
     let mut ring = Ring::new(Tree::flat(3, 2), vec![tensor(&[8, 128])], tuned(2, &[]));

@@ -1,0 +1,50 @@
+# After a fall, only the flush is spoilt
+
+[Outliers](zeros-absent-tensors-and-outliers.md) keep a short spike out of the residuals. A spike in a tensor's first step, or one that lasts five, is
+quantized like any gradient. When it ended, up to two steps had an error of its size. The aim was to bound both by one rule. Only one of them can be.
+
+## Why one is left
+
+Conservation says that the errors of all sums so far add up to minus the residuals. So once a spike's step has been delivered with an error `E`, later
+steps must have errors that add up to `-E`. A codec can therefore do only one of four things:
+
+| | against |
+|---|---|
+| **Never make the error**: send the spike as float32. | In a first step nothing tells a spike from a gradient. A rise that lasts must be compressed some time, and a spike can always last one step longer. |
+| **Take it back slowly.** | At 8 times the gradient a step, a 1e6-fold spike pushes one way for 1e5 steps. If it waits instead, the next pause delivers it, weeks later. |
+| **Write it off.** | A job with no fault would lose residuals that it never asked to lose. A script that wants this calls `discard`. |
+| **Take it back at once.** | That step is noise, of about the spike's own size. Clipping catches it as it did the spike. |
+
+We keep the last. Two ways to move the limit were thought through and not built:
+
+- *A first step in float32* costs a real job 8 s once. But a job of 100 steps would get 14x and not 16x, and a spike in its first two steps is the same case again.
+- *Letting the usual size rise only 4-fold a step* would protect a 1e6-fold spike for about 12 steps and not 4. Every true rise of that size would pay 17 times the bytes for as long.
+
+## The rule that removes the other
+
+The first step after a fall fed back 8% of each residual, however large. That was how the others learned of it: the sum came out *drowned*, and they flushed.
+Now a block's share of its residual has at most 100 times the norm of its input, so at most 8 times that norm is fed back. The message says how large the
+residual was (`Backlog`, 11 bits a tensor), and all members flush if it would have outweighed the sum. The rule does not ask where the residual came from, so it also covers one that a
+returning worker brings.
+
+Two simpler forms fail, on paper:
+
+- *The cap with no message.* One worker's 8 times is lost in a sum of 256, so nobody would flush, and its residual would push for good.
+- *A cap by the block's own input alone.* A rare row of an output layer often falls 100-fold, and its error would wait, which [harms training](zeros-absent-tensors-and-outliers.md#accuracy).
+  So the input counts as at least the member's largest value in that tensor. Finding that reads the tensor once more, only in a step that has such a block.
+
+The norm of the error over that of the true sum, in the first three ordinary steps. Gaussian gradients, 16 real members, 16x:
+
+| the spike, on all workers | before | after |
+|---|---|---|
+| 1e3 times, in the first step | 48, 660, 0.7 | 6.6, 700, 0.7 |
+| 1e6 times, in the first step | 4.8e4, 6.7e5, 0.7 | 6.6, 7e5, 0.7 |
+| 1e6 times, for 5 steps | 7.8e5, 0.8, 0.8 | the same |
+| 1e6 times, for 30 steps | 5.3e4, 1.1e6, 0.6 | 5.1, 1.1e6, 0.6 |
+
+So the bounded step is still noisy, as after a mild spike. The pinned digests in `same_bits.rs` changed, since that transcript has falls of 1e41.
+
+## Packed outliers
+
+[The patch](packed-outliers.patch) was left out. It takes an outlier out in part, which the proof of the bound on conservation does not cover, and its reader has not been fuzzed.
+It saves bytes only for spikes of up to about 1,000 times, in at most four steps.

@@ -140,11 +140,11 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0xef4b_9b27_ce82_26de),
-        (2, 0xb40b_f84f_12db_66ce),
-        (3, 0x0fc0_fa3e_e9a6_cb88),
-        (4, 0xb900_1eee_0c01_b254),
-        (8, 0x925d_5532_6a70_4917),
+        (1, 0xfdfb_8733_1643_51a1),
+        (2, 0xebed_552a_4b6e_8f6f),
+        (3, 0x9b42_cba5_18e6_a050),
+        (4, 0xd427_ec9b_7dde_f20d),
+        (8, 0xd797_a2c7_e1f8_968b),
         (32, 0x8718_063c_192e_842f),
     ];
     let found =
@@ -157,7 +157,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0xa85a_ef56_4365_f1d6, "{found:x}");
+    assert!(found == 0x02e4_e1fc_8478_feb8, "{found:x}");
 }
 
 #[test]

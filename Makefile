@@ -12,7 +12,7 @@ SPEECH_PACKAGES += $(SPEECH_PACKAGES:-wav=)
 # A test starts several processes of its own. Below 3 cores this is 0: one test at a time.
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
 
-.PHONY: build demo test lint bench accuracy bench-codec wheel toolchain everything
+.PHONY: build demo test lint bench accuracy pretrained bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload differential oldest-frameworks
 .PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
@@ -113,6 +113,13 @@ accuracy: everything
 	scripts/install-debian $(SPEECH_PACKAGES) espeak-ng
 	OPENBLAS_NUM_THREADS=1 $(PYTHON) -m benchmarks.accuracy $(STUDY) \
 		build/accuracy/$$(git describe --always --dirty)/results.jsonl $(if $(SEEDS),--seeds $(SEEDS))
+
+# Downloads a recognizer, and adds the runs that the committed results lack. It uses a GPU if there
+# is one. docs/accuracy.md lists the values of STUDY. `OPTIONS="--minutes 0"` only prints the table.
+pretrained: STUDY ?= whisper-top
+pretrained: everything
+	scripts/install-debian $(SPEECH_PACKAGES) fillets-ng-data fillets-ng-data-cs fillets-ng-data-nl
+	$(PYTHON) -m benchmarks.accuracy.pretrained $(STUDY) $(OPTIONS)
 
 # A failure names its seed: `cargo run --release -p ringsum-sim replay SEED` tells its story.
 simulate: toolchain

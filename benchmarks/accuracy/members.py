@@ -48,7 +48,7 @@ class Members:
         with ExitStack() as stack:
             settings |= {
                 "coordinator": stack.enter_context(ringsum.Coordinator("127.0.0.1:0")).url,
-                "job": f"accuracy-{uuid.uuid4().hex}",
+                "job": settings.get("job", f"accuracy-{uuid.uuid4().hex}"),
                 "workers": workers,
                 "min_workers": workers,
                 "heartbeat_timeout": HEARTBEAT_TIMEOUT_S,

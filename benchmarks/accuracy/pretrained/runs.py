@@ -50,7 +50,8 @@ class Result:
 WAV2VEC2, WHISPER = "facebook/wav2vec2-base-960h", "openai/whisper-base"
 STUDIES = {
     "whisper-top": Run(WHISPER, 2, 2e-4),
-    "wav2vec2-top": Run(WAV2VEC2, 2, 1e-3, steps=600),
+    # The rates below have yet to be tuned.
+    "wav2vec2-top": Run(WAV2VEC2, 2, 5e-4, steps=600),
     "whisper": Run(WHISPER, 6, 1e-4),
     "wav2vec2": Run(WAV2VEC2, 12, 2e-4, steps=600),
 }

@@ -40,6 +40,16 @@ def test_workers_get_their_own_names_and_one_fresh_secret():
     assert secret not in again.stdout
 
 
+def test_the_lines_of_a_replicas_processes_do_not_mix(tmp_path):
+    script = f"""
+        cd {tmp_path}; printf "rank "; touch $RANK
+        until [ -e 0 ] && [ -e 1 ] && [ -e 2 ] && [ -e 3 ]; do sleep 0.01; done
+        printf "$RANK of $WORLD_SIZE"
+    """
+    done = run(script, "-n2", "--processes=2", "--group=job")
+    assert sorted(done.stdout.splitlines()) == [f"[w{r // 2}] rank {r} of 4" for r in range(4)]
+
+
 def test_survivors_finish_and_the_exit_code_tells_of_the_death(tmp_path):
     script = f"""
         if [ $RINGSUM_RANK = 0 ]; then echo $$ > {tmp_path}/pid; kill -9 $$; fi

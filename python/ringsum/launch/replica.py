@@ -12,11 +12,16 @@ import resource
 import signal
 import socket
 import sys
+import threading
 import time
 from contextlib import suppress
 
 _GRACE_SECONDS = 5.0
+_LAST_LINES_SECONDS = 1.0
+"""A process's children may keep its pipes open."""
+_LONGEST_LINE_BYTES = 1 << 20
 _BROKEN, _LOST = 70, 75
+_writing = {1: threading.Lock(), 2: threading.Lock()}
 
 
 def main(processes: int, command: list[str]) -> int:
@@ -30,8 +35,9 @@ def main(processes: int, command: list[str]) -> int:
             env |= {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(reserved.getsockname()[1])}
             env |= {"GLOO_SOCKET_IFNAME": "lo", "RANK": "0", "LOCAL_RANK": "0"}
         ranks = {key: int(env[key]) for key in ("RANK", "LOCAL_RANK")}
+        relays: list[threading.Thread] = []
         running = {
-            os.posix_spawnp(command[0], command, env | {k: str(n + at) for k, n in ranks.items()})
+            _spawn(command, env | {key: str(first + at) for key, first in ranks.items()}, relays)
             for at in range(processes)
         }
         # They get SIGTERM too. One may then save for longer than another takes to exit.
@@ -50,6 +56,9 @@ def main(processes: int, command: list[str]) -> int:
                 time.sleep(0.01)
     for pid in running:
         os.kill(pid, signal.SIGKILL)
+    deadline = time.monotonic() + _LAST_LINES_SECONDS
+    for relay in relays:
+        relay.join(deadline - time.monotonic())
     if codes and min(codes) < 0:
         # Those that followed it may have been reaped first.
         with suppress(OSError):
@@ -57,6 +66,30 @@ def main(processes: int, command: list[str]) -> int:
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         signal.raise_signal(-min(codes))
     return min(codes, key=lambda code: (code != _BROKEN, code == _LOST), default=0)
+
+
+def _spawn(command: list[str], env: dict[str, str], relays: list[threading.Thread]) -> int:
+    """It gets pipes of its own, since `print` writes a line in pieces, which would mix."""
+    pipes = {target: os.pipe() for target in _writing}
+    actions = [(os.POSIX_SPAWN_DUP2, inlet, target) for target, (_, inlet) in pipes.items()]
+    pid = os.posix_spawnp(command[0], command, env, file_actions=actions)
+    for target, (outlet, inlet) in pipes.items():
+        os.close(inlet)
+        relays.append(threading.Thread(target=_relay, args=(outlet, target), daemon=True))
+        relays[-1].start()
+    return pid
+
+
+def _relay(source: int, target: int) -> None:
+    held = b""
+    while data := os.read(source, 1 << 16) or (held and b"\n"):
+        held += data
+        end = max(held.rfind(b"\n"), held.rfind(b"\r")) + 1
+        end = len(held) if len(held) > _LONGEST_LINE_BYTES else end
+        lines, held = held[:end], held[end:]
+        with _writing[target]:
+            while lines:
+                lines = lines[os.write(target, lines) :]
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ from itertools import dropwhile, pairwise
 import pytest
 import torch
 from framework_trials import FRAMEWORKS, HERE, KEEPING_PLACE, Outcome, run
+from ringsum.tools.report import account_for, read_record, summarize
 
 COMPRESSED = {"ringsum": {}}
 KILL = {"fault": [1, "pass", 23], "restarts": 1}
@@ -55,6 +56,17 @@ def test_a_checkpoint_of_ddp_resumes_on_ringsum_and_the_reverse(framework, tmp_p
     stock = run(framework, tmp_path / "b", stock=True).succeeded()
     assert ours.recorded("step") == stock.recorded("step") and ours.recorded("step")[0][0] > 8
     torch.testing.assert_close(ours.weights, stock.weights, rtol=0, atol=1e-6)
+
+
+@pytest.mark.parametrize("framework", FRAMEWORKS)
+def test_the_record_counts_the_frameworks_steps_through_a_restart(framework, tmp_path):
+    options = {"more": KEEPING_PLACE.get(framework, {}), "env": {"RINGSUM_RECORD": "kept"}}
+    resumed = run(framework, tmp_path, **options, **KILL).succeeded()
+    before, after = (resumed.recorded("step", start)[0] for start in (0, 1))
+    summary = summarize(account_for(read_record(str(tmp_path / "kept"))))
+    assert (summary.step, summary.steps_kept) == (after[-1], after[-1])
+    assert summary.steps_repeated == len({*before} & {*after}) and summary.saves
+    assert [fault.worker for fault in summary.faults] == ["w1"]
 
 
 def contents(folder):

@@ -18,6 +18,7 @@ _LEAST_UNEVENNESS = 1.5
 _DELAYED_ACK_SECONDS = 0.04
 _SURELY_QUICK_SHARE = 0.08
 """Of the busiest flow's time."""
+_LEAST_GAP = 2.0
 _LEAST_GAIN = 1.5
 _LEAST_SHARE_SAVED, _LEAST_SECONDS_SAVED = 0.15, 0.05
 _GROUPS_SHOWN = 4
@@ -66,10 +67,11 @@ def suggest(ring: Ring, metrics: Metrics, flows: Sequence[Flow]) -> Finding | No
 
 
 def _longest_quick(flows: Sequence[Flow]) -> float:
-    """The time below the widest gap among the flows' times."""
+    """The time below the widest gap among the flows' times. With no wide one, all are quick."""
     floor = max(_SURELY_QUICK_SHARE * max(flow.busy_s for flow in flows), _DELAYED_ACK_SECONDS)
     times = sorted([floor, *(max(flow.busy_s, floor) for flow in flows)])
-    return max(pairwise(times), key=lambda pair: pair[1] / pair[0])[0]
+    below, above = max(pairwise(times), key=lambda pair: pair[1] / pair[0])
+    return below if above >= _LEAST_GAP * below else times[-1]
 
 
 def _is_worthwhile(seconds: float, metrics: Metrics) -> bool:

@@ -103,7 +103,7 @@ def test_a_slow_worker_a_freeze_and_a_restart_in_lockstep_cost_what_they_were_ti
     check_the_whole(report)
     assert report["steps_repeated"] == pytest.approx(len(steps) - steps[-1], abs=1)
     assert report["steps_kept"] == report["step"] == steps[-1] + 1
-    assert [save["name"] for save in report["saves"]] == ["saved"] * int(steps[-1] // 25)
+    assert [save["name"] for save in report["saves"]] == ["saved"] * len(timed_worker.SAVES)
     saving = sum(save["seconds"] for save in report["saves"])
     assert report["seconds"]["saving"] == pytest.approx(saving, rel=0.2)
     goodput = report["steps_kept"] * job.usual() / (report["ended"] - report["began"])

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 import ringsum
 
-SECONDS, SAVE_EVERY, SAVE_SECONDS = 0.1, 25, 0.5
+SECONDS, SAVES, SAVE_SECONDS = 0.1, (25, 50, 75), 0.5
 
 
 def write(draft, step):
@@ -34,7 +34,7 @@ def train(folder, values, lockstep):
                 return
             with (folder / f"steps-{name}").open("a") as file:
                 print(time.time(), step := ring.model_step, file=file)
-            if lockstep and step % SAVE_EVERY == 0:
+            if lockstep and step in SAVES:
                 ringsum.Collectives(ring).save(lambda draft, step=step: write(draft, step), saved)
 
 

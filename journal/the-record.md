@@ -15,6 +15,9 @@ Only the last was built. It needs no message: the view says who writes. A member
 A page is rewritten whole, since S3 cannot append, whenever 2% of the run is unwritten (1 to 30 s), and 0.25 s after a fault or a save. That is at most 5,800 writes a day in a healthy long job.
 Nothing is written before a run's first round that is not its start, so a launch that is refused leaves the folder as it was.
 
+Two workers that sum 64 values took 237, 244 and 303 µs a step without a record, and 242, 278 and 282 µs with one, on a busy machine: the cost is within that noise.
+A made-up record of 1,000 workers and a million steps has 18 MB in 984 files, and its page took 10 s and 550 MB on one core. No real job of that size has written one.
+
 ## What a round says
 
 The vote had each member's *wait*. That cannot tell a slow worker from a slow link, since the member behind a slow link also waits longest. So a vote now has each caller's *work*, from the last commit to its

@@ -10,6 +10,7 @@ import pytest
 from made_record import Run
 from playwright.sync_api import expect
 from ringsum.tools.report import account_for, read_record, summarize
+from ringsum.tools.report.page import render
 from watching import command
 
 STEPS = 20_000
@@ -61,6 +62,13 @@ def test_the_page_shows_goodput_and_the_costliest_host_first_and_needs_nothing_e
     assert (requests, errors) == ([path.as_uri()], [])
     page.set_viewport_size({"width": 400, "height": 800})
     assert page.evaluate("document.documentElement.scrollWidth") == 400
+
+
+@pytest.mark.parametrize("steps", [1, 2])
+def test_a_job_that_has_only_just_begun_has_a_page_too(tmp_path, steps):
+    Run(1, made_record.BEGAN, 0, steps).write(tmp_path, "a")
+    accounts = account_for(read_record(str(tmp_path)))
+    assert f"at step {steps}" in render(accounts, summarize(accounts))
 
 
 def test_last_covers_only_the_records_end(made):

@@ -20,6 +20,8 @@ _INK, _LINE = "#7b8494", "#3d7be0"
 """Both can be read on a light page and on a dark one."""
 _LABELS_APART_SHARE = 0.022
 _SECONDS_A_DAY = 86400
+_SHORTEST_SECONDS = 0.001
+"""That a record can tell."""
 _STYLE: Any = {
     "svg.fonttype": "none",
     "font.size": 10,
@@ -104,10 +106,13 @@ def _pace(axes: Axes, accounts: Accounts, bins: Column) -> None:
     for at, (first, last) in enumerate(zip(rows, rows[1:] + 1, strict=False)):
         if len(within := periods[first:last][is_step[first:last]]):
             figures[:, at] = np.median(within), within.max()
-    days = bins / _SECONDS_A_DAY
+    axes.set_ylabel("seconds a step")
+    if not np.nansum(figures):
+        return  # A run's first step has no time of its own, and there has been no other.
+    days, figures = bins / _SECONDS_A_DAY, np.maximum(figures, _SHORTEST_SECONDS)
     axes.stairs(figures[1], days, baseline=None, color=Cause.SLOW.colour, label="longest")
     axes.stairs(figures[0], days, baseline=None, color=_LINE, linewidth=1.5, label="median")
-    axes.set(ylabel="seconds a step", yscale="log" if np.nansum(figures) else "linear")
+    axes.set_yscale("log")
     axes.yaxis.set(major_formatter="{x:g}", minor_formatter=ticker.NullFormatter())
     axes.margins(y=0.35)
     low, high = axes.get_ylim()

@@ -112,7 +112,9 @@ def _of_steps(
     is_clear = sample & (rounds["sender"] == NOBODY)
     slow_sum, usual_sum = unusual(summing, is_clear if is_clear.any() else sample)
     # Long batches, and a GAN's longer turn, are no stall.
-    longest = max(usual_period, np.quantile(typical[sample], 0.9) if sample.any() else 0.0)
+    longest = max(
+        usual_period, _LEAST_SECONDS, np.quantile(typical[sample], 0.9) if sample.any() else 0.0
+    )
     stall = (typical - usual_work) * (typical > _STALL_FACTOR * longest)
 
     saving = time_saving(run, np.append(run.began, rounds["time"]))

@@ -33,6 +33,16 @@ majority of the ring must confirm it. A start also breaks the seals of [the coor
 If more workers die than `min_workers` allows, and are replaced only under new names on other machines, the job now blocks and must resume from a checkpoint. It
 always did so if they went silent, as preempted machines do.
 
+### What a longer sweep found
+
+Four of 25,000 schedules with firewalls, from seed 4294967296, still gave two rings. The tests run only the first 4,000.
+
+In seed 4294981418 a member wrote a view, and was then cut off by refusals. It found the others' names in that view, took them for their own restarts, and entered it alone. An heir must now be a worker that is not itself
+taken for dead. A restart that has applied since the view was written counts too.
+
+In 4294973962, 4294983645 and 4294983844 the firewall parts two workers of one machine, and the store loses a write meanwhile. That is outside the rule above, and **these still fail**. A worker on that machine could vouch
+for the death by the socket of the next section, but its word would have to travel in reports and applications. That was not built.
+
 ## A second launch that is refused
 
 A launch replaced a run after 5 s of refusals, if that run had not been to the store meanwhile. But a ring that is cut off from the store steps on for its lease of 450 s.

@@ -36,15 +36,19 @@ impl Standing {
     ///
     /// A firewall refuses a connection just as a dead worker's host does, and the members behind it
     /// would go on if the store forgot. So one of the `dead` is buried only if it said that it was
-    /// closing, or one of `next` has taken over its name or runs on its machine.
+    /// closing, or one of `next` has taken over its name or runs on its machine. The `dead` may be
+    /// among `next`, if they were cut off after it was written, and are no heirs.
     pub fn first<'a>(
         ring: &View,
         dead: &MemberSet,
         has_closed: impl Fn(usize) -> bool,
         next: impl Iterator<Item = &'a Peer>,
     ) -> Self {
+        let gone =
+            BTreeSet::from_iter(dead.iter().map(|rank| ring.members[rank].worker.incarnation));
+        let heirs = next.filter(|worker| !gone.contains(&worker.incarnation));
         let (names, machines): (BTreeSet<_>, BTreeSet<_>) =
-            next.map(|worker| (&worker.name, worker.address.ip())).unzip();
+            heirs.map(|worker| (&worker.name, worker.address.ip())).unzip();
         let buried = dead.iter().filter(|&rank| {
             let worker = &ring.members[rank].worker;
             has_closed(rank)

@@ -52,6 +52,12 @@ fn a_worker_is_back_in_the_ring_when_it_hears_that_and_no_step_follows_its_copy(
     assert_eq!(stats.told_while_behind, 0);
 }
 
+/// A firewall cuts one member off just after it has written a view, and the store then forgets that.
+#[test]
+fn members_of_the_next_view_that_refuse_are_not_their_own_heirs() {
+    assert_eq!(sweep(4294981418..4294981419, None, 1, 1).1, []);
+}
+
 /// About one seed in 1,000 has the member hang with a slice of the snapshot to copy.
 #[test]
 fn a_joiner_waits_only_once_for_a_holder_that_hangs() {

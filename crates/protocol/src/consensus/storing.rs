@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Consensus, Output, Phase, StoreCall, Stored};
 use crate::blocked::Blocked;
-use crate::decide::{Candidate, Decision, StoreState, take_over};
+use crate::decide::{Candidate, Decision, Proposal, StoreState, take_over};
 use crate::lockstep::LEAST_PAUSE;
 use crate::rendezvous::{REFUSED_FOR, SILENT_FOR};
 use crate::set::MemberSet;
@@ -151,7 +151,12 @@ impl Consensus {
             Some(view) if view.ring.number > ours.number => {
                 let is_first = !view.restored && !may_be_rolled_back;
                 let standing = if is_first {
-                    let next = view.members.iter().map(|member| &member.worker);
+                    // Members that died after it was written have heirs only among the applicants.
+                    let applicants = self.proposals.iter().filter_map(|proposal| match proposal {
+                        Proposal::Admit { candidate, .. } => Some(&candidate.worker),
+                        _ => None,
+                    });
+                    let next = view.members.iter().map(|member| &member.worker).chain(applicants);
                     Standing::first(&self.view, &dead, |rank| self.is_known_to_close(rank), next)
                 } else {
                     Standing::MaybeRolledBack
@@ -254,8 +259,8 @@ mod tests {
 
     use super::*;
     use crate::consensus::Timing;
+    use crate::decide::bootstrap;
     use crate::decide::tests::candidate;
-    use crate::decide::{Proposal, bootstrap};
     use crate::reports::Fault;
     use crate::view::Quorum;
 

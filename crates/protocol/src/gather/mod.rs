@@ -197,7 +197,7 @@ impl Gatherer {
     }
 
     /// The members that have yet to be given a message of ours.
-    pub(crate) fn recipients(&self) -> impl Iterator<Item = usize> {
+    pub fn recipients(&self) -> impl Iterator<Item = usize> {
         self.post.recipients()
     }
 

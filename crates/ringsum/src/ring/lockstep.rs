@@ -50,6 +50,16 @@ impl Ring {
         }
     }
 
+    /// A collective's answer may be what has made this script fail, and the others are owed it too.
+    pub(super) fn pass_answers_on(&self) {
+        self.linger(VERDICT_WITHIN, |worker| {
+            let gatherer = worker.gatherer();
+            worker.failure().is_some()
+                || gatherer.pending().is_some()
+                || gatherer.recipients().next().is_none()
+        });
+    }
+
     /// A neighbour that is paused or cut off may still need our last commit or answer.
     pub(super) fn await_goodbyes(&self) {
         if let Some(lockstep) = self.node.config.lockstep {

@@ -189,6 +189,7 @@ impl Ring {
 
     /// Ends this worker as a crash would: the residual waits for the next worker of this name.
     pub fn detach(&self) {
+        self.pass_answers_on();
         self.await_verdict(true);
         self.node.recorder.iter().for_each(|it| it.end(false));
         self.end(|_| {});

@@ -43,6 +43,9 @@ taken for dead. A restart that has applied since the view was written counts too
 In 4294973962, 4294983645 and 4294983844 the firewall parts two workers of one machine, and the store loses a write meanwhile. That is outside the rule above, and **these still fail**. A worker on that machine could vouch
 for the death by the socket of the next section, but its word would have to travel in reports and applications. That was not built.
 
+Two more seeds fail, with no wrong result, and were not mended. In 8589952326 a ring of two gives up while one worker keeps being killed. In 4294981113 a flush is late while both members
+of a ring at `min_workers` are leaving. The second shows only since the fix above.
+
 ## A second launch that is refused
 
 A launch replaced a run after 5 s of refusals, if that run had not been to the store meanwhile. But a ring that is cut off from the store steps on for its lease of 450 s.

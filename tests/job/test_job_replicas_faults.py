@@ -5,6 +5,8 @@ import signal
 import subprocess
 import sys
 import time
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 import torch
@@ -80,6 +82,33 @@ def test_a_death_while_a_replica_starts_is_named(replicas):
 
     crew = replicas(Stillborn, "sharded", 1).ends(-signal.SIGKILL, 1)
     assert "process 0 died" in crew.output() and "Traceback" not in crew.output()
+
+
+class Wide(Struck):
+    """Its gradient has many chunks, so that every process has some to encode and decode."""
+
+    def make_model(self):
+        wide = torch.nn.Linear(4, 20_000), torch.nn.Tanh(), torch.nn.Linear(20_000, 4)
+        return super().make_model().extend(wide)
+
+    def make_plain_optimizer(self):
+        return torch.optim.SGD(self.model.parameters(), 0.001, momentum=0.5)
+
+
+@pytest.mark.parametrize("layout, number", [("whole", signal.SIGSTOP), ("sharded", signal.SIGKILL)])
+def test_a_fault_in_a_process_that_encodes_a_share_costs_no_batch(replicas, layout, number):
+    crew = replicas(Wide, layout)
+    crew.reach(3)
+    threads = Path(f"/proc/{crew.processes['w1.1'].pid}/task")
+    # One thread waits for lines, and another starts with the first job.
+    crew.wait_for(lambda: [_name(each) for each in threads.iterdir()].count("ringsum-share") > 1)
+    crew.signal("w1.1", number)
+    check_a_return(crew, "w1.1")
+
+
+def _name(thread):
+    with suppress(OSError):
+        return (thread / "comm").read_text().strip()
 
 
 def check_a_return(crew, seat, code=-signal.SIGKILL):

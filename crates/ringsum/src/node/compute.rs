@@ -94,16 +94,6 @@ impl Node {
     /// A thread of ours waits for each job that another process is doing, so there are more of them.
     /// The processes have `reach` times our cores between them.
     pub fn share_out(&self, shares: Arc<Shares>, reach: f64) {
-        if self.config.lockstep.is_none() {
-            // The ring would wait for a process that is stopped, while we told it that all was
-            // well. So we fall silent with it, and the others go on without this worker.
-            let node = self.this.clone();
-            shares.on_stall(Arc::new(move |wait| {
-                let Some(node) = node.upgrade() else { return };
-                // Its holder may be waiting for our job, and then we are silent already.
-                node.state.try_lock_for(Duration::from_millis(100)).inspect(|_| wait());
-            }));
-        }
         let cores = (cores() as f64 * reach) as usize;
         let threads = threads_of(shares.processes(), cores, &self.config, &self.layout);
         self.workspace.write().share_out(shares);

@@ -1,51 +1,35 @@
 //! A Unix socket between two of a replica's processes, which carries messages and open files.
 
-use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read};
 use std::mem::MaybeUninit;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
-use std::time::Duration;
 
 use ringsum_secure::{between_forks, close_on_fork};
-use rustix::event::{PollFd, PollFlags, poll};
-use rustix::io::Errno;
+use rustix::io::retry_on_intr;
 use rustix::net::{
     self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags,
 };
 use serde::{Deserialize, Serialize};
 
-/// A job takes about a millisecond, so a process that has not answered by now has been stopped.
-const STALL: Duration = Duration::from_millis(500);
 const MOST_FILES: usize = 8;
 const LEN_BYTES: usize = size_of::<u64>();
-
-/// Called during a stall, with a function that waits for its end. It need not call that.
-pub type OnStall = Arc<dyn Fn(&dyn Fn()) + Send + Sync>;
 
 pub struct Line {
     pub(super) socket: UnixStream,
     buffer: Vec<u8>,
-    on_stall: Option<OnStall>,
 }
 
 impl Line {
-    pub fn new(socket: OwnedFd, on_stall: Option<OnStall>) -> io::Result<Self> {
-        let (socket, timeout) = (UnixStream::from(socket), on_stall.as_ref().map(|_| STALL));
+    pub fn new(socket: impl Into<OwnedFd>) -> Self {
+        let socket = UnixStream::from(socket.into());
         close_on_fork(&socket);
-        socket.set_read_timeout(timeout)?;
-        socket.set_write_timeout(timeout)?;
-        Ok(Self { socket, buffer: Vec::new(), on_stall })
+        Self { socket, buffer: Vec::new() }
     }
 
-    /// With its other end.
-    pub fn pair(on_stall: Option<OnStall>) -> io::Result<(Self, UnixStream)> {
-        between_forks(|| {
-            let (ours, theirs) = UnixStream::pair()?;
-            close_on_fork(&theirs);
-            Ok((Self::new(ours.into(), on_stall)?, theirs))
-        })
+    pub fn pair() -> io::Result<(Self, Self)> {
+        between_forks(|| UnixStream::pair().map(|(one, other)| (Self::new(one), Self::new(other))))
     }
 
     pub fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
@@ -56,18 +40,17 @@ impl Line {
         self.buffer[..LEN_BYTES].copy_from_slice(&len.to_ne_bytes());
         let mut rest = &self.buffer[..];
         while !rest.is_empty() {
-            let send = || net::send(&self.socket, rest, SendFlags::NOSIGNAL);
-            rest = &rest[self.persist(PollFlags::OUT, send)?..];
+            // A script may have SIGPIPE end its process.
+            rest = &rest[retry_on_intr(|| net::send(&self.socket, rest, SendFlags::NOSIGNAL))?..];
         }
         Ok(())
     }
 
     pub fn receive<'a, T: Deserialize<'a>>(&'a mut self) -> io::Result<T> {
-        let (mut len, mut buffer) = ([0; LEN_BYTES], std::mem::take(&mut self.buffer));
-        self.fill(&mut len)?;
-        buffer.resize(u64::from_ne_bytes(len) as usize, 0);
-        self.fill(&mut buffer)?;
-        self.buffer = buffer;
+        let mut len = [0; LEN_BYTES];
+        self.socket.read_exact(&mut len)?;
+        self.buffer.resize(u64::from_ne_bytes(len) as usize, 0);
+        self.socket.read_exact(&mut self.buffer)?;
         postcard::from_bytes(&self.buffer).map_err(io::Error::other)
     }
 
@@ -77,47 +60,18 @@ impl Line {
         assert!(control.push(SendAncillaryMessage::ScmRights(files)));
         let byte = [IoSlice::new(&[0])];
         let send = || net::sendmsg(&self.socket, &byte, &mut control, SendFlags::NOSIGNAL);
-        self.persist(PollFlags::OUT, send).map(drop)
+        Ok(retry_on_intr(send).map(drop)?)
     }
 
     pub fn receive_files(&self) -> io::Result<Vec<OwnedFd>> {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_FILES))];
         let (mut control, mut byte) = (RecvAncillaryBuffer::new(&mut space), [0]);
-        self.persist(PollFlags::IN, || {
-            let byte = &mut [IoSliceMut::new(&mut byte)];
-            Ok(net::recvmsg(&self.socket, byte, &mut control, RecvFlags::CMSG_CLOEXEC)?.bytes)
-        })?;
+        let byte = &mut [IoSliceMut::new(&mut byte)];
+        let receive = || net::recvmsg(&self.socket, byte, &mut control, RecvFlags::CMSG_CLOEXEC);
+        retry_on_intr(receive)?;
         match control.drain().next() {
             Some(RecvAncillaryMessage::ScmRights(files)) => Ok(files.collect()),
-            _ => Err(io::Error::other("this process can open no more files")),
-        }
-    }
-
-    fn fill(&self, mut rest: &mut [u8]) -> io::Result<()> {
-        while !rest.is_empty() {
-            let read =
-                self.persist(PollFlags::IN, || rustix::io::read(&self.socket, &mut *rest))?;
-            rest = &mut rest[read..];
-        }
-        Ok(())
-    }
-
-    /// Until it has moved some bytes.
-    fn persist(
-        &self,
-        awaited: PollFlags,
-        mut transfer: impl FnMut() -> rustix::io::Result<usize>,
-    ) -> io::Result<usize> {
-        let wait = || {
-            while poll(&mut [PollFd::new(&self.socket, awaited)], None) == Err(Errno::INTR) {}
-        };
-        loop {
-            match (transfer(), &self.on_stall) {
-                (Ok(0), _) => return Err(ErrorKind::UnexpectedEof.into()),
-                (Err(Errno::INTR), _) => {}
-                (Err(Errno::AGAIN), Some(on_stall)) => on_stall(&wait),
-                (done, _) => return Ok(done?),
-            }
+            _ => Err(ErrorKind::UnexpectedEof.into()),
         }
     }
 }

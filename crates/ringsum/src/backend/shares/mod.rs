@@ -3,7 +3,8 @@
 //! The first process has the worker, and so makes every decision. The others only compute: each
 //! job names its values in memory that all have mapped, and its answer holds all that it learned.
 //! So the bits are the same whoever does a job, and the first process does any that is unusual, or
-//! whose process has ended. See journal/shares.md.
+//! whose process has ended. A process that is stopped is waited for, until the replica kills it.
+//! See journal/shares.md.
 
 mod line;
 mod request;
@@ -23,7 +24,6 @@ use serde::Deserialize;
 use serde_bytes::Bytes;
 
 use self::line::Line;
-pub use self::line::OnStall;
 use self::request::{Attempt, DecodeJob, EncodeJob, EncodeReply, Request, Span};
 pub use self::server::serve;
 use super::Destination;
@@ -34,7 +34,6 @@ pub struct Shares {
     /// For the replica's gradients and their averages. A chunk whose tensors lie elsewhere is not shared out.
     pub memory: Arc<Floats>,
     others: Vec<Process>,
-    on_stall: OnceLock<OnStall>,
 }
 
 struct Process {
@@ -62,7 +61,7 @@ impl Shares {
     pub fn new(sockets: Vec<OwnedFd>, values: usize) -> io::Result<Self> {
         let memory = Arc::new(Floats::shareable(values).and_then(Floats::filled)?);
         let greet = |socket| {
-            let switchboard = Line::new(socket, None)?;
+            let switchboard = Line::new(socket);
             switchboard.send_files(&Vec::from_iter(memory.file().map(File::as_fd)))?;
             Ok(Process {
                 #[cfg(test)]
@@ -72,23 +71,19 @@ impl Shares {
             })
         };
         let others = sockets.into_iter().map(greet).collect::<io::Result<_>>()?;
-        Ok(Self { memory, others, on_stall: OnceLock::new() })
+        Ok(Self { memory, others })
     }
 
     pub fn processes(&self) -> usize {
         1 + self.others.len()
     }
 
-    pub fn on_stall(&self, on_stall: OnStall) {
-        _ = self.on_stall.set(on_stall);
-    }
-
     /// A process has a thread for each line, so a new line is opened if all are busy.
     fn ask<T>(&self, other: usize, talk: impl FnOnce(&mut Line) -> io::Result<T>) -> Option<T> {
         let Process { switchboard, idle, .. } = &self.others[other];
         let open = || {
-            let (ours, theirs) = Line::pair(self.on_stall.get().cloned())?;
-            switchboard.lock().send_files(&[theirs.as_fd()]).map(|()| ours)
+            let (ours, theirs) = Line::pair()?;
+            switchboard.lock().send_files(&[theirs.socket.as_fd()]).map(|()| ours)
         };
         let line = idle.lock().pop();
         let mut line = line.or_else(|| open().ok())?;

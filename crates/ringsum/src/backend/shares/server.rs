@@ -17,7 +17,7 @@ use crate::floats::Floats;
 
 /// Returns [`Shares::memory`](super::Shares::memory), and serves until the first process lets go.
 pub fn serve(socket: OwnedFd, values: usize) -> io::Result<Arc<Floats>> {
-    let switchboard = Line::new(socket, None)?;
+    let switchboard = Line::new(socket);
     let file = switchboard.receive_files()?.pop().ok_or(io::ErrorKind::UnexpectedEof)?;
     let region = Region::map(file.into(), values)?;
     let memory = region.floats.clone();
@@ -25,7 +25,7 @@ pub fn serve(socket: OwnedFd, values: usize) -> io::Result<Arc<Floats>> {
     spawn(move || {
         loop {
             for socket in switchboard.receive_files()? {
-                let (line, server) = (Line::new(socket, None)?, server.clone());
+                let (line, server) = (Line::new(socket), server.clone());
                 spawn(move || answer(line, &server))?;
             }
         }
@@ -98,6 +98,9 @@ impl Server {
     /// A residual's file stays locked while it is mapped here, so that a restarted worker will not
     /// use one to which this process may yet write.
     fn map(&mut self, files: Vec<OwnedFd>, lens: Vec<usize>) -> io::Result<()> {
+        if files.len() != lens.len() {
+            return Err(io::Error::other("this process can open no more files"));
+        }
         let region = |(file, len): (File, usize)| {
             let id = Region::id(&file)?;
             let known = self.regions.iter().find(|it| it.id == id && it.floats.len() == len);

@@ -39,6 +39,12 @@ def test_torchrun_starts_accelerate_again_whole(tmp_path):
     assert_ends_as_ddp("accelerate", tmp_path)
 
 
+@pytest.mark.parametrize("framework", ["transformers", "lightning"])
+def test_a_launch_that_numbers_each_replica_apart_is_refused(framework, tmp_path):
+    apart = run(framework, tmp_path, workers=2, env={"RINGSUM_REPLICA": "1"})
+    assert apart.codes == [[1, 1]] and "--group job" in apart.log
+
+
 @pytest.mark.parametrize("framework", FRAMEWORKS)
 def test_a_job_needs_only_the_variables_of_the_kubernetes_manifest(framework, tmp_path):
     pods = run(framework, tmp_path / "pods", pods=True, habits=True).succeeded()

@@ -114,8 +114,8 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
     if os.environ.get("RINGSUM_REPLICA") and given.get("name") is None:
         raise SettingError(
             "RINGSUM_REPLICA says that this process is one of a replica's, and only "
-            "ringsum.replicas.DataParallel can train so. The integrations, ddp_hook and the "
-            "ringsum backend need each process to be a worker: see docs/replicas.md"
+            "ringsum.replicas.DataParallel and Job can train so. For ddp_hook and the ringsum "
+            "backend, give `ringsum run` --group job: see docs/replicas.md"
         )
     said = {
         key: setting(key, parse)

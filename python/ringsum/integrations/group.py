@@ -20,6 +20,12 @@ _OF_THE_GROUP = ("coordinator", "job", "name", "rank", "workers", "secret", "pat
 
 def export_place() -> None:
     """Sets torchrun's variables, since frameworks read those and no others."""
+    if os.environ.get("RINGSUM_REPLICA"):
+        raise SettingError(
+            "RINGSUM_REPLICA gives each replica ranks of its own, and a framework needs the whole "
+            "job's. Give `ringsum run` --group job, or use torchrun across the machines, and give "
+            "the integration replica=, the number of processes on each"
+        )
     _, rank, workers = launchers.place()
     if dist.is_initialized():
         rank, workers = dist.get_rank(), dist.get_world_size()

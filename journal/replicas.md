@@ -1,7 +1,7 @@
 # Several processes to a replica
 
 A server with 8 GPUs was 8 members, with 8 residuals and 8 times the codec's work, and a sharded model was refused.
-[docs/replicas.md](../docs/replicas.md) says what there is now, and has the figures that are not here.
+[docs/replicas.md](../docs/replicas.md) says what there is now, and has the figures that are not here. [shares.md](shares.md) has what came later: who encodes, `Loader` and the frameworks.
 
 ## One member for each replica, or one ring for each shard
 

@@ -88,6 +88,20 @@ def test_a_script_that_has_failed_by_itself_does_not_exit_as_a_bystander_of_its_
     assert codes(workers[:1]) == {1}
 
 
+@pytest.mark.parametrize("failing", ["1 / 0", "ring.__exit__(None, OSError(), None), os._exit(1)"])
+def test_a_script_that_fails_after_a_collective_has_passed_the_answer_on(crew, failing):
+    root, *rest = crew.launch(3)
+    tell(rest, "barrier()")
+    time.sleep(0.5)
+    rest[0].send_signal(signal.SIGSTOP)
+    root.tell(f"barrier(), {failing}")
+    time.sleep(0.5)
+    rest[0].send_signal(signal.SIGCONT)
+    assert answers(rest) == [3, 3]
+    assert codes([root]) == {1}
+    assert codes(rest) == {LOST}
+
+
 def test_a_worker_that_takes_the_coordinator_with_it_is_named(crew):
     workers = crew.launch(5, schedule="flat")
     tell(workers, FOR_EVER)

@@ -186,10 +186,11 @@ def tasks(case, line, ends, verdict):
 
 def conservation(got, events, verdict):
     """From one step with every worker's residual to the next, through whatever lies between."""
-    heard, last = defaultdict(dict), {}
+    heard, last, announced = defaultdict(dict), {}, defaultdict(set)
     for each in got:
         if hasattr(each, "residual") and each.id in events:
             heard[each.run, each.id][each.name] = each
+            announced[each.run].add(each.written_off)
     for (run, id), workers in heard.items():
         one, total = next(iter(workers.values())), Counter()
         if len(workers) < one.size:
@@ -199,7 +200,9 @@ def conservation(got, events, verdict):
         since, last[run] = last.get(run), SimpleNamespace(id=id, total=total, round=one.round)
         if not since:
             continue
-        if max(each.written_off for each in workers.values()) > since.round:
+        # Those who heard of a write-off may all have been replaced since.
+        between = {each for each in announced[run] if each <= one.round}
+        if max(between | {each.written_off for each in workers.values()}) > since.round:
             verdict.counts["spans with a write-off"] += 1
             continue
         gap = {name: since.total[name] - total[name] for name in total}

@@ -67,7 +67,7 @@ checkpoint-faults: everything
 # Needs root, and about 20 minutes on 24 cores. `OPTIONS="--seconds 60"` is shorter.
 job-promises: everything
 	scripts/install-debian $(LAB_PACKAGES)
-	$(PYTHON) tests/promises plants --kinds job
+	$(PYTHON) tests/promises plants --kinds job job_replicas
 	$(PYTHON) tests/promises campaign --kinds job job_replicas --seconds 800 $(OPTIONS)
 
 # Agents with frameworks and under faults at random, and then what 1,000 cost their store. Needs root.

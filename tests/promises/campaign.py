@@ -77,7 +77,7 @@ def summarize(verdicts):
     failed = [verdict for verdict in verdicts if verdict["broken"]]
     breached = {p for p, _ in known} | {p for verdict in failed for p, _ in verdict["broken"]}
     promises = [f"P{number}" for number in range(1, 104)]
-    promises += [f"J{number}" for number in range(1, 17)]
+    promises += [f"J{number}" for number in range(1, 20)]
     print("\nWhat ran")
     for kind, totals in sorted(counts.items()):
         print(f"  {kind}:", ", ".join(f"{times} {what}" for what, times in totals.items()))

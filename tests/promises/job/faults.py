@@ -16,7 +16,7 @@ PATIENCE = 120
 """Seconds for whatever must happen once faults have healed. A worker's back-off may take 60."""
 PLACES = dict(loss=0.5, update=0.5, score=0.3, then=0.5, write=0.1, read=0.1)
 """Where a fault may catch a worker, and the odds each time that one comes by."""
-ALONE = ["flip", "calm_pause", "second_launch", "usurp"]
+ALONE = ["flip", "calm_pause", "calm_order", "second_launch", "usurp"]
 """These strike a whole job with no other fault, so that the documents say what must follow."""
 OF_A_PROCESS = ["kill_process", "freeze_process", "terminate_process"]
 """These strike one process of a replica."""
@@ -146,6 +146,23 @@ def request(world, victim, dice):
     yield 0.5
 
 
+def order(is_calm, world, victim, dice):
+    """`ringsum save` or `ringsum pause`. On its word, the whole job may be killed."""
+    launch, what, began = world.launch, dice.choice(["save", "save", "pause"]), time.time()
+    command = world.command(what, "--coordinator", world.crew.url, "--job", launch.job)
+    yield 0
+    has_ended = yield from until(lambda: command.poll() is not None)
+    if not world.verdict.hold("J17", has_ended, f"ringsum {what} does not return"):
+        return
+    text, code = command.communicate()[0], command.returncode
+    record("order", what=what, began=began, code=code, text=text)
+    world.verdict.counts["orders refused" if code else "orders answered"] += 1
+    is_excused = not is_calm or {*launch.codes()} != {None} or "has ended" in text
+    world.verdict.hold("J17", not code or is_excused, f"a healthy job did not {what}: {text}")
+    if not code and dice.random() < 0.5:
+        yield from kill(everyone, world, victim, dice)
+
+
 def flip(world, victim, dice):
     launch = world.launch
     if len(launch.names) > 2 and ("flip", launch.number) not in world.busy:
@@ -219,6 +236,8 @@ FAULTS = {
     "sick_storage": (partial(sicken, everyone), 2),
     "unmount": (unmount, 4),
     "request": (request, 1),
+    "order": (partial(order, False), 8),
+    "calm_order": (partial(order, True), 3),
     "flip": (flip, 4),
     "calm_pause": (calm_pause, 3),
     "second_launch": (second_launch, 3),

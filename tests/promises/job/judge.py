@@ -1,5 +1,6 @@
 """Holds a run's record against the promises of `Job`, which journal/promises.md numbers."""
 
+import json
 import re
 from collections import Counter, defaultdict
 from types import SimpleNamespace
@@ -32,6 +33,9 @@ def judge(case, records, verdict):
     endings(of, saved, events, verdict)
     errors(of, verdict)
     log(of, verdict)
+    orders(case, of, saved, verdict)
+    readers(of, verdict)
+    report(of, saved, verdict)
 
 
 def contents(gave, verdict):
@@ -281,6 +285,49 @@ def log(of, verdict):
         if getattr(each, "turn", None) == 0 and process(each) in lasting:
             text = f"the log lacks step {each.step + 1} of launch {each.launch}"
             verdict.hold("J16", (each.step + 1, each.loss) in logged, text)
+
+
+def orders(case, of, saved, verdict):
+    """An answer names a confirmed checkpoint, which has every step that came before the order."""
+    for each in of["order"]:
+        if each.code:
+            is_told = each.code == 1 and "Traceback" not in each.text
+            verdict.hold("J17", is_told, f"ringsum {each.what} has crashed: {each.text[-300:]}")
+            continue
+        step, name = re.search(r"saved step (\d+), as (\S+)", each.text).groups()
+        named = next((one for one in saved if (one.name, one.step) == (name, int(step))), None)
+        if not verdict.hold("J17", named, f"{name} was never confirmed: {each.text}"):
+            continue
+        before = [e for e in of["got"] if e.run == named.run and e.t < each.began]
+        made = max((e.step + (e.what == "update" and not case.gan) for e in before), default=0)
+        verdict.hold("J17", named.step >= made, f"{name} answers an order given after step {made}")
+        is_last = each.what == "save" or {"paused", "final"} & {*named.tags}
+        verdict.hold("J17", is_last, f"the job did not end with {name}: {each.text}")
+
+
+def readers(of, verdict):
+    """A batch's reader has seen all that came before its epoch, or before its evaluation."""
+    next_epoch = defaultdict(int)
+    for each in of["got"]:
+        next_epoch[each.after] = max(each.epoch, next_epoch[each.after])
+    for each in of["gave"]:
+        if each.saw in next_epoch:
+            text = f"batch {each.batch} was read in a state of epoch {next_epoch[each.saw]}"
+            verdict.hold("J18", next_epoch[each.saw] >= each.batch[0], text)
+    for each in of["scored"]:
+        verdict.hold("J18", each.saw == each.state, f"{each.name} scored a stale batch")
+
+
+def report(of, saved, verdict):
+    """The job's record has survived the faults, and ends where the job did."""
+    (said,) = of["report"]
+    if verdict.hold("J19", not said.code, f"ringsum report has failed: {said.text[-300:]}"):
+        summary, last = json.loads(said.text), saved[-1:]
+        if last and "final" in last[0].tags:
+            text = f"the report ends at step {summary['step']}, and the job at {last[0].step}"
+            verdict.hold("J19", summary["step"] == last[0].step, text)
+        names = {each["name"] for each in summary["saves"]} - {each.name for each in saved}
+        verdict.hold("J19", not names, f"the report has saves that were not confirmed: {names}")
 
 
 def pauses(of):

@@ -31,6 +31,7 @@ class Launch:
             CHECK_CASE=json.dumps(vars(nemesis.case)),
             CHECK_TERMS=json.dumps(self.terms),
             CHECK_LAYOUT=json.dumps(self.layout),
+            CHECK_RESUMES="yes" * nemesis.has_saved,
             CHECK_HOST=host,
             CHECK_MACHINE=nemesis.machines.holder[host],
             RINGSUM_JOB=self.job,

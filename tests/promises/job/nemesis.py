@@ -8,9 +8,11 @@ seconds that it wants to wait.
 import os
 import random
 import signal
+import sys
 import time
 from itertools import count
 from pathlib import Path
+from subprocess import PIPE, STDOUT, Popen
 
 from crew import Crew, record
 from machines import HUB, Machines
@@ -32,6 +34,7 @@ class Nemesis:
         self.launch, self.tasks, self.busy, self.trapped = None, {}, set(), {}
         self.step = self.epoch = 0
         """The furthest that any launch has got."""
+        self.has_saved = False
         self.counted = {}
         """When each process last saw a batch of its own count."""
         (folder / "orders").mkdir()
@@ -58,7 +61,13 @@ class Nemesis:
         while auditor.poll() is None:
             time.sleep(0.02)
         self.verdict.hold("-", auditor.code == 0, "the auditor failed")
+        report = self.command("report", os.environ["CHECK_FOLDER"], "--json")
+        record("report", text=report.communicate()[0], code=report.returncode)
         self.crew.read()
+
+    def command(self, *words):
+        command = [sys.executable, "-m", "ringsum", *words]
+        return Popen(command, stdout=PIPE, stderr=STDOUT, text=True)
 
     def start_storage(self):
         for name in [name for name in os.environ if name.startswith("AWS")]:
@@ -81,6 +90,8 @@ class Nemesis:
                 self.step, self.epoch = max(self.step, each.step), max(self.epoch, each.epoch)
                 if each.name in getattr(each, "members", ()):
                     self.counted[each.launch, each.name, each.life] = each.t
+            elif each.kind == "entry":
+                self.has_saved |= bool(each.kept)
             elif each.kind == "trapped":
                 self.trapped[each.place] = each
 

@@ -8,6 +8,8 @@ import pkgutil
 import time
 from dataclasses import replace
 
+import torch.distributed as dist
+from ringsum.checkpoints import Folder, Shard
 from ringsum.job import JobError, Paused
 
 JOB, SAVES = "ringsum.job", "ringsum.checkpoints"
@@ -73,6 +75,25 @@ def fail_on_a_restart(f, *arguments):
     raise JobError("a restart cannot take a copy")
 
 
+def answer_with_an_old_save(f, requests, *rest):
+    f(requests, *rest)
+    for old in Folder(os.environ["CHECK_FOLDER"]).checkpoints()[:1]:
+        requests.answer_all(True, f"has saved step {old.step}, as {old.name} in its folder")
+
+
+def refuse_orders(f, requests, note):
+    requests.answer_all(False, "it is busy")
+
+
+def load_another_shard(f, state, header):
+    rooms = f(state, header)
+    return [replace(each, start=0) if isinstance(each, Shard) else each for each in rooms]
+
+
+def lose_a_process(f, exchange, parameter, gradient):
+    f(exchange, parameter, gradient if gradient is None else gradient * (dist.get_rank() == 0))
+
+
 PLANTS = {
     "disagrees": {"ringsum.torch.exchange.Exchange.set_gradients": one_worker_rounds_up},
     "loses_scheduler": {f"{JOB}.state.load_into": load_skips_the_scheduler},
@@ -100,6 +121,16 @@ PLANTS = {
     "loses_log_records": {
         f"{JOB}.log.Log.add_step": lambda f, s, *a: s._course.step % 9 and f(s, *a)
     },
+    "answers_with_an_old_save": {f"{JOB}.requests.Requests.add_orders": answer_with_an_old_save},
+    "ignores_orders": {f"{JOB}.requests.Requests.add_orders": refuse_orders},
+    "forks_once": {f"{JOB}.loaders.Loaders.renew": lambda f, s, _, **k: f(s, "once", **k)},
+    "misnumbers_the_record": {"ringsum.Ring.set_model_step": lambda f, s, n, *a: f(s, n // 2, *a)},
+    "loads_into_new_parts": {f"{JOB}.state.Origins.homes": lambda *_: {}},
+    "loses_a_process": {f"{JOB}.replica.exchange.ReplicaExchange.add": lose_a_process},
+    "counts_a_borrowed_batch": {
+        f"{JOB}.replica.passes.ShardedTraining._on_gradients": lambda *_: None
+    },
+    "loads_another_shard": {f"{JOB}.replica.state.ShardedState.prepare": load_another_shard},
     "loses_residuals": {
         f"{JOB}.training.Training._update": lose_residuals,
         "ringsum.Ring.write_offs": lambda ring: [],

@@ -29,6 +29,27 @@ class Utterances:
         return frames, frames[:, :3].argmax(1)
 
 
+class Numbers:
+    """A dataset that is no mere container, so that a job reads a few items to check them."""
+
+    def __init__(self, size):
+        self.items = range(size)
+
+    def __len__(self):
+        return len(self.items)
+
+    def __getitem__(self, index):
+        return self.items[index]
+
+
+class Stamped(list):
+    """A batch that says which state its reader saw."""
+
+    def __init__(self, trail, items):
+        super().__init__(items)
+        self.saw = trail["id"]
+
+
 class Net(nn.Module):
     def __init__(self, case):
         super().__init__()
@@ -43,7 +64,7 @@ class Net(nn.Module):
 
 
 class Recipe:
-    def __init__(self, case, shard=lambda module: None):
+    def __init__(self, case, shard=lambda module: None, resumes=False):
         torch.manual_seed(case.seed)
         self.case, self.job = case, None
         self.train, self.valid = Utterances(case.items, 1), Utterances(VALID, 2)
@@ -59,7 +80,11 @@ class Recipe:
             else torch.optim.SGD(each.parameters(), 0.01, momentum=0.9)
             for each in self.model.values()
         ]
+        # The script keeps its own names for these, and only a first launch computes the gain.
+        self.history, self.stages = [], [{"noise": [0.1 + 0.01 * at]} for at in range(3)]
+        gain = None if resumes else torch.linspace(0.9, 1.1, 6)
         self.state = dict(
+            parts={"history": self.history, "stage": self.stages[0], "gain": gain},
             scheduler=torch.optim.lr_scheduler.ExponentialLR(self.optimizers[0], 0.999),
             best={"loss": float("inf"), "evaluations": 0},
             centre=torch.zeros(6),
@@ -76,7 +101,8 @@ class Recipe:
         frames, labels = self.train.read(items)
         if self.case.adds:
             self.job.add(frames=frames.sum(0), count=len(frames), items=sum(items) * 1_000_003)
-        noise = 0.1 * torch.randn_like(frames) * random.random() * np.random.rand()
+        level = self.state["parts"]["stage"]["noise"][0] * self.state["parts"]["gain"]
+        noise = level * torch.randn_like(frames) * random.random() * np.random.rand()
         # Under fully_shard, all of a step's batches must use the same parameters.
         is_rare = (self.job.step if True in self.case.sharded else items[0]) % 9 == 0
         scores = self.model["net"](frames + noise - self.state["centre"], is_rare)
@@ -124,6 +150,8 @@ class Recipe:
     def thaw(self):
         self.model["net"].first.requires_grad_(self.job.step % 70 >= 20)
         self.state["draws"][0] += random.random()
+        self.history[:] = [*self.history[-4:], self.job.step]
+        self.state["parts"]["stage"] = self.stages[self.job.step // 10 % 3]
 
     def parameters(self, turn):
         part = [*self.model][turn]

@@ -17,7 +17,7 @@ import torch.distributed as dist
 from crew import record
 
 from job import replica, traps
-from job.recipe import VALID, VALID_BATCH, Recipe, digest, pack
+from job.recipe import VALID, VALID_BATCH, Numbers, Recipe, Stamped, digest, pack
 
 machines.enter(os.environ["CHECK_MACHINE"])
 processes, is_sharded = json.loads(os.environ["CHECK_LAYOUT"])
@@ -34,7 +34,8 @@ QUORUM_TIMEOUT = 75
 """Under the checker's patience, so that a ring which cannot go on is seen to end and resume."""
 case = SimpleNamespace(**json.loads(os.environ["CHECK_CASE"]))
 terms = json.loads(os.environ["CHECK_TERMS"])
-recipe = Recipe(case, replica.shard) if is_sharded else Recipe(case)
+recipe = Recipe(case, *[replica.shard] * is_sharded, resumes=bool(os.environ["CHECK_RESUMES"]))
+stamped = partial(Stamped, recipe.state["trail"])
 me = SimpleNamespace(ring=None, run=None, is_flipped=False)
 
 
@@ -64,17 +65,17 @@ def read_for_ever(seed):
 
 
 def training_data():
-    items, shards = list(range(case.items)), list(range(case.shards))
+    items, shards = Numbers(case.items), list(range(case.shards))
     loaders = {"num_workers": case.loaders}
     stream = partial(Stream, read=read, key=list, **loaders)
     match case.script:
         case "batches":
-            return Batches(items, case.batch, list, **loaders)
+            return Batches(items, case.batch, stamped, **loaders)
         case "durations":
             lengths = recipe.train.lengths
-            return Batches.by_duration(items, lengths, 4.0 * case.batch, list, **loaders)
+            return Batches.by_duration(items, lengths, 4.0 * case.batch, stamped, **loaders)
         case "order":
-            return Batches(items, order, list, **loaders)
+            return Batches(items, order, stamped, **loaders)
         case "stream":
             return stream(shards)
         case "endless":
@@ -84,7 +85,7 @@ def training_data():
 
 
 def loss(turn, items):
-    record("gave", batch=list(job.batch), items=items)
+    record("gave", batch=list(job.batch), items=items, saw=getattr(items, "saw", None))
     time.sleep(SECONDS_A_STEP / terms["micro_batches"] / len(recipe.optimizers))
     traps.pass_by("loss")
     if request := traps.take("request"):
@@ -93,6 +94,7 @@ def loss(turn, items):
 
 
 def score(items):
+    record("scored", saw=items.saw, state=recipe.state["trail"]["id"])
     traps.pass_by("score")
     return recipe.score(items)
 
@@ -173,7 +175,7 @@ job = recipe.job = Job(
     replica=dist.group.WORLD if processes else None,
     **case.settings,
 )
-valid = Batches(list(range(VALID)), VALID_BATCH, list, num_workers=case.loaders // 2)
+valid = Batches(list(range(VALID)), VALID_BATCH, stamped, num_workers=case.loaders // 2)
 job.evaluate("valid", score, valid, then=judge, **recipe.tasks["valid"])
 job.every(thaw, **recipe.tasks["thaw"])
 losses, updates = (

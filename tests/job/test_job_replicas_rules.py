@@ -7,6 +7,7 @@ import torch.distributed as dist
 from job_scripts import variant
 from replica_crews import OnReplicas, replicas  # noqa: F401
 from ringsum.checkpoints import Folder
+from ringsum.torch import Batches
 from torch import nn
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import Shard
@@ -29,6 +30,19 @@ class WritesInWork(OnReplicas):
         if dist.get_rank():
             self.state["ema"]["0.weight"].mul_(0.5)
         return super().loss(items)
+
+
+class SwapsInAScore(OnReplicas):
+    def add_tasks(self):
+        def score(items):
+            weight = self.model[0].weight
+            own = weight.detach().clone()
+            weight.data.copy_(self.state["ema"]["0.weight"])
+            total = self.model(self.x[items]).sum()
+            weight.data.copy_(own)
+            return {"total": total}
+
+        self.job.evaluate("valid", score, Batches(range(12), 4), steps=2)
 
 
 class RaisesInOneLoss(OnReplicas):
@@ -82,6 +96,7 @@ class SharesAGroup(OnReplicas):
         (ByRank, "whole", 2, "on a process of w0, model differs"),
         (ByRankInABuffer, "sharded", 2, "a replica's processes hold different states"),
         (WritesInWork, "sharded", 2, "has changed ema/0.weight"),
+        (SwapsInAScore, "sharded", 2, "a score cannot change a weight"),
         (RaisesInOneLoss, "whole", 3, "must return a tensor"),
         (RaisesInOneLoss, "sharded", 3, "must return a tensor"),
         (DropsLayers, "sharded", 2, "must run the same layers"),

@@ -53,6 +53,12 @@ def reshard(sharded: Any) -> None:
     sharded.reshard()
 
 
+def shards_of(sharded: Any) -> list[torch.Tensor]:
+    """This process's part of each parameter of one module, also while they are gathered."""
+    found = (each.sharded_param for group in _groups_of(sharded) for each in group.fsdp_params)
+    return [each._local_tensor.detach() for each in found]
+
+
 def has_own_divisor(sharded: Any) -> bool:
     return any(group.gradient_divide_factor is not None for group in _groups_of(sharded))
 

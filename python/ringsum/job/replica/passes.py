@@ -11,6 +11,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from typing import Any
 
+import torch
 from torch import Tensor
 
 from ringsum.core.errors import Error
@@ -25,10 +26,12 @@ from ringsum.job.training import Training, are_finite, marks_of_gradients
 from ringsum.replicas import fsdp
 from ringsum.replicas.processes import Processes
 from ringsum.torch.exchange import Exchange
+from ringsum.torch.tensor_bytes import bytes_of
 
 _Batches = dict[BatchId, Read]
 _GATHER, _SCATTER, _BACKWARD, _END = "gather", "scatter", "backward", "end"
 _FAILED, _RESTING = "failed", "resting"
+_VALUES_COMPARED = 64
 
 
 class _Abandoned(BaseException):
@@ -39,6 +42,7 @@ class Passes:
     def __init__(self, processes: Processes, sharded: Sequence[Any]) -> None:
         self.processes, self._sharded = processes, sharded
         self._is_in_pass = False
+        self._on_gather: Callable[[int], None] | None = None
         self.on_gradients: Callable[[Tensor], None] = lambda _: None
         """Is given this process's own gradients for a module, before they are reduced."""
 
@@ -72,6 +76,22 @@ class Passes:
         finally:
             self._is_in_pass = False
         self._reshard()
+
+    @contextmanager
+    def keeping_weights(self) -> Iterator[None]:
+        """Around a score. If it swapped weights in, a process that rests would hand out others."""
+        before, changes = [*map(_glance, self._sharded)], list[Tensor]()
+        self._on_gather = lambda at: changes.append(_glance(self._sharded[at]) != before[at])
+        try:
+            yield
+        finally:
+            self._on_gather = None
+        if any(each.any() for each in changes):
+            raise JobError(
+                "under fully_shard, a score cannot change a weight even if it puts it back, since "
+                "other processes use that shard. Keep an average as a second sharded model in "
+                "state=, and score with that"
+            )
 
     def meet(self, *step: object) -> list[tuple[Any, ...]]:
         """Returns what each process has come to."""
@@ -111,6 +131,8 @@ class Passes:
             self.meet(kind, index, values.numel())
             if kind == _SCATTER:
                 self.on_gradients(values)
+            elif self._on_gather:
+                self._on_gather(index)
 
     def _reshard(self) -> None:
         for each in self._sharded:
@@ -123,6 +145,13 @@ class Passes:
         if step[0] == _END:
             return f"the end of its batch, with gradients for parameters {step[1]!s:.200}"
         return "the end of its loss"
+
+
+def _glance(sharded: Any) -> Tensor:
+    """The bytes of a few values from all over each shard."""
+    flat = (each.reshape(-1) for each in fsdp.shards_of(sharded))
+    some = [bytes_of(each[:: len(each) // _VALUES_COMPARED + 1].clone()) for each in flat]
+    return torch.cat(some) if some else torch.empty(0)
 
 
 class ShardedTraining(Training):
@@ -255,7 +284,7 @@ class ShardedTasks(Tasks):
 
     def _score_one(self, name: str, loaders: Loaders, batch: BatchId) -> dict[str, Any]:
         try:
-            with self._passes.one():
+            with self._passes.one(), self._passes.keeping_weights():
                 scores = super()._score_one(name, loaders, batch)
         except BatchFailed:
             self._passes.rest(is_done=False)

@@ -122,8 +122,9 @@ def check_a_return(crew, seat, code=-signal.SIGKILL):
     check_full(crew)
 
 
-def test_a_replica_that_is_frozen_whole_catches_up(replicas):
-    crew = replicas(Struck, "sharded")
+@LAYOUTS
+def test_a_replica_that_is_frozen_whole_catches_up(replicas, layout):
+    crew = replicas(Struck, layout)
     crew.reach(3)
     for number in signal.SIGSTOP, signal.SIGCONT:
         for seat in crew.seats("w2"):

@@ -77,7 +77,7 @@ PLANTS += [
         ("J14", "second_launch", "ignores_the_lease"),
         ("J15", "kill", "fails_on_a_restart"),
         ("J16", "stall", "loses_log_records"),
-        ("J17", "calm_order", "answers_with_an_old_save"),
+        ("J17", "calm_order", "answers_with_an_old_save seconds=45"),
         ("J17", "calm_order", "ignores_orders"),
         ("J18", "stall", "forks_once loaders=2"),
         ("J19", "stall", "misnumbers_the_record"),
@@ -89,7 +89,7 @@ PLANTS += [
     ("job_replicas", 0, promise, f'{JOB} processes=[2] faults=["{fault}"] plant={plant}')
     for promise, fault, plant in [
         ("J3", "stall", "loses_a_process sharded=[false]"),
-        ("J3", "stall", "counts_a_borrowed_batch sharded=[true] items=40"),
+        ("J3", "stall", "counts_a_borrowed_batch sharded=[true] items=37"),
         ("J2", "calm_pause", "loads_another_shard sharded=[true]"),
     ]
 ]

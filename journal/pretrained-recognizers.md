@@ -34,6 +34,9 @@ The filtered arm has the holdback's usual rule at 2 bits, which a test compares 
 A GPU would take only the products, and leave 32 codecs on the host. The study uses one if it is there, which has not been tried. `--minutes` ends a call in time,
 but a run is never resumed halfway, since that would lose its residuals. With `--work` filled, a call needs no network.
 
+Measured for `whisper-top`: a float32 run takes 19 core-minutes and 4 GB. A run at 16x takes 11 core-seconds a step, so about an hour in all, and 29 GB. The 15 runs are about 8.5 core-hours.
+In float32 the word error rate ends at 42.4%, and the letter error rate at 18.1%. The training loss is by then a seventh of the test's, so the model overfits, and noise may even help it.
+
 ## Resuming
 
 A result is keyed by the run's settings, a digest of the transcripts, and a digest of the sums that a real ring gives for fixed gradients with spikes.

@@ -42,3 +42,5 @@ The gate ran on the library of `f33aa23`, with 8 workers, and every run is in [r
 
 Nothing shows that the holdback harms ScaledAdam, but four pairs cannot show a harm under about 1%. That compression beats float32 is no gain to count on:
 the best rate is half of one that diverges, and noise that shortens Adam's steps may simply steady the run. We did not test that, nor 16x.
+
+Each run had 8 epochs of 3.7 hours, and its model is the average of the last two. DDP's had a loss of 1.1795 and a character error rate of 31.0%. The gate's limits are +0.4% and +1%.

@@ -1,7 +1,20 @@
 # What PyTorch training gains, and how we measured it
 
 The aim: where Gloo communicates for five times its compute, 4.3x the steps a second, and the same
-validation loss 4x sooner. The results are in `docs/pytorch.md`.
+validation loss 4x sooner.
+
+## The results
+
+`make bench-pytorch` trains [the speech example](../examples/speech/train.py)'s 876,000 parameters on 8 workers for 200 steps, on links of 89 Mbit/s.
+Compute took 116 ms a step, on 20 cores. This is one run with one seed, from before lockstep. [The benchmarks](../docs/benchmarks.md#through-pytorch) have the full size.
+
+| | ms a step | validation loss | steps to Gloo's loss | sooner |
+|---|--:|--:|--:|--:|
+| DDP on Gloo | 649 | 1.7299 | 200 | 1x |
+| `DataParallel` | 138 | 1.7323 | 210 | **4.49x** |
+| `ddp_hook` | 135 | 1.7313 | 210 | **4.65x** |
+| PyTorch's float16 hook | 358 | 1.7299 | 200 | 1.82x |
+| PowerSGD, rank 4 | 177 | 1.8071 | over 280 | |
 
 ## The answer depends on what "compute" is
 

@@ -41,3 +41,17 @@ A member whose `a` is zero sends `d = 0`, and keeps `r' = r` exactly. That is a 
 An outlier is taken out of its `g` whole, which leaves an exact zero, and is added up over the same tree. So each member's `g` enters
 just one of two sums, and at each edge their two results together are at most `M + E`. Item 2 stands. Adding the two sums at the end is one
 more addition, so `E ≤ (n + 2) u (M + E)`, which is within the bound.
+
+## Checking a run
+
+To check a run, add the right side up over its steps. The left side telescopes:
+
+```python
+def check(steps):
+    """Each step has its sum, and its members' gradients and residuals, stacked, as float64."""
+    gap = bound = 0.0
+    for s, g, before, after in steps:
+        gap += s + (after - before - g).sum(axis=0)
+        bound += (len(g) + 1) * 2.0**-23 * (abs(g) + abs(before) + abs(after)).sum(axis=0)
+        assert (abs(gap) <= bound).all()
+```

@@ -46,3 +46,7 @@ in [the docs](../docs/failure-detection.md#measured) bypassed every victim and n
 We feared that a link that suddenly slows would be taken for a frozen worker. The slow-link tests were run once with skipping on, in
 rings of 6 to 16. Each slow worker was evicted as slow, and none as silent. When a machine of four workers slowed, the ring
 changed its view once, and kept them all. We did not repeat the benchmark of 256 workers with a slow link.
+
+## Refused connections
+
+A worker outside the ring takes all members for dead only while a challenge that it has left in the store goes unanswered.

@@ -79,3 +79,7 @@ the parent up does. Of the cures, a barrier costs every start a round of its own
 would apply a scheduler's set-up twice. So each founder keeps the model as it joined with it until the first
 commit, and gives other founders only that. The price, not measured, is one more `save_state` on every
 founder, and a model's size in memory during the first step.
+
+## Descriptors
+
+Workers in one process share its descriptors: 256 took 4,400, and 1,000 did not fit in 20,000.

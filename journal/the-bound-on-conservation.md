@@ -55,3 +55,6 @@ def check(steps):
         bound += (len(g) + 1) * 2.0**-23 * (abs(g) + abs(before) + abs(after)).sum(axis=0)
         assert (abs(gap) <= bound).all()
 ```
+
+With 13 members and gradients of like size, the bound is about a ten-thousandth of one worker's contribution. So a contribution that was
+lost or counted twice shows at once.

@@ -893,3 +893,51 @@ Each has a test that failed before its fix.
 - From reading, and met by no run: a launch trusts the longest log that any worker sees, and one worker's claim if no other answers. With a mount that only seems to take writes, that could give a run which cannot save, and fails when its save is overdue.
 - A hung, full, read-only or failing mount is played by a hook in the worker. An empty or old one is a real bind mount.
 - No run had a power cut, a real NFS, etcd, a GPU, float16's overflows, a rollback, `accept`, `start_from`, an unreadable shard, or more than eight workers.
+
+## 2027-01-08, `Job` on replicas, and its orders
+
+Someone who wrote none of the code listed the new promises as [J17 to J22](promises.md#job-and-its-checkpoints). The checker now gives `ringsum save` and `ringsum pause` among its faults, and after half of their answers kills every worker.
+Each batch says which state its reader saw, and each run ends with `ringsum report`. Its script has a dataset of its own class, keeps its own names for parts of the state, and declares a placeholder when it resumes.
+
+All 21 earlier plants are caught, and so are 8 new ones. Two of those escaped until their runs reached them: no process had borrowed a batch, and the only order came while the oldest checkpoint was a right answer.
+
+### Bugs
+
+None was found by a campaign. Each came from an ordinary script, and has a test.
+
+| promise | the script | what happened | the fix |
+|---|---|---|---|
+| J6, J22 | A score swaps an average in for the weights and back, under `fully_shard`. | **The totals were wrong, by 7% in the trial, with exit code 0.** A process with no batch handed out shards that it had not swapped. | It is refused. A score compares up to 64 values of each shard at each gather. |
+| J21 | A restart skips a normalizer that the state holds, and declares one placeholder for its mean and deviation. | **Both got the deviation**, in silence. | An object is the home of one part only. |
+| J15, J21 | The same, with `None` as the placeholder. | The restart listed other origins than the job's, so a save took its state for wrong. By the code, it would leave with `JobError` at the third save. | A load adopts the parts that it has made. |
+| J15, J20 | The dataset applies that normalizer. | The resume was refused as other data, with exit code 70. Items are read before the state is loaded. | Before a refusal they are read again. If the load has changed them, they are not compared. |
+| J21 | `start_from`, into `dict.fromkeys(names, tensor)` | **Every key got the last value.** | As above. |
+
+### Scripts that were right
+
+Each was held against one process at `bits=32`.
+
+| scripts | what they went through |
+|--:|---|
+| 19: tied and shared weights, shards of unequal size and empty ones, BatchNorm, frozen and unused layers, both kinds of activation checkpointing, an LSTM, weight and spectral norms, three kinds of average, a sharded teacher, LayerDrop by step, weights of 0, an empty shard of a stream, one process out of memory, discards, and three more optimizers | two sharded replicas, two whole ones, one plain worker, one replica of three shards, and an export |
+| 8 of those | the death of a sharded process, and its replica's copy |
+| 6: Muon, bfloat16 gathers, no resharding, prefetching, an unused output, a gradient of the input | whole, and then sharded. Muon and bfloat16 were held only to 2e-2. |
+| 1 | a rollback, and a resume on other shards |
+
+### Open
+
+- A batch that kills its worker takes those of the same step with it, if they stay together through four deaths. On two workers they always do: 3 good batches were named and dropped with `micro_batches=4`, and 1 on replicas of two. On three workers none was, in one run of each. The guide now says so.
+- Under `fully_shard` on CPUs, `randn_like` in `update` gives another result than on a whole model. Every process has the same seed, so equal shards would get the same noise.
+- From reading: items whose seeded augmentation depends on the machine, as by an unsorted list of noise files, are refused as other data. So are labels that change on the disk, at the next restart. `accept=["data.sample"]` allows both.
+- From reading: a restart does not compare a stream's items. So under torchrun, which restarts after code 70, a stream that keeps its rank's part is refused only once.
+- A sharded resume of a whole job's Adafactor fails aloud in `update`, and not by the refusal that names the cause.
+
+### Campaigns
+
+At 43d3e0b3, before the checker was extended, 21 runs had 551 faults, and 4 failed:
+
+| run | what happened | what it is |
+|---|---|---|
+| `job_replicas` 207420223, 998795888 | A process died while its replica started, and a sibling raised Gloo's own error. | J15. Fixed by db980e73. |
+| `job_replicas` 207420232 | A span was not conserved. | **The checker's rule was wrong, and has changed.** The span had a discard, which two workers logged and recorded. All three were replaced before its end, and the rule asked only the workers there. A write-off that any worker of the run has listed inside the span now counts. Nobody else has checked that change. |
+| `job_replicas` 207420227 | The S3 server did not start. | The tester's copy of the tree lacked a script. This run tested nothing. |

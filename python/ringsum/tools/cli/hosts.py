@@ -65,9 +65,14 @@ def drain(
         if not (found := [agent for agent in roster.present if host_of(agent) == host]):
             known = some_of(map(host_of, roster.present))
             raise Error(f"job {board.job} has no host {host}. Its hosts are {known}")
-        agents = found if board.replace(replace(roster, draining=roster.draining + found)) else []
+        # Nothing else calls the roll for a spare that has died.
+        asked = replace(roster, draining=roster.draining + found, roll=roster.roll + 1)
+        agents = found if board.replace(asked) else []
     while (roster := _roster(board)).phase != ENDED and {*agents} & {*roster.present}:
         time.sleep(_LOOK_EVERY_SECONDS)
+    seated = [agent for agent in agents if roster.seat_of(agent) is not None]
+    if roster.phase != ENDED and not all(board.reports(roster)[each].is_done for each in seated):
+        raise Error(f"the agent on {host} does not answer, and its workers may still be training")
     typer.echo(roster.news[-1][1] if roster.phase == ENDED else f"{host} has left job {board.job}")
 
 

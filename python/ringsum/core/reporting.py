@@ -7,7 +7,7 @@ REPORTS = "_RINGSUM_REPORTS"
 """Names the folder in which `ringsum run` looks for the files below."""
 WORKER = "_RINGSUM_WORKER"
 """What `ringsum run` calls this worker, whatever name its script joins under."""
-LOCKSTEP, PAUSED = "lockstep", "paused"
+LOCKSTEP, PAUSED, HELD = "lockstep", "paused", "held"
 FINISHED, JOINED, FORMED = "finished-", "joined-", "formed-"
 
 
@@ -32,6 +32,11 @@ def report_lockstep() -> None:
 def report_paused() -> None:
     """Tells `ringsum run` that the job has stopped on purpose, and is not to be restarted."""
     _report(PAUSED)
+
+
+def report_held() -> None:
+    """Tells `ringsum run` that a pause was ordered, so that a signal meanwhile does not undo it."""
+    _report(HELD)
 
 
 def report_finished() -> None:

@@ -11,6 +11,7 @@ from contextlib import contextmanager
 
 from ringsum import _core
 from ringsum.checkpoints import Checkpoint
+from ringsum.core.reporting import report_held
 from ringsum.job.errors import JobError
 from ringsum.job.notes import Flag, Note, Notes
 
@@ -59,6 +60,8 @@ class Requests:
     def hear_orders(self, notes: Notes, step: int) -> None:
         for orders in notes.details("orders").values():
             self._carried |= {number: (what, step) for number, what in orders}
+            if any(what == "pause" for _, what in orders):
+                report_held()
 
     def answer_saved(self, saved: Checkpoint, location: str, ending: str | None) -> None:
         """A job's last checkpoint answers every order."""

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from contextlib import closing
 
 from ringsum.core.errors import LOST, Error
+from ringsum.core.launchers import is_restart
 from ringsum.core.names import some_of
 from ringsum.core.reporting import WORKER
 from ringsum.launch import rules
@@ -66,7 +67,8 @@ class Agent:
         self._left_at: float | None = None
         self._parting_code = 0
         self._warning = 0
-        self._busy_at = self._reminded_at = self._not_stranded_at = time.monotonic()
+        self._busy_at = self._reminded_at = time.monotonic()
+        self._not_stranded_at = self._needed_at = time.monotonic()
         self._last_news: int | None = None
 
     def leave(self, number: int = 0) -> None:
@@ -132,6 +134,8 @@ class Agent:
         is_young = time.time() - roster.started_at < rules.FORGIVES_AFTER_SECONDS
         crew.restarts = self._terms.restarts - roster.failures * is_young
         crew.is_told_over = roster.phase != RUNNING
+        for worker in crew.workers:
+            worker.env |= _accepting(roster)
         if roster.phase == FAILING and self._left_at is None:
             crew.abandon()
         elif not crew.is_stopping and (roster.phase in STOPS or self._left_at is not None):
@@ -146,16 +150,23 @@ class Agent:
             self._not_stranded_at = now
         elif now - self._not_stranded_at > self._terms.lost_after:
             crew.dismiss(0)  # No ring will form, and they have nothing to save.
+        if not (roster.has_a_result and crew.has_only_laggards):
+            self._needed_at = now
+        elif now - self._needed_at > self._grace:
+            self._say("the job has its result, and these workers have outlasted the grace")
+            crew.dismiss(0)
         if crew.is_lost and crew.is_done:
             crew.announce_loss("this generation is over")
         is_its_own_end = not (crew.is_lost or crew.is_stopping or crew.is_paused)
+        # Those that have waited in vain for another host's workers are not at fault.
+        is_its_own_end &= roster.last_formed == roster.generation or not crew.has_joined
         self._has_given_up |= bool(crew.code) and is_its_own_end and roster.phase == RUNNING
 
     def _muster(self, roster: Roster, at: int) -> Crew:
         layout, board, folder = self._layout, self._board, self._supervisor.directory
         env = {key: value for key, value in os.environ.items() if key not in OF_A_PLACE}
         env |= layout.shared(folder, roster.size) | self._meeting.variables(roster.master)
-        env |= {
+        env |= _accepting(roster) | {
             "RINGSUM_COORDINATOR": board.url,
             "RINGSUM_JOB": board.job,
             "RINGSUM_HOST": host_of(self._name),
@@ -211,9 +222,11 @@ class Agent:
             code=0 if crew.has_succeeded else crew.code,
             is_whole=crew.is_whole,
             is_lost=crew.is_lost,
+            has_joined=crew.has_joined,
             has_formed=bool(crew.formed),
             is_in_a_ring=any(worker.running for worker in crew.formed),
             is_paused=crew.is_paused,
+            is_held=crew.is_held,
             has_finished=bool(crew.finishers),
         )
 
@@ -266,3 +279,10 @@ class Agent:
 
     def _say(self, line: str) -> None:
         self._output("ringsum", line, True)
+
+
+def _accepting(roster: Roster) -> dict[str, str]:
+    """A restarted `Job` expects its folder, but may have none before the launch has had a ring."""
+    is_new = roster.last_formed < 0 and not is_restart()
+    names = [os.environ.get("RINGSUM_ACCEPT"), "new-folder" if is_new else None]
+    return {"RINGSUM_ACCEPT": ",".join(filter(None, names))}

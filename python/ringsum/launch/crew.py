@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from ringsum.core.errors import BROKEN, LOST
-from ringsum.core.reporting import FINISHED, FORMED, JOINED, LOCKSTEP, PAUSED
+from ringsum.core.reporting import FINISHED, FORMED, HELD, JOINED, LOCKSTEP, PAUSED
 from ringsum.launch.janitor import kill_strays
 from ringsum.launch.process import Process, kill_together
 
@@ -46,6 +46,7 @@ class Crew:
         """The exit code of each worker's last run that failed by itself."""
         self._fallen: list[Process] = []
         """Those that failed by themselves once the job was lost, earliest first."""
+        self._joiners: set[Process] = set()
         self._forgiven = dict.fromkeys(workers, 0)
         self._deadline: float | None = None
         self._last_words = math.inf
@@ -68,6 +69,16 @@ class Crew:
         return (self._reports / PAUSED).exists()
 
     @property
+    def is_held(self) -> bool:
+        """It has paused on an order."""
+        return self.is_paused and (self._reports / HELD).exists()
+
+    @property
+    def has_joined(self) -> bool:
+        """Each has called `join`, in some run."""
+        return len(self._joiners) == len(self.workers)
+
+    @property
     def finishers(self) -> list[Process]:
         """Those that have found that the job has its result."""
         return self._reporting(FINISHED)
@@ -86,9 +97,14 @@ class Crew:
         """All that still run are in their first call of `join`."""
         return {*self._waiting} <= {*self._reporting(JOINED)} - {*self.formed}
 
+    @property
+    def has_only_laggards(self) -> bool:
+        """None of those that still run has found that the job has its result."""
+        return not {*self._waiting} & {*self.finishers}
+
     def start(self) -> None:
         """Starts all the workers, as a new generation."""
-        for report in (PAUSED, *(f"{FINISHED}{worker.name}" for worker in self.workers)):
+        for report in (PAUSED, HELD, *(f"{FINISHED}{worker.name}" for worker in self.workers)):
             (self._reports / report).unlink(missing_ok=True)
         for worker in self.workers:
             self._start(worker)
@@ -127,6 +143,7 @@ class Crew:
         """Acts on the runs that have ended. It waits only for those that it kills."""
         ended = [worker for worker in self._waiting if not worker.running]
         failed = [worker for worker in ended if worker.returncode]
+        self._joiners.update(self._reporting(JOINED))
         if failed and not self.is_stopping and time.monotonic() < self.warned_until:
             self._deadline = self.warned_until
         is_over = self.is_stopping or self.is_paused or self.finishers

@@ -48,9 +48,12 @@ class Report(NamedTuple):
     code: int = 0
     is_whole: bool = False
     is_lost: bool = False
+    has_joined: bool = False
+    """All its workers have got as far as `join`."""
     has_formed: bool = False
     is_in_a_ring: bool = False
     is_paused: bool = False
+    is_held: bool = False
     has_finished: bool = False
 
 
@@ -96,8 +99,14 @@ class Roster:
     restart_count: int = 0
     failures: int = 0
     """Generations in a row that have failed."""
-    suspect: str = ""
-    """The agent whose worker alone caused the last of those."""
+    suspects: list[str] = field(default_factory=list)
+    """The agents whose workers caused the last of those."""
+    benched: list[str] = field(default_factory=list)
+    """Those that caused two in a row. They get a seat only if no other spare is left."""
+    last_formed: int = -1
+    """The last generation of this launch that had a ring."""
+    has_a_result: bool = False
+    """A script has ended whose `Job` had confirmed its last checkpoint."""
     code: int = 0
     is_held: bool = False
     """It has paused on request, and not for a signal, so no scheduler should start it again."""

@@ -156,7 +156,8 @@ class _Decision:
         roster = self.roster
         roster.shape, roster.launch = self.terms.shape, self.terms.launch
         roster.restart_count = roster.failures = roster.size = 0
-        roster.seats, roster.is_whole = [], False
+        roster.seats, roster.is_whole, roster.last_formed = [], False, -1
+        roster.has_a_result = False
         self._enter(GATHERING, "no agent of the last launch is left, so this is a new one")
 
     def _gather(self, is_answered: bool) -> None:
@@ -170,12 +171,13 @@ class _Decision:
         elif self.sight.since_epoch > self.terms.wait + GIVES_UP_AFTER_SECONDS:
             self._end(_FAILED, f"it needs {least} hosts, and has had only {len(fit)} for too long")
 
-    def _start(self, fit: list[str], benched: str = "") -> None:
+    def _start(self, fit: list[str]) -> None:
         """Hosts keep their ranks if they can, since they may have cached their data."""
-        roster, agents = self.roster, set(fit) - {benched}
-        size = min(self.wanted, len(agents))
+        roster, size = self.roster, min(self.wanted, len(fit))
+        roster.benched = [agent for agent in roster.benched if agent in fit]
+        agents = set(fit).difference(roster.benched)
         chosen = [seat.agent if seat.agent in agents else "" for seat in roster.seats]
-        spares = sorted(agents - {*chosen}, key=_in_order)
+        spares = sorted(agents - {*chosen}, key=_in_order) + roster.benched
         chosen = [agent or (spares.pop(0) if spares else "") for agent in chosen] + spares
         chosen = [*filter(None, chosen)][:size]
         roster.seats = [Seat(agent, roster.serial + 1, roster.restart_count) for agent in chosen]
@@ -194,6 +196,8 @@ class _Decision:
         roster = self.roster
         seats = {seat: self._report(seat) for seat in roster.seats if seat.agent}
         roster.is_whole |= any(report.is_whole for report in seats.values())
+        if any(report.has_formed for report in seats.values()):
+            roster.last_formed = roster.generation
         is_live = any(r.is_in_a_ring and s.agent in self.present for s, r in seats.items())
         leaving = [seat.agent for seat, report in seats.items() if report.is_leaving]
         staying = {seat: report for seat, report in seats.items() if not report.is_leaving}
@@ -202,6 +206,7 @@ class _Decision:
         is_short = len(seats) < roster.size or any(map(self._is_silent, seats))
 
         if any(map(_has_the_result, seats.values())):
+            roster.has_a_result = True
             self._enter(CLOSING)
         elif leaving and (roster.is_whole or not is_live or not self._has_enough()):
             self._enter(CHANGING, f"{_hosts(leaving)} must leave, so all workers get SIGTERM")
@@ -228,7 +233,8 @@ class _Decision:
 
     def _refill(self) -> None:
         """A silent agent keeps its seat while its workers step, or no spare could take it."""
-        roster, spares = self.roster, self._fit(self.roster.spares)
+        roster = self.roster
+        spares = sorted(self._fit(roster.spares), key=lambda agent: agent in roster.benched)
         seats = roster.seats + [Seat()] * min(len(spares), self.wanted - len(roster.seats))
         for at, seat in enumerate(seats):
             report, host = self._report(seat), host_of(seat.agent)
@@ -265,7 +271,7 @@ class _Decision:
             self._end(_worst(codes.values()), f"the workers of {hosts} did not finish")
         elif self.sight.since_epoch < SIGNAL_SPREADS_SECONDS and roster.phase != FAILING:
             pass  # Spares may yet be signalled too.
-        elif roster.phase == PAUSING and not is_signalled:
+        elif any(r.is_held for r in reports) or (roster.phase == PAUSING and not is_signalled):
             roster.is_held = True
             self._end(LOST, "it has saved and paused")
         elif any(report.heeds_a_warning for report in reports):
@@ -280,26 +286,27 @@ class _Decision:
 
     def _start_again(self, reports: list[Report], is_signalled: bool) -> None:
         roster, terms, fit = self.roster, self.terms, self._fit(self.roster.present)
-        code, benched = _worst(report.code for report in reports) or _FAILED, ""
+        code = _worst(report.code for report in reports) or _FAILED
         has_failed = roster.phase == FAILING and not is_signalled
         has_lost_a_host = any(not seat.agent or self._is_silent(seat) for seat in roster.seats)
         # A `Job` that is told of a restart expects its folder, which its first run has made.
         roster.restart_count += any(r.has_formed or (r.code and has_failed) for r in reports)
         if time.time() - roster.started_at > FORGIVES_AFTER_SECONDS:
-            roster.failures, roster.suspect = 0, ""
+            roster.failures, roster.suspects = 0, []
         if has_failed and (code == BROKEN or not has_lost_a_host or not terms.restarts):
-            culprits = {at for at, report in enumerate(reports) if report.code not in (0, LOST)}
-            blamed = [roster.seats[at].agent for at in sorted(culprits or self.sight.lost())]
+            blamed = [roster.seats[at].agent for at in sorted(self._culprits(reports))]
             why = f"it lost a worker on {_hosts(blamed)}" if blamed else "it lost a worker"
             if code == BROKEN or roster.failures >= terms.restarts:
                 return self._end(code, f"{why}, after {roster.failures} restarts")
             roster.failures += 1
             roster.tell(f"{why}; restart {roster.failures} of {terms.restarts}, of all workers")
-            if blamed == [roster.suspect] and len(fit) > self.wanted:
-                roster.tell(f"{host_of(benched := roster.suspect)} failed twice, and is replaced")
-            roster.suspect = blamed[0] if len(blamed) == 1 else ""
+            twice, roster.suspects = {*blamed} & {*roster.suspects}, blamed
+            if twice and len({*fit} - twice - {*roster.benched}) >= self.wanted:
+                # The next host that is sick needs two tries too.
+                roster.benched, roster.failures = [*roster.benched, *twice], roster.failures - 1
+                roster.tell(f"{_hosts(twice)} failed twice, and spares take over")
         if self._has_enough():
-            self._start(fit, benched)
+            self._start(fit)
         elif is_signalled:
             self._end(LOST, f"{len(fit)} hosts would be left, and it needs {terms.min_hosts}")
         elif any(report.has_given_up for report in reports):
@@ -308,6 +315,14 @@ class _Decision:
             roster.seats, roster.roll_of_the_stop = [], roster.roll
             self._enter(GATHERING, f"{len(fit)} hosts are left, and it needs {terms.min_hosts}")
         return None
+
+    def _culprits(self, reports: list[Report]) -> Set[int]:
+        """Workers also fail when they have waited too long for one that hangs in its start."""
+        failed = {at for at, report in enumerate(reports) if report.code not in (0, LOST)}
+        absent = {at for at, report in enumerate(reports) if not report.has_joined}
+        if failed and not failed & absent and 0 < len(absent) <= len(reports) / 2:
+            return absent
+        return failed or self.sight.lost()
 
     def _end(self, code: int, why: str) -> None:
         self.roster.code = code

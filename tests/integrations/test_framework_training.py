@@ -59,6 +59,11 @@ def test_sigterm_to_one_worker_has_trainer_save_and_pause_and_resume_at_the_next
     assert resumed.weights.equal(unbroken.weights)
 
 
+def test_trainer_lets_a_pool_end_and_finishes_after_a_sigterm_in_its_last_step(tmp_path):
+    more = {"pools": 3, "sigterm": [0, 17]}
+    assert run("transformers", tmp_path, more=more).succeeded().recorded("step")[0][-1] == 18
+
+
 def test_slurms_warning_to_one_worker_has_lightning_save_and_requeue(tmp_path):
     (scontrol := tmp_path / "scontrol").write_text('#!/bin/sh\necho "$@" >> requeued\n')
     scontrol.chmod(0o755)

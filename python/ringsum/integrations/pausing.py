@@ -1,6 +1,7 @@
 """SIGTERM at any worker has Hugging Face's Trainer save after the step, and end for a restart."""
 
 import logging
+import multiprocessing
 import os
 import signal
 import threading
@@ -13,13 +14,16 @@ import torch
 import torch.distributed as dist
 import transformers
 
+from ringsum.core import sigterm
 from ringsum.core.errors import LOST
 
 logger = logging.getLogger("ringsum")
 
 
 class _Pausing(transformers.TrainerCallback):
-    is_signalled = is_agreed = False
+    is_signalled = False
+    """Of the class, so that a signal which comes too late for one `train()` pauses the next."""
+    is_agreed = False
 
     def on_step_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
         dist.all_reduce(signalled := torch.tensor(int(self.is_signalled), device=args.device))
@@ -40,16 +44,13 @@ def pausing_on_sigterm(trainer: transformers.Trainer) -> Iterator[None]:
         yield
         return
     trainer.add_callback(pausing := _Pausing())
-    is_main = threading.current_thread() is threading.main_thread()
-    if is_ours := is_main and signal.getsignal(signal.SIGTERM) is signal.SIG_DFL:
-        signal.signal(signal.SIGTERM, lambda *_: setattr(pausing, "is_signalled", True))
+    is_ours = sigterm.catch(lambda *_: setattr(_Pausing, "is_signalled", True))
     try:
         yield
     finally:
         trainer.remove_callback(pausing)
         if is_ours:  # A launcher's own signal may yet come, and must not cut the exit short.
-            is_ending = pausing.is_signalled or pausing.is_agreed
-            signal.signal(signal.SIGTERM, signal.SIG_IGN if is_ending else signal.SIG_DFL)
+            signal.signal(signal.SIGTERM, signal.SIG_IGN if pausing.is_agreed else signal.SIG_DFL)
 
 
 def outlasting_sigterm(loader: Any) -> Any:
@@ -62,9 +63,10 @@ def outlasting_sigterm(loader: Any) -> Any:
 
 def _heed_only_the_parent(init: Callable[[int], None] | None, worker: int) -> None:
     """The parent ends its loader's processes by SIGTERM, so that cannot just be ignored."""
+    parent = multiprocessing.parent_process()  # With a fork server, that is not the kernel's.
 
     def wait() -> None:
-        while signal.sigwaitinfo([signal.SIGTERM]).si_pid != os.getppid():
+        while parent and signal.sigwaitinfo([signal.SIGTERM]).si_pid != parent.pid:
             pass
         os._exit(0)
 

@@ -1,4 +1,6 @@
+import multiprocessing
 import os
+import signal
 from pathlib import Path
 
 import psutil
@@ -34,9 +36,12 @@ class Watcher(transformers.TrainerCallback):
 
     def on_evaluate(self, *_, metrics, **__):
         trial.record("score", metrics["eval_loss"])
+        for _ in range(pools):
+            with multiprocessing.get_context("fork").Pool(4) as pool:
+                pool.map(abs, range(9))
 
 
-signalled = options.more.pop("sigterm", ())
+signalled, pools = options.more.pop("sigterm", ()), options.more.pop("pools", 0)
 settings = {
     "use_cpu": True,
     "num_train_epochs": trial.EPOCHS,
@@ -68,6 +73,7 @@ if options.float16:
     trainer.accelerator.state._mixed_precision = "fp16"  # It makes a scaler only for a GPU.
 trainer.train(bool(options.resumes and Path("out").exists() and get_last_checkpoint("out")))
 trial.record("best", trainer.state.best_model_checkpoint)
+assert signal.getsignal(signal.SIGTERM) is signal.SIG_DFL
 trainer.save_model()
 assert type(trainer.args.process_index) is int or not options.habits
 trial.finish(model, trainer)

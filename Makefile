@@ -119,6 +119,7 @@ accuracy: everything
 pretrained: STUDY ?= whisper-top
 pretrained: everything
 	scripts/install-debian $(SPEECH_PACKAGES) fillets-ng-data fillets-ng-data-cs fillets-ng-data-nl
+	$(PYTHON) -m pytest -q -m long tests/accuracy
 	$(PYTHON) -m benchmarks.accuracy.pretrained $(STUDY) $(OPTIONS)
 
 # A failure names its seed: `cargo run --release -p ringsum-sim replay SEED` tells its story.

@@ -18,6 +18,7 @@ from benchmarks.accuracy.pretrained.table import interval
 from benchmarks.accuracy.pretrained.worker import Holdback
 
 
+@pytest.mark.long
 def test_the_arms_see_the_same_batches_and_a_finished_run_is_not_repeated(tmp_path):
     torch.manual_seed(0)
     config = Wav2Vec2Config(hidden_size=48, intermediate_size=48, num_hidden_layers=1)

@@ -74,8 +74,8 @@ pub struct Reports {
     pub norms: BTreeMap<(usize, u64), f64>,
     /// The members that acknowledge each successor to this ring. A member acknowledges one at most.
     pub acks: BTreeMap<RingId, MemberSet>,
-    /// Someone is waiting for the next ring.
-    pub wanted: bool,
+    /// The last round for which someone has waited. A proposal waits for a ring, whatever commits.
+    pub wanted: Option<u64>,
     /// In lockstep, once members have closed: the fewest collectives that any had an answer to.
     pub answered: Option<u64>,
 }
@@ -90,12 +90,12 @@ impl Reports {
         for (&key, &norm) in &other.norms {
             self.norms.entry(key).or_insert(norm);
         }
-        self.wanted |= other.wanted;
 
         let mut grew = self.proposers.merge(&other.proposers) | self.merge_gone(other);
         grew |= self.overdue.merge(&other.overdue) | self.lapsed.merge(&other.lapsed);
         grew |= self.hearing.merge(&other.hearing) | self.suspicions.merge(&other.suspicions);
         grew |= other.answered.is_some_and(|answered| self.note_answered(answered));
+        grew |= self.want(other.wanted);
         grew |= self.leaving.merge(&other.leaving);
         grew |= self.newborn.merge(&other.newborn);
         grew |= self.without_gradient.merge(&other.without_gradient);
@@ -109,6 +109,19 @@ impl Reports {
             grew |= self.acks.entry(successor).or_default().merge(members);
         }
         grew || self.entries() > entries
+    }
+
+    /// Returns whether that is news.
+    pub fn want(&mut self, round: Option<u64>) -> bool {
+        let is_later = round > self.wanted;
+        self.wanted = self.wanted.max(round);
+        is_later
+    }
+
+    /// Whether anyone waits for the next ring. One that waited for a round which has committed
+    /// learns of that from these reports.
+    pub fn is_wanted(&self) -> bool {
+        self.wanted >= Some(self.latest().unwrap_or_default().round)
     }
 
     /// Returns whether that is news.
@@ -152,7 +165,7 @@ impl Reports {
     }
 
     fn entries(&self) -> usize {
-        self.excused.len() + self.norms.len() + usize::from(self.wanted)
+        self.excused.len() + self.norms.len()
     }
 
     /// About how many bytes its lists take. The rest is a few bits for each member.

@@ -345,7 +345,7 @@ impl ViewChange {
 
     /// When a job ends its members close one by one, and nobody needs a ring of those that remain.
     pub fn is_winding_down(&self) -> bool {
-        !self.reports.wanted
+        !self.reports.is_wanted()
             && self.reports.excused.values().any(|&reason| reason == Reason::Closed)
     }
 }

@@ -310,9 +310,9 @@ impl Consensus {
         if !self.proposals.is_empty() {
             change.gossip.has_news |= reports.proposers.insert(self.rank);
         }
-        if !reports.wanted && (self.handed_in.is_some() || !self.proposals.is_empty()) {
-            (reports.wanted, change.gossip.has_news) = (true, true);
-        }
+        let round = self.handed_in.map(|_| self.position.max(self.view.start).round);
+        let wanted = if self.proposals.is_empty() { round } else { Some(u64::MAX) };
+        change.gossip.has_news |= reports.want(wanted);
         // A suspicion can be withdrawn only if we try its suspect again.
         let reporters = reports.reporters();
         let ours = reports.suspicions.standing().filter(|s| s.observer == self.rank);

@@ -216,7 +216,8 @@ impl Consensus {
     fn write_next_view(&mut self, version: u64, memory: StoreState, now: Duration) {
         let Phase::Stopped(change) = &self.phase else { return };
         // Once all have left, there is nobody to make a ring of.
-        if self.has_left() || !change.may_write(now, self.timing.heartbeat_timeout) {
+        let is_over = self.has_left() || change.is_winding_down();
+        if is_over || !change.may_write(now, self.timing.heartbeat_timeout) {
             return;
         }
         let decision = Decision {

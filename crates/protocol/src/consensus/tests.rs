@@ -3,9 +3,9 @@
 use super::*;
 use crate::decide::bootstrap;
 use crate::decide::tests::candidate;
-use crate::reports::Fault;
+use crate::reports::{Fault, Reports};
 use crate::succession::{Standing, Successor};
-use crate::view::{Quorum, ResultDigest};
+use crate::view::{Quorum, Reason, ResultDigest};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -198,4 +198,36 @@ fn a_leaver_waits_for_its_flush_to_be_carried_out_since_that_may_tell_of_damage(
     a.outputs.clear();
     a.tick_leaving(SECOND);
     assert!(a.is_flushed());
+}
+
+/// A link broke before the last commit had come. d has made that commit, and closed.
+#[test]
+fn a_wait_for_the_last_round_brings_no_view_once_that_has_committed() {
+    let writes = |has_more_to_do| {
+        let quorum = Quorum { workers: 4, min_workers: 2 };
+        let mut a = member_a(View { quorum, ..first_view() });
+        let result = ResultDigest::default();
+        a.hand_in(Duration::ZERO);
+        a.progress = Progress::Ready(result);
+        a.skipping.attendance.close(MemberSet::default());
+        a.suspect(Incarnation(3), Fault::Broken, Duration::ZERO);
+        a.tick(Duration::ZERO);
+
+        let position = a.position.after(a.view.ring, result);
+        let mut reports = Reports::default();
+        let report = Report { position, progress: Progress::Partial };
+        reports.reports.insert(report, (1..4).collect());
+        reports.excused.insert(3, Reason::Closed);
+        a.hear_reports(1, &reports, Duration::ZERO);
+        assert_eq!(a.position, position);
+        if has_more_to_do {
+            a.hand_in(Duration::ZERO);
+        }
+        for now in (1..10).map(|seconds| seconds * SECOND) {
+            a.tick(now);
+            a.store_read(stored(first_view(), false), now);
+        }
+        a.outputs.iter().any(|output| matches!(output, Output::SwapStore { .. }))
+    };
+    assert_eq!([false, true].map(writes), [false, true]);
 }

@@ -21,6 +21,14 @@ pub struct Candidate {
     pub worker: Peer,
     /// The versions of its residual that it can produce.
     pub holds: Vec<ResidualVersion>,
+    /// The members of the ring that it asks, whose end it has proved on its own machine.
+    pub ended: MemberSet,
+}
+
+impl Candidate {
+    pub fn new(worker: Peer, holds: Vec<ResidualVersion>) -> Self {
+        Self { worker, holds, ended: MemberSet::default() }
+    }
 }
 
 /// A worker that waits for the job's first ring.
@@ -194,12 +202,7 @@ impl Decision<'_> {
             StoreState::Current => {
                 let admitted = self.candidates(&self.reports.reporters());
                 let next = admitted.into_iter().map(|candidate| &candidate.worker);
-                Standing::first(
-                    self.view,
-                    &self.reports.dead(),
-                    |m| self.reports.has_closed(m),
-                    next,
-                )
+                Standing::first(self.view, &self.reports.dead(), self.reports.surely_dead(), next)
             }
             StoreState::MaybeRolledBack | StoreState::Lost => Standing::MaybeRolledBack,
         }
@@ -407,7 +410,7 @@ pub fn bootstrap(founders: &[Founder], quorum: Quorum, run: u64) -> View {
         is_put_back: false,
     };
     for Founder { worker, leftover } in founders {
-        view.admit(&Candidate { worker: worker.clone(), holds: Vec::new() });
+        view.admit(&Candidate::new(worker.clone(), Vec::new()));
         if *leftover != 0.0 {
             let worker = worker.name.clone();
             view.write_offs.push(WriteOff { worker, norm: *leftover, step: 0, ring: 1 });

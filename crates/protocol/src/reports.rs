@@ -56,6 +56,8 @@ pub struct Reports {
     pub hearing: MemberSet,
     /// Members whose hosts refuse connections. Who found that out does not matter, and would be news.
     pub gone: MemberSet,
+    /// Members whose end a worker on their own machine has proved, as no firewall could make it.
+    pub ended: MemberSet,
     /// How often each member has denied that it is gone, as behind a firewall that refuses. Only the
     /// member raises its count, which voids whatever was found under a lower one.
     pub denials: BTreeMap<usize, u32>,
@@ -97,7 +99,7 @@ impl Reports {
         grew |= other.answered.is_some_and(|answered| self.note_answered(answered));
         grew |= self.want(other.wanted);
         grew |= self.leaving.merge(&other.leaving);
-        grew |= self.newborn.merge(&other.newborn);
+        grew |= self.newborn.merge(&other.newborn) | self.ended.merge(&other.ended);
         grew |= self.without_gradient.merge(&other.without_gradient);
         for (&report, members) in &other.reports {
             grew |= self.reports.entry(report).or_default().merge(members);
@@ -184,6 +186,7 @@ impl Reports {
             && ranks.all(|&rank| rank < members)
             && self.leaving.fits(members)
             && self.newborn.fits(members)
+            && self.ended.fits(members)
             && self.without_gradient.fits(members)
             && self.suspicions.fits(members)
     }
@@ -244,10 +247,18 @@ impl Reports {
         self.excused.get(&member) == Some(&Reason::Closed)
     }
 
-    /// The members whose processes are gone, or are going.
+    fn closed(&self) -> impl Iterator<Item = usize> {
+        self.excused.keys().copied().filter(|&member| self.has_closed(member))
+    }
+
+    /// The members whose processes are going, or seem to be gone.
     pub fn dead(&self) -> MemberSet {
-        let closed = self.excused.keys().copied().filter(|&member| self.has_closed(member));
-        self.gone.iter().chain(closed).collect()
+        self.gone.iter().chain(self.closed()).collect()
+    }
+
+    /// The members that will never acknowledge a view, whatever the network does.
+    pub fn surely_dead(&self) -> MemberSet {
+        self.ended.iter().chain(self.closed()).collect()
     }
 
     pub fn acknowledged_a_successor(&self, member: usize) -> bool {

@@ -35,27 +35,21 @@ impl Standing {
     /// That of the first successor to `ring`, which has the workers `next`.
     ///
     /// A firewall refuses a connection just as a dead worker's host does, and the members behind it
-    /// would go on if the store forgot. So one of the `dead` is buried only if it said that it was
-    /// closing, or one of `next` has taken over its name or runs on its machine. The `dead` may be
-    /// among `next`, if they were cut off after it was written, and are no heirs.
+    /// would go on if the store forgot. So one of the `dead` is buried only if it is `surely_dead`,
+    /// or one of `next` has taken over its name. The `dead` may be among `next`, if they were cut off
+    /// after it was written, and are no heirs.
     pub fn first<'a>(
         ring: &View,
         dead: &MemberSet,
-        has_closed: impl Fn(usize) -> bool,
+        surely_dead: MemberSet,
         next: impl Iterator<Item = &'a Peer>,
     ) -> Self {
-        let gone =
-            BTreeSet::from_iter(dead.iter().map(|rank| ring.members[rank].worker.incarnation));
+        let worker = |rank: usize| &ring.members[rank].worker;
+        let gone = BTreeSet::from_iter(dead.iter().map(|rank| worker(rank).incarnation));
         let heirs = next.filter(|worker| !gone.contains(&worker.incarnation));
-        let (names, machines): (BTreeSet<_>, BTreeSet<_>) =
-            heirs.map(|worker| (&worker.name, worker.address.ip())).unzip();
-        let buried = dead.iter().filter(|&rank| {
-            let worker = &ring.members[rank].worker;
-            has_closed(rank)
-                || names.contains(&worker.name)
-                || machines.contains(&worker.address.ip())
-        });
-        Self::First { buried: buried.collect() }
+        let names = BTreeSet::from_iter(heirs.map(|worker| &worker.name));
+        let replaced = dead.iter().filter(|&rank| names.contains(&worker(rank).name));
+        Self::First { buried: replaced.chain(surely_dead.iter()).collect() }
     }
 
     /// What has once been shown stays true, whatever becomes of the store.

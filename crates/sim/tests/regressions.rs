@@ -58,6 +58,14 @@ fn members_of_the_next_view_that_refuse_are_not_their_own_heirs() {
     assert_eq!(sweep(4294981418..4294981419, None, 1, 1).1, []);
 }
 
+/// A firewall parts two workers of one machine, and the store forgets what one side has written.
+#[test]
+fn a_refusal_on_a_workers_own_machine_is_no_proof_of_a_death() {
+    for seed in [4294973962, 4294983645, 4294983844] {
+        assert_eq!(sweep(seed..seed + 1, None, 1, 1).1, []);
+    }
+}
+
 /// About one seed in 1,000 has the member hang with a slice of the snapshot to copy.
 #[test]
 fn a_joiner_waits_only_once_for_a_holder_that_hangs() {

@@ -36,7 +36,6 @@ use self::replay::{Obstacle, Replay, Sources, turn};
 use self::tracker::Tracker;
 use crate::blocked::Blocked;
 use crate::consensus::Consensus;
-use crate::decide::Candidate;
 use crate::history::{History, Kept, Part, fill_reply};
 use crate::rendezvous::REFUSED_FOR;
 use crate::reports::Fault;
@@ -417,7 +416,7 @@ impl<S: Kept> CatchUp<S> {
             && self.is_caller_present(self.outbox.now)
             && let Some(holds) = local.holds(worker.view().run)
         {
-            worker.take_over(Candidate { worker: self.me.clone(), holds });
+            worker.take_over(worker.candidate(holds));
         }
     }
 
@@ -510,8 +509,7 @@ impl<S: Kept> CatchUp<S> {
         if is_close && is_rested && is_fit && (is_present || is_needed) {
             self.admission.apply(view, checker, &mut self.outbox);
         }
-        let candidate =
-            || Some(Candidate { worker: self.me.clone(), holds: local.holds(view.run)? });
+        let candidate = || Some(worker.candidate(local.holds(view.run)?));
         self.admission.advance(view, checker, candidate, &mut self.outbox);
     }
 

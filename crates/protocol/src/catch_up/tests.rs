@@ -6,6 +6,7 @@ use std::net::Ipv4Addr;
 use super::*;
 use crate::StragglerWait;
 use crate::consensus::Timing;
+use crate::decide::Candidate;
 use crate::history::tests::{Sized, commit, ring};
 use crate::history::{Retention, Sharding};
 use crate::view::{Absentee, Reason};
@@ -217,7 +218,7 @@ fn a_request_for_admission_waits_for_the_next_commit_unless_that_is_overdue() {
             worker.view().ring
         };
         let ring = (0..5).map(|round| tick(catch_up, round, round as f32 + 1.0)).last().unwrap();
-        catch_up.followers.hold(Candidate { worker: applicant, holds: Vec::new() }, ring);
+        catch_up.followers.hold(Candidate::new(applicant, Vec::new()), ring);
         tick(catch_up, 4, proposed_at - 0.1);
         assert!(catch_up.has_applicants());
         tick(catch_up, next_round, proposed_at);
@@ -229,7 +230,7 @@ fn a_request_for_admission_waits_for_the_next_commit_unless_that_is_overdue() {
 fn a_ring_that_stalls_is_asked_at_once_though_a_ping_is_unanswered() {
     let (view, mut admission, mut outbox) = (ring(3), Admission::new(), Outbox::default());
     let [far, near] = [0, 1].map(|rank| view.members[rank].worker.clone());
-    let candidate = || Some(Candidate { worker: near.clone(), holds: Vec::new() });
+    let candidate = || Some(Candidate::new(near.clone(), Vec::new()));
     admission.unreachable.insert(far.incarnation);
     admission.apply(&view, Some(&near), &mut outbox);
     admission.advance(&view, None, candidate, &mut outbox);

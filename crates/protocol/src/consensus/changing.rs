@@ -11,6 +11,7 @@ use crate::decide::Proposal;
 use crate::message::Body;
 use crate::rendezvous::{LastCommit, RunNote};
 use crate::reports::{Fault, Progress, Report, Reports};
+use crate::set::MemberSet;
 use crate::skipping::Role;
 use crate::succession::{Standing, Successor, check_acks};
 use crate::suspicions::Suspicion;
@@ -298,6 +299,7 @@ impl Consensus {
 
     pub(super) fn tick_stopped(&mut self, now: Duration) {
         self.report_lapse(now);
+        self.report_deaths();
         let Phase::Stopped(change) = &self.phase else { return };
         // Either end of a partition may be the one to go.
         let is_observer = change.reports.suspicions.standing().any(|s| s.observer == self.rank);
@@ -424,7 +426,7 @@ impl Consensus {
         let told = Vec::from_iter(self.neighbours().map(|peer| peer.incarnation));
         self.neighbours.clear();
         let last = std::mem::replace(&mut self.view, view.clone());
-        self.progress = Progress::Partial;
+        (self.progress, self.ended) = (Progress::Partial, MemberSet::default());
         self.backoff.enter_ring(rank.is_some(), now);
         (self.lateness, self.store_forgot, self.asked_for_view) = (None, None, None);
         // Some may be waiting for our acknowledgement, and we may be about to leave.

@@ -4,10 +4,11 @@
 use std::time::Duration;
 
 use super::{Consensus, Output, Phase};
+use crate::decide::{Candidate, Proposal};
 use crate::detector::{Group, LinkSample};
 use crate::message::Body;
 use crate::set::MemberSet;
-use crate::view::View;
+use crate::view::{Peer, ResidualVersion, View};
 
 impl Consensus {
     /// When the driver must next call [`look`](Self::look).
@@ -38,6 +39,38 @@ impl Consensus {
         } else if self.confirmed_overdue().len() > 0 {
             // Stopping for a mere pause while the store is down would stall us until it is back.
             self.check_store_is_up(now);
+        }
+    }
+
+    /// `has_ended` must be sure, and so cannot go by a refusal. A member asks only of those that
+    /// have refused someone, which a worker outside the ring is not told.
+    pub fn look_for_deaths(&mut self, has_ended: impl Fn(&Peer) -> bool) {
+        let doubted = match &self.phase {
+            Phase::Stepping(_) => return,
+            Phase::Stopped(change) => change.reports.gone.clone(),
+            Phase::Outside => (0..self.view.members.len()).collect(),
+        };
+        for rank in doubted.iter() {
+            if !self.ended.contains(rank) && has_ended(&self.view.members[rank].worker) {
+                self.ended.insert(rank);
+            }
+        }
+    }
+
+    /// Our request for admission to the ring of our view.
+    pub fn candidate(&self, holds: Vec<ResidualVersion>) -> Candidate {
+        Candidate { worker: self.me.clone(), holds, ended: self.ended.clone() }
+    }
+
+    /// Tells the ring of the deaths that we, or those who have asked us for admission, have proved.
+    pub(super) fn report_deaths(&mut self) {
+        let Phase::Stopped(change) = &mut self.phase else { return };
+        let theirs = self.proposals.iter().filter_map(|proposal| match proposal {
+            Proposal::Admit { candidate, .. } => Some(&candidate.ended),
+            _ => None,
+        });
+        for ended in theirs.chain([&self.ended]).filter(|it| it.fits(self.view.members.len())) {
+            change.gossip.has_news |= change.reports.ended.merge(ended);
         }
     }
 

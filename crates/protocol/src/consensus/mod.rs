@@ -136,6 +136,7 @@ enum StoreCall {
         asked_in: RingId,
         held_proposals: bool,
         dead: MemberSet,
+        surely_dead: MemberSet,
     },
     /// From outside a short ring, all of whose members we knew to be dead when we called.
     ReadToTakeOver {
@@ -179,6 +180,8 @@ pub struct Consensus {
     pub(crate) backoff: Backoff,
     non_finite: NonFinite,
     proposals: Vec<Proposal>,
+    /// The members of our view whose end we have proved.
+    ended: MemberSet,
     /// The steps that our caller wants to be flushes.
     flushes: BTreeSet<u64>,
     leaving: Leaving,
@@ -228,6 +231,7 @@ impl Consensus {
             backoff: Backoff::default(),
             non_finite: NonFinite::default(),
             proposals: Vec::new(),
+            ended: MemberSet::default(),
             flushes: BTreeSet::new(),
             leaving: Leaving::No,
             stay: Stay::default(),

@@ -16,7 +16,8 @@ impl Consensus {
     pub(super) fn read_store(&mut self, now: Duration) {
         if self.store_call.is_none() {
             let (asked_in, held_proposals) = (self.view.ring, !self.proposals.is_empty());
-            self.store_call = Some(StoreCall::Read { asked_in, held_proposals, dead: self.dead() });
+            let (dead, surely_dead) = (self.dead(), self.surely_dead());
+            self.store_call = Some(StoreCall::Read { asked_in, held_proposals, dead, surely_dead });
             self.store_watched = now;
             self.outputs.push_back(Output::ReadStore);
         }
@@ -77,8 +78,11 @@ impl Consensus {
         }
     }
 
-    fn is_known_to_close(&self, rank: usize) -> bool {
-        matches!(&self.phase, Phase::Stopped(change) if change.reports.has_closed(rank))
+    fn surely_dead(&self) -> MemberSet {
+        match &self.phase {
+            Phase::Stopped(change) => change.reports.surely_dead(),
+            _ => MemberSet::default(),
+        }
     }
 
     /// We are outside a short ring, have the model of its start, and have found all its members dead.
@@ -109,9 +113,9 @@ impl Consensus {
     }
 
     pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
-        let (asked_in, held_proposals, dead) = match self.store_call.take() {
-            Some(StoreCall::Read { asked_in, held_proposals, dead }) => {
-                (asked_in, held_proposals, dead)
+        let (asked_in, held_proposals, dead, surely_dead) = match self.store_call.take() {
+            Some(StoreCall::Read { asked_in, held_proposals, dead, surely_dead }) => {
+                (asked_in, held_proposals, dead, surely_dead)
             }
             Some(StoreCall::ReadToTakeOver { asked_in, candidate }) => {
                 if let Some(stored) = result.ok().filter(|_| asked_in == self.view.ring) {
@@ -157,7 +161,7 @@ impl Consensus {
                         _ => None,
                     });
                     let next = view.members.iter().map(|member| &member.worker).chain(applicants);
-                    Standing::first(&self.view, &dead, |rank| self.is_known_to_close(rank), next)
+                    Standing::first(&self.view, &dead, surely_dead, next)
                 } else {
                     Standing::MaybeRolledBack
                 };

@@ -19,7 +19,7 @@ pub(crate) fn candidate(name: &str, incarnation: u64, holds: &[ResidualVersion])
     let (name, incarnation) = (name.to_owned(), Incarnation(incarnation));
     let address = ([127, 0, 0, 1], 0).into();
     let worker = Peer { name, host: String::new(), rack: String::new(), address, incarnation };
-    Candidate { worker, holds: holds.to_vec() }
+    Candidate::new(worker, holds.to_vec())
 }
 
 fn names(view: &View) -> String {
@@ -319,19 +319,21 @@ fn newcomers_may_replace_a_dead_majority_but_not_a_silent_one() {
 
 #[test]
 fn a_majority_that_refuses_is_replaced_by_its_restarts_and_not_by_a_spare_elsewhere() {
-    let decide = |name, machine: u8| {
+    let decide = |name, machine: u8, ended: &[usize]| {
         let mut newcomer = candidate(name, 10, &[]);
         newcomer.worker.address = ([10, 0, 0, machine], 1).into();
         let mut ring = Stopped::new(3, 2).reporting(&[READY]).admitting(newcomer);
         for (member, machine) in ring.view.members.iter_mut().zip(0..) {
             member.worker.address = ([10, 0, 0, machine], 2).into();
         }
+        ring.reports.ended = ended.iter().copied().collect();
         let ring = ring.suspecting(0, 1, Fault::Gone).suspecting(0, 2, Fault::Gone);
         ring.decide(StoreState::Current).map(|view| names(&view))
     };
-    assert_eq!(decide("x", 9), Err(Blocked::TooManySilent { silent: 2 }));
-    assert_eq!(decide("b", 9).unwrap(), "ab");
-    assert_eq!(decide("x", 1).unwrap(), "ax");
+    assert_eq!(decide("x", 9, &[]), Err(Blocked::TooManySilent { silent: 2 }));
+    assert_eq!(decide("b", 9, &[]).unwrap(), "ab");
+    assert_eq!(decide("x", 1, &[]), Err(Blocked::TooManySilent { silent: 2 }));
+    assert_eq!(decide("x", 1, &[1]).unwrap(), "ax");
 }
 
 #[test]

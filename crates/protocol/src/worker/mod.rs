@@ -193,10 +193,11 @@ impl<B: Backend> Worker<B> {
     }
 
     /// The event of time. `sample` is told whether a flush is under way, and gives one sample for
-    /// each peer that has an open link.
+    /// each peer that has an open link. `has_ended` is as for [`Consensus::look_for_deaths`].
     pub fn tick(
         &mut self,
         sample: impl FnOnce(&Consensus, bool) -> Vec<LinkSample>,
+        has_ended: impl Fn(&Peer) -> bool,
         now: Duration,
     ) {
         self.fail_if_stuck(now);
@@ -204,6 +205,7 @@ impl<B: Backend> Worker<B> {
         self.ticked = now;
         if now >= consensus.next_look() {
             consensus.look(&sample(consensus, self.exchange.is_flushing()), now);
+            consensus.look_for_deaths(has_ended);
         }
         watch.complain(consensus, self.delivery.submission.is_some(), outbox, now);
         let goal = (!catch_up.needs_snapshot()).then(|| catch_up.target().step);

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use super::{Alarm, Node, State};
 use crate::Level;
-use crate::net::{Link, Listen};
+use crate::net::{Link, Listen, has_ended_on};
 use crate::timeline::Activity;
 use crate::{Error, failpoint, requeues};
 
@@ -40,7 +40,9 @@ impl Node {
             if timeout(deadline.saturating_sub(self.now()), self.timer.notified()).await.is_err() {
                 self.update(|State { worker, links, transfer, deadline, .. }, now| {
                     *deadline = Duration::MAX;
-                    worker.tick(|_, is_flushing| links.samples(is_flushing), now);
+                    let ours = worker.consensus().me().address.ip();
+                    let has_ended = |it: &Peer| has_ended_on(ours, it.address.ip(), it.incarnation);
+                    worker.tick(|_, is_flushing| links.samples(is_flushing), has_ended, now);
                     transfer.hang_up_if_idle();
                     self.recorder.iter().for_each(|it| it.look(worker.consensus()));
                 });

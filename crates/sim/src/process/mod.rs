@@ -184,7 +184,10 @@ impl Process {
                 self.next_tick = Duration::MAX;
                 env.hosts[self.host()].spent.iter_mut().for_each(|spent| spent.wake_ups += 1);
                 let sample = |peer: &Peer| env.sample_link(peer.incarnation, us);
-                self.worker.tick(|consensus, _| consensus.neighbours().map(sample).collect(), now);
+                let ours = self.me.address.ip();
+                let has_ended =
+                    |it: &Peer| it.address.ip() == ours && !env.is_alive(it.incarnation);
+                self.worker.tick(|it, _| it.neighbours().map(sample).collect(), has_ended, now);
             }
             Input::Tick(_) => return,
             Input::Chores => self.do_chores(env),

@@ -66,6 +66,12 @@ fn a_refusal_on_a_workers_own_machine_is_no_proof_of_a_death() {
     }
 }
 
+/// Both members of a ring at `min_workers` leave, and it changes its view in every step.
+#[test]
+fn view_changes_do_not_put_off_the_flush_of_a_ring_that_all_leave() {
+    assert_eq!(sweep(4294981113..4294981114, None, 1, 1).1, []);
+}
+
 /// About one seed in 1,000 has the member hang with a slice of the snapshot to copy.
 #[test]
 fn a_joiner_waits_only_once_for_a_holder_that_hangs() {

@@ -427,6 +427,7 @@ impl Consensus {
         self.neighbours.clear();
         let last = std::mem::replace(&mut self.view, view.clone());
         (self.progress, self.ended) = (Progress::Partial, MemberSet::default());
+        self.recount_leavers(&last);
         self.backoff.enter_ring(rank.is_some(), now);
         (self.lateness, self.store_forgot, self.asked_for_view) = (None, None, None);
         // Some may be waiting for our acknowledgement, and we may be about to leave.

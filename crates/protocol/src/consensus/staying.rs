@@ -6,14 +6,14 @@
 use std::time::Duration;
 
 use super::Consensus;
-use crate::view::RingId;
+use crate::view::View;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Stay {
     /// How long we will stay, until that time has come.
     pub until: Option<Duration>,
-    /// The leavers that voted for this ring's last commit, and we if we have become one since.
-    pub leavers: Option<(RingId, usize)>,
+    /// The leavers in the last vote of these very members, and we if we have become one since.
+    pub leavers: Option<usize>,
     /// The members that meant to go on when we asked to be let go.
     pub left_behind: usize,
 }
@@ -32,10 +32,17 @@ impl Consensus {
 
     /// The members that go on once the leavers have gone. A ring that cannot step has none.
     pub(super) fn stayers(&self) -> usize {
-        let counted = self.stay.leavers.filter(|&(ring, _)| ring == self.view.ring);
-        let leavers = counted.map_or(1, |(_, leavers)| leavers.max(1));
+        let leavers = self.stay.leavers.unwrap_or(0).max(1);
         let can_step = self.rank().is_some() && !self.view.is_short() && self.blocked().is_none();
         if can_step { self.view.members.len().saturating_sub(leavers) } else { 0 }
+    }
+
+    /// Nobody takes a leave back, so a view change that keeps the members does not delay the flush.
+    pub(super) fn recount_leavers(&mut self, last: &View) {
+        let (old, new) = (last.members.iter(), self.view.members.iter());
+        if !old.map(|it| it.worker.incarnation).eq(new.map(|it| it.worker.incarnation)) {
+            self.stay.leavers = None;
+        }
     }
 
     fn are_too_few(&self, stayers: usize) -> bool {

@@ -159,7 +159,7 @@ impl Consensus {
         let can_be_spared = members > self.view.quorum.min_workers;
         let non_finite = summary.map_or(members, |summary| summary.non_finite);
         self.non_finite.commit(result.refused && can_be_spared, non_finite, members);
-        self.stay.leavers = summary.map(|summary| (self.view.ring, summary.leavers.min(members)));
+        self.stay.leavers = summary.map(|it| it.leavers.min(members)).or(self.stay.leavers);
         let attempt = self.current_attempt();
         if let Some((sent, fate @ None)) = &mut self.sent {
             *fate = Some(*sent == attempt && !result.refused);

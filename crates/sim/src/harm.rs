@@ -66,6 +66,7 @@ pub enum Cause {
     TooFarBehind,
     Stuck,
     JobGone,
+    LastRoundLost,
     NoDonor,
 }
 

@@ -72,6 +72,13 @@ fn view_changes_do_not_put_off_the_flush_of_a_ring_that_all_leave() {
     assert_eq!(sweep(4294981113..4294981114, None, 1, 1).1, []);
 }
 
+/// The only member that has the last step dies while the other is still fetching it.
+#[test]
+fn a_member_gives_up_once_all_that_had_the_last_step_are_dead() {
+    let (stats, failures) = sweep(8589952326..8589952327, None, 1, 1);
+    assert!(failures.is_empty() && !stats.failures.is_empty(), "{failures:?}");
+}
+
 /// About one seed in 1,000 has the member hang with a slice of the snapshot to copy.
 #[test]
 fn a_joiner_waits_only_once_for_a_holder_that_hangs() {

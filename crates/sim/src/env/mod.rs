@@ -37,6 +37,8 @@ pub struct Host {
     pub name: Name,
     lives: u64,
     pub running: Option<Incarnation>,
+    /// How far its latest process has come.
+    pub round: u64,
     pub paused: Range<Duration>,
     pub file: ResidualFile,
     /// What a backup of the file would hold.
@@ -146,6 +148,7 @@ impl Env {
             name,
             lives: 0,
             running: None,
+            round: 0,
             paused: Range::default(),
             file: ResidualFile::default(),
             old_file: ResidualFile::default(),

@@ -4,7 +4,7 @@ use ringsum_protocol::{Backend, Error};
 
 use super::Process;
 use crate::checker::promise;
-use crate::env::Env;
+use crate::env::{Env, host_of};
 use crate::harm::{Cause, Stuck};
 
 /// A newcomer gives up on a ring once so many of its queries have had no answer.
@@ -60,6 +60,10 @@ impl Process {
                 members.all(|it| it == self.id() || self.calls.unanswered.contains(&it))
                     || self.calls.silences >= ENOUGH_SILENCES
             }
+            Cause::LastRoundLost => view.members.iter().all(|member| {
+                let member = member.worker.incarnation;
+                !env.is_alive(member) || env.hosts[host_of(member)].round < view.start.round
+            }),
             Cause::NoDonor => env.now() >= self.started + env.scenario.join_timeout,
         }
     }
@@ -71,6 +75,7 @@ impl Cause {
         Some(match error {
             Error::JobGone => Self::JobGone,
             _ if says("every member of the job has died") => Self::JobGone,
+            _ if says("every member that had step") => Self::LastRoundLost,
             Error::TooFarBehind(_) => Self::TooFarBehind,
             _ if says("worker named") => Self::Namesake,
             _ if says("a NaN or an infinity") => Self::NonFinite,

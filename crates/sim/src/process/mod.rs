@@ -67,7 +67,7 @@ impl Process {
     pub fn start(me: Peer, view: Arc<View>, env: &mut Env) -> Self {
         let (now, rng, ring) = (env.now(), Rng::new(env.rng.bits()), view.ring);
         let (host, scenario) = (&mut env.hosts[host_of(me.incarnation)], &env.scenario);
-        host.running = Some(me.incarnation);
+        (host.running, host.round) = (Some(me.incarnation), 0);
         let mut toy = Toy::new(scenario.blocks, env.messages.clone(), host.file.clone(), rng);
         (toy.widens, toy.copy) = (scenario.widens, host.copy.take());
         #[expect(clippy::arc_with_non_send_sync, reason = "it is the runtime that has threads")]
@@ -196,6 +196,7 @@ impl Process {
         self.follow_up(env);
         self.attend(env);
         self.attend_lockstep(env);
+        env.hosts[self.host()].round = self.consensus().position().round;
 
         let due = self.worker.deadline().min(self.trainer.deadline()).max(now);
         if due < self.next_tick {

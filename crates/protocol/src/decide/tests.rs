@@ -314,7 +314,9 @@ fn a_candidate_cannot_displace_a_member_that_has_reported() {
 fn newcomers_may_replace_a_dead_majority_but_not_a_silent_one() {
     let ring = Stopped::new(3, 2).reporting(&[READY]).admitting(candidate("x", 10, &[]));
     assert_eq!(ring.decide(StoreState::Current), Err(Blocked::TooManySilent { silent: 2 }));
-    assert_eq!(names(&ring.suspecting(0, 1, Fault::Gone).next()), "ax");
+    let mut ring = ring.suspecting(0, 1, Fault::Gone);
+    ring.reports.ended.insert(1);
+    assert_eq!(names(&ring.next()), "ax");
 }
 
 #[test]

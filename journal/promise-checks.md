@@ -903,7 +903,7 @@ All 21 earlier plants are caught, and so are 8 new ones. Two of those escaped un
 
 ### Bugs
 
-None was found by a campaign. Each came from an ordinary script, and has a test.
+None was found by a campaign. Each came from reading, and has a test.
 
 | promise | the script | what happened | the fix |
 |---|---|---|---|
@@ -912,6 +912,7 @@ None was found by a campaign. Each came from an ordinary script, and has a test.
 | J15, J21 | The same, with `None` as the placeholder. | The restart listed other origins than the job's, so a save took its state for wrong. By the code, it would leave with `JobError` at the third save. | A load adopts the parts that it has made. |
 | J15, J20 | The dataset applies that normalizer. | The resume was refused as other data, with exit code 70. Items are read before the state is loaded. | Before a refusal they are read again. If the load has changed them, they are not compared. |
 | J21 | `start_from`, into `dict.fromkeys(names, tensor)` | **Every key got the last value.** | As above. |
+| J20 | A stream keeps its rank's part, under torchrun. | It was refused only once. A restart did not compare a stream's items, and torchrun restarts after code 70. | Only the restarts of `ringsum run` leave that out. |
 
 ### Scripts that were right
 
@@ -929,7 +930,6 @@ Each was held against one process at `bits=32`.
 - A batch that kills its worker takes those of the same step with it, if they stay together through four deaths. On two workers they always do: 3 good batches were named and dropped with `micro_batches=4`, and 1 on replicas of two. On three workers none was, in one run of each. The guide now says so.
 - Under `fully_shard` on CPUs, `randn_like` in `update` gives another result than on a whole model. Every process has the same seed, so equal shards would get the same noise.
 - From reading: items whose seeded augmentation depends on the machine, as by an unsorted list of noise files, are refused as other data. So are labels that change on the disk, at the next restart. `accept=["data.sample"]` allows both.
-- From reading: a restart does not compare a stream's items. So under torchrun, which restarts after code 70, a stream that keeps its rank's part is refused only once.
 - A sharded resume of a whole job's Adafactor fails aloud in `update`, and not by the refusal that names the cause.
 
 ### Campaigns

@@ -63,7 +63,7 @@ A coin that flips each item gives all six alike once in 4,096 launches, and both
 Tensors are found as `pickle` meets them, since speech batches are mostly objects such as `BatchFeature`. The `Loader`'s like check had passed over those, and now looks inside too.
 
 A stream's `read` may keep a rank's part too, and its keys showed that only at a takeover. Those of one shard's first batch are now compared in the same way.
-A launcher's restart leaves that out, since the batch may take many seconds.
+A restart by `ringsum run` leaves that out, since the batch may take many seconds.
 
 An evaluation's data was not compared at all. Its length and a container's values now are, between the workers of one run. A dataset of the script's own class is still known there only by its length.
 

@@ -61,6 +61,16 @@ def test_data_that_keeps_its_ranks_part_is_refused_before_any_step(launch, tmp_p
     assert not crew.events("update") and not Folder(tmp_path / "exp").checkpoints()
 
 
+def test_a_stream_that_keeps_its_ranks_part_is_refused_again_when_torchrun_restarts_it(monkeypatch):
+    def sample(rank):
+        return Sample(Stream([8], lambda size: torch.arange(size).split(2)[rank::2], key=list), [])
+
+    monkeypatch.setenv("TORCHELASTIC_RESTART_COUNT", "1")
+    sample(0).load_state_dict(sample(0).state_dict())
+    with pytest.raises(JobError, match="no part for its rank"):
+        sample(1).load_state_dict(sample(0).state_dict())
+
+
 def test_items_that_follow_a_state_which_only_the_first_launch_computes_are_not_refused(launch):
     class Normalizing(Script):
         def make_state(self):

@@ -4,6 +4,7 @@ They cannot be part of the job's identity, which is compared exactly. An item ma
 one machine, or augmented by a generator that the job does not seed.
 """
 
+import os
 from collections.abc import Sequence
 from concurrent import futures
 from contextlib import closing
@@ -57,7 +58,9 @@ def _read(data: Data) -> list[str]:
     """A digest of each item, or nothing unless all can be read again and again alike."""
     digests, catalogue = [], Catalogue(data, 0, "train", is_training=True)
     places = [(BatchId(0, 0, 0), unit) for unit in data.sources[0].sample]
-    if not is_restart():  # A shard's first batch may take many seconds, to fill a shuffle's buffer.
+    # A shard's first batch may take many seconds, to fill a shuffle's buffer. So our launcher's
+    # restarts are spared it. Another's are not, since torchrun restarts a worker that was refused.
+    if not (is_restart() and os.getenv("RINGSUM_RESTART_COUNT")):
         firsts = [BatchId(0, at, 0) for at, source in enumerate(data.sources) if source.key]
         places += zip(firsts, map(catalogue.unit, firsts), strict=True)
     with closing(Loaders(catalogue)) as loaders:

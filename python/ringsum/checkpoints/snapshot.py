@@ -1,5 +1,6 @@
 """One member's part of a save: a hash of every file, and a copy of those that it may write."""
 
+import os
 from collections.abc import Iterable, Iterator, Set
 from dataclasses import replace
 
@@ -67,7 +68,8 @@ class Snapshot:
             if number in self._to_hold and any(tensors[p.tensor].is_exposed for p in pieces)
         ]
         background.for_each(self._hash_at_rest, [] if wait else exposed, _THREADS)
-        self.digest = background.start(self._take)
+        spare_cores = max(1, len(os.sched_getaffinity(0)) // 2)  # The rest are left to the work.
+        self.digest = background.start(self._take, _THREADS if wait else min(spare_cores, _THREADS))
         """Of the whole state. The weights must not be updated until it is done."""
         if wait:
             self.digest.result()
@@ -87,7 +89,7 @@ class Snapshot:
         background.for_each(store, [f for f in held if f.number % self._writers == share], _THREADS)
         return bool(missing)
 
-    def _take(self) -> str:
+    def _take(self, threads: int) -> str:
         def take(number: int) -> None:
             size = len(self._layout.head(number)) + self._layout.payload(number)
             content: Iterable[Bytes] = self._parts(number)
@@ -98,7 +100,7 @@ class Snapshot:
             if self._at_rest.get(number, file.digest) != file.digest:
                 self.is_spoilt = True
 
-        background.for_each(take, self._hashed, _THREADS)
+        background.for_each(take, self._hashed, threads)
         self._buffers.clear()
         self.files.sort()
         return digest_of(file.digest.encode() for file in self.files)

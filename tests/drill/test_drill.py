@@ -87,3 +87,16 @@ def test_a_drill_does_not_begin_where_nothing_guards_the_files_unless_it_is_told
     assert not (project / "ran").exists()
     assert "without running a Job" in drill(project, "--unconfined", *TRAIN, script=script)
     assert (project / "ran").exists()
+
+
+def test_a_job_that_runs_beside_a_drill_is_left_alone(project):
+    script = "import os, time, ringsum\nwith ringsum.join({'x': (1,)}):\n    print(flush=True)\n"
+    script += "    while not os.path.exists('end'): time.sleep(0.05)"
+    command = [sys.executable, "-m", "ringsum", "run", "-n", "1", "--", sys.executable, "-c"]
+    with subprocess.Popen([*command, script], cwd=project.parent, stdout=subprocess.PIPE) as job:
+        try:
+            job.stdout.readline()
+            drill(project, script="raise SystemExit(3)")
+        finally:
+            (project.parent / "end").touch()
+        assert job.wait() == 0

@@ -9,8 +9,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import IO
 
-from ringsum.launch.janitor import kill_strays
-
 _SHARED_MEMORY = Path("/dev/shm")
 _LEAST_SHARED_BYTES = 1 << 30
 """A container's is 64 MB by default."""
@@ -21,11 +19,11 @@ def create() -> tuple[Path, IO[bytes]]:
     """A new folder, and a file that must stay open for as long as the folder is in use.
 
     Slurm kills a launcher and its janitor together, so this first removes what such have left.
+    It kills nobody: through an overlay, as in a drill, a live launcher's claim looks free too.
     """
     for folder in folders():
         with suppress(OSError), (folder / _CLAIM).open("rb") as abandoned:
             fcntl.flock(abandoned, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            kill_strays(folder)
             shutil.rmtree(folder, ignore_errors=True)
     is_usable = os.access(_SHARED_MEMORY, os.W_OK)
     has_room = is_usable and shutil.disk_usage(_SHARED_MEMORY).free > _LEAST_SHARED_BYTES

@@ -96,7 +96,7 @@ def test_a_job_that_runs_beside_a_drill_is_left_alone(project):
     with subprocess.Popen([*command, script], cwd=project.parent, stdout=subprocess.PIPE) as job:
         try:
             job.stdout.readline()
-            drill(project, script="raise SystemExit(3)")
+            drill(project, *TRAIN, script="raise SystemExit(3)")
         finally:
             (project.parent / "end").touch()
         assert job.wait() == 0

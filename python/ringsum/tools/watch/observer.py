@@ -79,7 +79,8 @@ class Observer:
         )
 
     def _advice(self, ring: Ring, metrics: Metrics) -> Finding | None:
-        if _state(metrics) is not State.STEPPING or not racks.may_help(metrics):
+        has_racks = len({member.rack for member in ring.members}) > 1
+        if has_racks or _state(metrics) is not State.STEPPING or not racks.may_help(metrics):
             return None
         if time.monotonic() >= self._next_survey:
             self._next_survey = time.monotonic() + _SURVEY_EVERY_SECONDS

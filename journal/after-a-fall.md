@@ -44,6 +44,20 @@ The norm of the error over that of the true sum, in the first three ordinary ste
 
 So the bounded step is still noisy, as after a mild spike. The pinned digests in `same_bits.rs` changed, since that transcript has falls of 1e41.
 
+## Where the gradient has zeros
+
+A tester found that one flush is not enough there. It leaves the residual under each worker's zeros, since a value that is zero on all must sum to zero. What it leaves is then
+a backlog again. Four members, 256 by 256 Gaussian values at 16x, with new random zeros in each step, and a fall of 1,000 times:
+
+| zeros | the error over the true sum, from the fall on |
+|---|---|
+| none | 6.7, 1,200, 0.7 |
+| 0.4% | 6.7, 1,200, 3.1, 60, 0.7 |
+| 10% | 6.7, 1,100, 5.5, 280, 3.8, 83, 1.4, 25, 0.8, 9.1, 0.7 |
+| 50% | 6.5, 970, 6.5, 540, 5.8, 360, 5.3, 250, and still 40 in the 18th step |
+
+Each step conserves. The codec was left as it is, and the old one was not run on these inputs.
+
 ## Packed outliers
 
 [The patch](packed-outliers.patch) was left out. It takes an outlier out in part, which the proof of the bound on conservation does not cover, and its reader has not been fuzzed.

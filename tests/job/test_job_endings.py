@@ -1,7 +1,9 @@
 """Pauses, second launches, and workers that come when the job is over."""
 
+import multiprocessing
 import subprocess
 import sys
+import time
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, raise_signal
 
 import psutil
@@ -98,6 +100,22 @@ def test_sigterm_to_one_worker_of_several_lets_it_go_and_the_rest_go_on(launch):
     crew.release()
     check_against_plain_pytorch(crew.ends(128 + SIGTERM, 0, 0))
     check_each_item_once(crew)
+
+
+def test_a_pool_that_the_script_forks_is_still_ended_by_sigterm(launch):
+    def decode():
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            pool.apply(abs, [-1])
+            pool.apply_async(time.sleep, [1000])
+            time.sleep(0.1)
+
+    class Decoding(Script):
+        epochs = 1
+
+        def add_tasks(self):
+            self.job.every(decode, epochs=1)
+
+    launch(Decoding, 1).ends()
 
 
 def test_a_bad_batch_is_not_blamed_on_the_machine_of_a_worker_that_has_had_sigterm(launch):

@@ -4,13 +4,13 @@ It also asks for what `ringsum save` and `ringsum pause` have ordered, and answe
 """
 
 import signal
-import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from ringsum import _core
 from ringsum.checkpoints import Checkpoint
+from ringsum.core import sigterm
 from ringsum.core.reporting import report_held
 from ringsum.job.errors import JobError
 from ringsum.job.notes import Flag, Note, Notes
@@ -81,11 +81,9 @@ class Requests:
     @contextmanager
     def hearing_sigterm(self) -> Iterator[None]:
         """A script that has a handler of its own keeps it, and may call `job.request` there."""
-        is_main = threading.current_thread() is threading.main_thread()
-        if not is_main or signal.getsignal(signal.SIGTERM) is not signal.SIG_DFL:
+        if not sigterm.catch(self._on_signal):
             yield
             return
-        signal.signal(signal.SIGTERM, self._on_signal)
         try:
             yield
         finally:

@@ -349,3 +349,17 @@ def test_compiled_autograd_is_refused_by_name(wrap):
         with pytest.raises(Unsupported, match="compiled autograd"):
             train(batch())
     torch.compiler.reset()
+
+
+def test_a_second_wrapper_in_one_job_is_refused_while_the_first_is_open(job):
+    def wrap(**settings):
+        place = {"coordinator": job.coordinator.url, "state_dir": job.state_dir, "name": "w0"}
+        optimizer = torch.optim.SGD((module := network()).parameters())
+        return DataParallel(module, optimizer, workers=1, **place, **settings)
+
+    first = wrap()
+    with pytest.raises(Unsupported, match="its own job="):
+        wrap()
+    wrap(job="another").close()
+    first.close()
+    wrap().close()

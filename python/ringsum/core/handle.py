@@ -1,6 +1,7 @@
 """The native worker as one process owns it: one call at a time, and an end at exit or in a fork."""
 
 import atexit
+import gc
 import os
 import sys
 import threading
@@ -11,13 +12,16 @@ from typing import NoReturn, cast
 from ringsum import _core
 from ringsum.core.errors import Error
 from ringsum.core.record import Scribe
+from ringsum.core.settings import Settings
 
 _FORKED = "a ring does not survive a fork; call join() in the child"
 
 
 class Handle:
-    def __init__(self, core: _core.Ring, name: str, scribe: Scribe | None) -> None:
-        self.core, self.name, self._scribe = core, name, scribe
+    def __init__(self, core: _core.Ring, settings: Settings, scribe: Scribe | None) -> None:
+        self.core, self.name, self._scribe = core, settings.name, scribe
+        self.seat: tuple[str, ...] | None = _seat(settings)
+        """None once the worker has ended."""
         self.pending: object | None = None
         """Stands for the step that has begun. Any other call takes that step back."""
         self._calling, self._detaching = threading.Lock(), threading.RLock()
@@ -44,12 +48,14 @@ class Handle:
 
     def close(self) -> None:
         if os.getpid() == self._pid:
+            self.seat = None
             self.core.close(not is_failure(sys.exc_info()[1]))
             self._finish_record()
 
     def detach(self) -> None:
         """Ends this worker as a kill would, and so keeps its residual."""
         if os.getpid() == self._pid:
+            self.seat = None
             with self._detaching:  # A second thread must not go on to exit before it is done.
                 self.core.detach()
             self._finish_record()
@@ -64,6 +70,17 @@ def is_failure(error: BaseException | None) -> bool:
 
 
 _open: "weakref.WeakSet[Handle]" = weakref.WeakSet()
+
+
+def is_already_here(settings: Settings) -> bool:
+    """Whether this process has an open ring as that very worker of that job."""
+    if any(handle.seat == _seat(settings) for handle in list(_open)):
+        gc.collect()  # A ring that the script has let go of closes when it is freed.
+    return any(handle.seat == _seat(settings) for handle in list(_open))
+
+
+def _seat(settings: Settings) -> tuple[str, ...]:
+    return settings.coordinator, settings.job, settings.name
 
 
 @atexit.register
@@ -86,7 +103,7 @@ class _Inherited:
 
 def _disown_in_child() -> None:
     for handle in _open:
-        handle.core = cast(_core.Ring, _Inherited())
+        handle.core, handle.seat = cast(_core.Ring, _Inherited()), None
 
 
 os.register_at_fork(after_in_child=_disown_in_child)

@@ -64,7 +64,7 @@ class Ring:
         """The same on every worker of this run, and unlike that of any other run of the job."""
         self._has_state, self._state = settings.shares_model, state
         self._schedule = settings.schedule
-        self._handle = Handle(core, self.name, scribe)
+        self._handle = Handle(core, settings, scribe)
         self._tensors = Tensors(self._handle, shapes)
         self._rounds = Rounds(self._handle, self._tensors, state)
 
@@ -330,6 +330,7 @@ class Ring:
         """
         timeout = float(timeout)  # A bad one must close nothing.
         with self._handle.call():
+            self._handle.seat = None
             return self._core.leave(timeout)
 
     def close(self) -> None:

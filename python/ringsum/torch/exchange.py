@@ -20,8 +20,10 @@ import torch
 from torch import Tensor, nn
 
 from ringsum.core.errors import BadInput, Error, OutcomeUnknown, StaleGradient, StepAborted
+from ringsum.core.handle import is_already_here
 from ringsum.core.joining import join
 from ringsum.core.pending import Pending
+from ringsum.core.settings import resolve
 from ringsum.core.step import Array, Step
 from ringsum.torch import private
 from ringsum.torch.autograd import GradientHooks
@@ -66,6 +68,7 @@ class Exchange:
         settings: Mapping[str, Any],
     ) -> None:
         check_parameters(parameters)
+        _refuse_a_second_model(settings)
         self._parameters = parameters
         self._quorum_timeout = quorum_timeout
         self._names = ring_names(parameters)
@@ -418,3 +421,15 @@ def _only_rows(dense: Tensor, rows: Tensor) -> Tensor:
     return torch.sparse_coo_tensor(
         rows[None], dense[rows], dense.shape, is_coalesced=True, check_invariants=False
     )
+
+
+def _refuse_a_second_model(given: Mapping[str, Any]) -> None:
+    """It would wait for the first to end. Without `exit_on_loss`, that one may have failed."""
+    if given.get("lockstep"):
+        keys = "coordinator", "job", "name", "rank", "workers", "lockstep", "exit_on_loss"
+        settings = resolve(**{key: given[key] for key in keys if key in given})
+        if settings.exit_on_loss and is_already_here(settings):
+            raise Unsupported(
+                f"this process already trains a model in job {settings.job!r}. Close that one "
+                "first, wrap both in one nn.ModuleDict, or give this one its own job="
+            )

@@ -63,3 +63,15 @@ def test_a_table_that_was_cut_short_is_named(tmp_path):
     os.truncate(tmp_path / "table.redb", 5000)
     with pytest.raises(ringsum.Error, match=r"table\.redb is damaged.* --data-dir"):
         ringsum.Coordinator(data_dir=tmp_path)
+
+
+def test_no_overwritten_page_of_a_table_is_a_panic(tmp_path):
+    ringsum.Coordinator(data_dir=tmp_path).close()
+    whole, refused = (table := tmp_path / "table.redb").read_bytes(), 0
+    for at in (at for at in range(0, len(whole), 4096) if any(whole[at : at + 4096])):
+        table.write_bytes(whole[:at] + b"\xee" * 4096 + whole[at + 4096 :])
+        try:
+            ringsum.Coordinator(data_dir=tmp_path).close()
+        except ringsum.Error as error:
+            refused += "--data-dir" in str(error)
+    assert refused

@@ -41,14 +41,14 @@ pub(super) struct Disk {
 impl Disk {
     /// Without its seal, every entry is given a new serial, which a guarded key takes for a doubt.
     pub fn open(folder: &Path, identity: Identity) -> io::Result<(Self, HashMap<String, Entry>)> {
-        Self::try_open(folder, identity).map_err(io::Error::other)
+        // redb panics at a file that has been cut short, and at a page that has been overwritten.
+        let opened = catch_unwind(|| Self::try_open(folder, identity));
+        opened.unwrap_or(Err("table.redb is damaged".into())).map_err(io::Error::other)
     }
 
     fn try_open(folder: &Path, identity: Identity) -> Outcome<(Self, HashMap<String, Entry>)> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        // redb panics at a file that has been cut short.
-        let opened = catch_unwind(|| Database::create(folder.join("table.redb")));
-        let database = opened.map_err(|_| "table.redb is damaged")??;
+        let database = Database::create(folder.join("table.redb"))?;
         let transaction = database.begin_write()?;
         let last = transaction.open_table(SEAL)?.get(())?.map(|found| found.value());
         let is_latest = last.is_some_and(|(name, writes)| is_sealed(name, writes));

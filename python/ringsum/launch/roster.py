@@ -84,6 +84,9 @@ class Roster:
     epoch: int = 0
     """Counts changes of phase and arrivals. Agents time their waits from its last change."""
     roll: int = 1
+    idle_rolls: int = 0
+    """Those in a row that were called since the ring had only `stepping` members."""
+    stepping: int = 0
     roll_of_the_stop: int = 0
     """The last before a generation ended with too few hosts for another."""
     present: list[str] = field(default_factory=list)

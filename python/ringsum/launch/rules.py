@@ -105,11 +105,24 @@ class _Decision:
         """A ring that steps with all its workers needs none, so a healthy job writes nothing."""
         roster = self.roster
         if has_changed:
+            roster.idle_rolls = 0
             return roster.phase != RUNNING or bool(roster.spares)
         if self.sight.since_roll < patience(self.terms, roster) / 2:
             return False
         working = [at for at, seat in enumerate(roster.seats) if not self._has_ended(seat)]
-        return roster.phase != RUNNING or not working or not self._are_stepping(working)
+        if roster.phase != RUNNING or not working:
+            return True
+        if (members := self.sight.stepping()) is None:
+            return False
+        if self._are_stepping(working):
+            roster.idle_rolls = 0
+            return False
+        # A worker may hang for days, and 256 hosts' answers would fill etcd in one.
+        idle = roster.idle_rolls if len(members) == roster.stepping else 0
+        if self.sight.since_roll < patience(self.terms, roster) / 2 * 2 ** min(idle // 8, 6):
+            return False
+        roster.idle_rolls, roster.stepping = idle + 1, len(members)
+        return True
 
     def _are_stepping(self, seats: Iterable[int]) -> bool:
         members, each = self.sight.stepping(), range(self.terms.per_host)
@@ -255,7 +268,8 @@ class _Decision:
                 )
                 roster.tell(f"{host_of(spare)} {place}")
             seats[at] = seat
-        roster.seats = seats
+        if seats != roster.seats:
+            roster.seats, roster.idle_rolls = seats, 0
 
     # ---- When all its workers have ended
 

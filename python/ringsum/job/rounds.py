@@ -152,7 +152,8 @@ class Rounds:
             if self._is_new:
                 note.details["new"] = True
             is_held = self._is_held or self._is_new
-            exact = self._machine.work(exchange, self._loaders, note, is_held=is_held)
+            with self._watchdog.working():
+                exact = self._machine.work(exchange, self._loaders, note, is_held=is_held)
             if not (exact or note.details or is_held):
                 time.sleep(_SECONDS_IDLE)  # Or rounds would spin while a late worker has the work.
         else:
@@ -197,7 +198,8 @@ class Rounds:
             if news.started:
                 machine.start(news.started, ring)
             step = course.step
-            machine.apply(exchange, outcome, notes, counts=not is_held and not is_spoilt)
+            with self._watchdog.working():
+                machine.apply(exchange, outcome, notes, counts=not is_held and not is_spoilt)
         except JobError:
             self._ends_for_all = True
             raise

@@ -1,9 +1,11 @@
 """Ends the wait of a worker whose ring will not answer: the job is over, or it was told to go."""
 
 import logging
+import math
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 from ringsum.checkpoints import Checkpoint, Checkpoints
 from ringsum.job.recipe import Recipe
@@ -24,7 +26,7 @@ class Watchdog:
     def __init__(self, checkpoints: Checkpoints, recipe: Recipe, requests: Requests) -> None:
         self._checkpoints, self._recipe, self._requests = checkpoints, recipe, requests
         self._final: Checkpoint | None = None
-        self._heard_at = time.monotonic()
+        self._heard_at = self._worked_at = time.monotonic()
         self._is_closed = threading.Event()
         self.gives_up = threading.Event()
         self.cancel: Callable[[], None] = lambda: None
@@ -40,6 +42,15 @@ class Watchdog:
     def note_round(self) -> None:
         self._heard_at = time.monotonic()
 
+    @contextmanager
+    def working(self) -> Iterator[None]:
+        """A score or a task may take minutes, and the save that a signal asks for comes after."""
+        self._worked_at = math.inf
+        try:
+            yield
+        finally:
+            self._worked_at = time.monotonic()
+
     def __enter__(self) -> None:
         threading.Thread(target=self._watch, name="ringsum-watchdog", daemon=True).start()
 
@@ -51,8 +62,9 @@ class Watchdog:
         # Looks grow rarer, since a thousand workers may be waiting for one slow step.
         while not self._is_closed.wait(min(max(_SECONDS_OF_QUIET, quiet / 2), 15.0)):
             quiet = time.monotonic() - self._heard_at
+            waited = min(quiet, time.monotonic() - self._worked_at)
             is_told_to_go = (
-                min(quiet, self._requests.seconds_since_signal) > _SECONDS_AFTER_A_SIGNAL
+                min(waited, self._requests.seconds_since_signal) > _SECONDS_AFTER_A_SIGNAL
             )
             if is_told_to_go or (quiet > _SECONDS_OF_QUIET and self.final()):
                 self.gives_up.set()

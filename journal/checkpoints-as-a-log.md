@@ -23,7 +23,7 @@ while it holds the GIL, so we write the header ourselves, and a test reads every
 ## The stall
 
 Weights do not change between an update and the next commit. So a worker hashes them in place during the next round's work, and copies only its own share and the one whose spare it is.
-Nothing was built that copies the whole state first. The aim is 0.2 s. These are all the runs of `benchmarks/checkpoints.py`, in their order, with two workers
+Nothing was built that copies the whole state first. The aim is 0.2 s. These are the first runs of `benchmarks/checkpoints.py`, in their order, with two workers
 on four cores of a machine that other tests were using. With two, each worker copies the whole state. There was no memory for 2.4 GB that is all trained, and no GPU.
 
 | state | a step's work | load average | each save's stall, s | join and resume, s | changed since the row above |
@@ -40,6 +40,48 @@ We suspect the other tests of the single long stalls, and have not shown it. Wit
 That premise has a hole, which we found by reading: work may swap weights out and back, as a score does with an average. All workers do that alike, so their hashes could agree on the wrong weights.
 A save therefore finishes hashing first if an evaluation comes next, if there is one worker, or once any hashes have differed. So it does for a state under 64 MiB.
 **Left open:** a *loss* that swaps the same values in on most workers, for just the same part of a large state's hashing. The guide forbids that. To close it, every save would have to hash the weights before any work.
+
+## Where the stall goes
+
+**The aim is missed, or at least not shown to be met.** These runs have eight workers, 2.41 GB that is all trained, and 1.5 s of sleep in a step of about 2.6 s. Each had a virtual 32-core EPYC to itself, on a host with other tenants.
+
+| cores | hashing threads | saves | mean stall, s | standard error | in the first step | join and resume, s |
+|---|--:|--:|--:|--:|--:|--:|
+| shared, three runs, by the earlier method | 4 | 3 each | **0.82**, 0.04, **0.33** | | 0.83, 0.06, 0.30 | 35, 38, 35 |
+| shared, with timers | 4 | 3 | **0.37** | 0.23 | 0.42 | |
+| four each, with timers | 4 | 3 | **0.21** | 0.28 | 0.23 | |
+| **four each, as today** | 2 | 20 | **0.28** | 0.06 | 0.22 | 29 |
+| shared, as today (`--share-cores`) | 4 | 8 | 0.01 | 0.04 | 0.08 | 34 |
+
+The last row is no gain: with 32 cores in sight, a worker runs the same code as in the first two. It is also less than the 0.06 s that `begin` alone takes. So runs differ by more than one run's error says, and we do not know why.
+
+A quiet step's deviation is 0.06 to 0.2 s, and a save spans five steps, so one save's figure is good to about 0.3 s. The benchmark now gives a mean with its error. It compares each save with the mean of the quiet steps around it,
+and counts one more step, for the freeing. We expected cores of a worker's own to calm the steps. They did not: the deviation was 0.15 and 0.20 s with them, and 0.06 and 0.07 s without.
+
+**The roofline.** The eight workers share about 75 GB/s of hashing. Only the hash at rest must precede the work, and its 1.6 GB take 21 ms. Beside the work they hash 19 GB and copy 4.8 GB into fresh pages, at 25 GB/s, which is about 0.4 s.
+The disk then takes 0.7 s. Both fit in the sleep. So the floor is about 0.02 s, and we are far above it.
+
+Timers around each part gave these milliseconds, with four cores each. They are the slowest worker's, as a mean of three saves. The options took turns within one run, on a host that was busy.
+
+| threads that hash and write | 4 | 2 | 1 | 4, as `SCHED_IDLE` | a quiet step |
+|---|--:|--:|--:|--:|--:|
+| `before_save` | 25 | 14 | 49 | 22 | |
+| listing the state's tensors | 50 | 49 | 41 | 78 | |
+| the hash at rest | 50 | 39 | 55 | 54 | |
+| all of `begin`, with those two | 130 | 104 | 106 | 140 | |
+| the checks before work | 65 | 43 | 41 | 61 | 18 |
+| **from the update to the loss** | 209 | 151 | 164 | 195 | 26 |
+| the same, with shared cores | 185 | 114 | 122 | 248 | 26 |
+| hashing and copying, in the background | 466 | 497 | 565 | 468 | |
+| until its share is synced | 1,142 | 1,240 | 1,224 | 1,244 | |
+| the same, with shared cores | 1,130 | 1,854 | 1,619 | 1,536 | |
+
+- Most of the stall comes before the loss is called: Python's walk over the tensors, the hash at rest, and a main thread that is slower beside the hashing. An idle priority did not help, so we suspect the GIL or the memory, and not the scheduler.
+- Two threads gain about 50 ms there, though parts that they cannot touch moved by half as much. The whole stall is too noisy to show it. So hashing beside work now takes at most half of a worker's cores. Writing keeps four threads, for S3.
+- The wait in `apply` was 1 ms, freeing the copy 6 ms, and the sweep 2 ms. None is a cause.
+- With shared cores, a write sometimes outlasted the sleep, and the backward pass then took up to 1.3 s and not 0.26. It was also slow after some writes that had ended in time.
+
+Not tried: keeping the list of tensors between saves, hashing in Rust with no GIL, reusing the copies' pages, and writing past the page cache. A sleep also hides contention for the GIL, which a thread that launches kernels would feel.
 
 ## Passing a checkpoint round
 

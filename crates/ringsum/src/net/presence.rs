@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
-use std::net::IpAddr;
+use std::net::{IpAddr, UdpSocket};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
@@ -40,13 +40,31 @@ pub fn has_ended_here(worker: &Peer) -> bool {
     ENDED.lock().contains(&worker.incarnation)
 }
 
-/// Whether the worker at `theirs` ran on the machine whose address is `ours`, and has ended.
+/// Whether the worker at `theirs` ran on the machine whose address is `ours`, and has ended. Behind
+/// NAT, workers of several namespaces advertise one address, which then proves nothing.
 pub fn has_ended_on(ours: IpAddr, theirs: IpAddr, worker: Incarnation) -> bool {
     let knock = || UnixDatagram::unbound()?.connect_addr(&name_of(worker)?);
     (ours == theirs || ours.is_loopback() && theirs.is_loopback())
         && knock().is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+        && UdpSocket::bind((ours, 0)).is_ok()
 }
 
 fn name_of(worker: Incarnation) -> io::Result<SocketAddr> {
     SocketAddr::from_abstract_name(format!("ringsum-{:016x}", worker.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_free_name_at_an_address_of_our_own_namespace_proves_an_end() {
+        let worker = Incarnation(ringsum_secure::random());
+        let [ours, of_a_nat] = [[127, 0, 0, 1], [192, 0, 2, 1]].map(IpAddr::from);
+        let presence = Presence::new(worker).unwrap();
+        assert!(!has_ended_on(ours, ours, worker));
+        drop(presence);
+        assert!(has_ended_on(ours, ours, worker));
+        assert!(!has_ended_on(of_a_nat, of_a_nat, worker));
+    }
 }

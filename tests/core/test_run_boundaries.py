@@ -138,6 +138,7 @@ def test_a_launch_that_a_firewall_refuses_waits_for_a_ring_that_is_cut_off_from_
         step(job, [old])
     new = job.join("new", SHAPES, workers=1)
     assert "so would a firewall" in caplog.text
+    assert caplog.text.count("RINGSUM_REPLACE_AFTER=0 says so") >= 2, "at once, and after 10 s"
     step(job, [new])
     stepping = job.start(old.allreduce, ONES)
     until(lambda: stepping.done() or "a new run may replace this one" in caplog.text)

@@ -106,12 +106,16 @@ struct Driver<'a> {
 impl Driver<'_> {
     async fn search(&self) -> Result<Arc<View>, Error> {
         let (registry, mut event) = (self.registry, Event::Waited);
-        let ours = self.rpc.identity.me.address.ip();
+        let (ours, mut has_warned) = (self.rpc.identity.me.address.ip(), false);
         loop {
             self.rendezvous.lock().look_for_a_death(|member| {
                 has_ended_on(ours, member.address.ip(), member.incarnation)
             });
             let action = self.rendezvous.lock().advance(event, self.epoch.elapsed());
+            if !has_warned && self.rendezvous.lock().is_waiting_out_refusals() {
+                has_warned = true;
+                self.warn();
+            }
             let outcome = match action {
                 Action::PeekView => registry.peek_view().await.map(Event::View),
                 Action::ReadView => registry.view().await.map(Event::Stored),
@@ -341,8 +345,11 @@ impl Driver<'_> {
     async fn remind(&self) -> Infallible {
         loop {
             sleep(REMIND_EVERY).await;
-            let line = format!("waiting to join: {}", self.waiting_for());
-            self.config.log.say(Level::Warning, line);
+            self.warn();
         }
+    }
+
+    fn warn(&self) {
+        self.config.log.say(Level::Warning, format!("waiting to join: {}", self.waiting_for()));
     }
 }

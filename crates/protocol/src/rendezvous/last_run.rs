@@ -236,6 +236,11 @@ impl LastRun {
         self.has_lost_a_member || self.note.failed.iter().any(|&it| self.view.rank_of(it).is_some())
     }
 
+    /// Whether it refuses connections, and yet must be waited out as if it were silent.
+    pub fn may_be_walled(&self) -> bool {
+        matches!(self.last_round, Some((_, Heard::Refusals))) && !self.is_broken()
+    }
+
     fn has_ended_here(&self) -> bool {
         matches!(self.last_round, Some((_, Heard::Ended)))
     }

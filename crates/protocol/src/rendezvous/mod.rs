@@ -135,6 +135,12 @@ impl Rendezvous {
         self.is_waiting_out
     }
 
+    /// Whether we host a launch that waits for a run which its user will take for dead.
+    pub fn is_waiting_out_refusals(&self) -> bool {
+        let may_be_walled = self.last_run.as_ref().is_some_and(LastRun::may_be_walled);
+        self.is_hosting && self.is_waiting_out && may_be_walled
+    }
+
     /// Why we have not found the job yet.
     pub fn waiting_for(&self) -> &str {
         &self.waiting_for

@@ -67,7 +67,8 @@ def test_newcomers_wait_for_a_silent_run_and_join_it_when_it_wakes(
         newcomers = [job.start(come, name) for name in ("c", "d")]
         until(lambda: "may only be paused" in caplog.text or newcomers[0].done())
         first_run.send_signal(signal.SIGCONT)
-        assert min(newcomer.result() for newcomer in newcomers) >= 3
+        first_step = min(newcomer.result() for newcomer in newcomers)
+        assert first_step >= 3, (first_run.communicate(timeout=30), first_run.returncode)
 
 
 def test_a_job_resumes_unattended_over_machines_that_stay_silent_and_fences_them(

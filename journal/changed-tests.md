@@ -246,3 +246,14 @@ Each already had a verdict, above. By reading, it stands for 772368a, cd4bd0a, 8
 | That test's first workers now also have the restart's script name | The names are now kept for each script, since another script was refused. | Its assertions are the same, and a new test pins the other name. Checked by another, who ran both: **as strict for a restart of the same script, and narrower otherwise.** The new one fails on d4c1f8fa, and passes before and after the mend. The old one fails after it, since its first life is pytest and its restart is `-c`. No launcher restarts so, but the system did meet that demand, and no longer does. The new test of the other name asks only that a move is allowed, so the lost case is now a strict expected failure, and in the README. The helper sets the first life's name by a patch, so no test pins how a file's name is read. Real processes showed that it is read rightly, but for `python -m`, which is another expected failure. Not in a commit of its own. |
 | 32f9a4e2: `delay_recovery`, in the checker's tests, delays only what follows the fault's `begin` too | Three tests failed in a full run. A step had committed in the 50 µs between a kill's start and its record, so the forgery made a healthy step 20 s long, and the bound with it. The record of that run is caught now. | Checked by another, by reading: **as strict**. As before, the bypass's test would fail if a healthy step took over 1.7 s. |
 | 5b327838: the lab's worker answers each order to stall, even one that is given again before it has seen the last withdrawn | `test_stalled_trainers_are_skipped_and_nobody_is_removed` failed in a full run: the lab waited 120 s for an answer, while the ring went on. By reading, the worker had missed the 50 ms between two orders. By hand, the old code answers two such orders once, and the new twice. | Checked by another, by reading: **as strict**. No limit, workload or seed has changed. |
+
+## The fences and the rendezvous
+
+Judged by someone who wrote none of these changes.
+
+| Change | Why it changed | Verdict |
+|---|---|---|
+| `test_a_requeue_that_renames_the_job_still_fences_the_last_run` closes all rings before a later job takes the id | Beside a live successor, that job is the very straggler that must be refused. | Stricter. The old launch is still made, and must now be refused, and the old run must stay fenced after it. |
+| `a_restart_settles_its_conflict_though_its_first_process_has_been_dropped` has the first bearer enrol again | A bearer that is never heard again may be dead. | As strict: both old assertions stand, and a third is new. Two live workers of one name still end the launch, since a live bearer enrols every 2 s. |
+| The rendezvous simulator draws `Walled` and `Moved` | The old worlds had no live ring behind a firewall, and no job that moved. | Stricter on safety. `Moved` with no machine in common is allowed 600 s, which is the new rule's price. Small killed runs are drawn half as often, with the same bound. |
+| The plant "the rest wait for ever for a worker that was refused" has a shorter pattern | The source had changed. | The same bug: `has_given_up` is always false. |

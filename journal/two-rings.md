@@ -17,7 +17,7 @@ in C. So one of these must hold: the store keeps what it has confirmed, or A is 
 |---|---|
 | Give up B when the missing members refuse | Not built. A killed worker refuses too, so a kill beside a lost store would end the job. And a firewall that refuses one way and drops the other still gives two rings. |
 | Bury a member only if it closed, or its restart is admitted | Safe, but a ring that waited in a collective could no longer drop the dead: seeds 391, 4294967549 and 8589934970 blocked. Those collectives have since gone. It also stops a job whose restarts take new names. |
-| **... or a member of the next ring runs on its machine** | Chosen. A firewall between machines cannot explain that refusal. |
+| **... or a member of the next ring runs on its machine** | Chosen, and [later made to need a proof](#what-a-longer-sweep-found). A firewall between machines cannot explain that refusal. |
 | **A disk for the coordinator** | Chosen as well. Alone it took the scenario from two results for a step to one. It also saves jobs that used to end when the coordinator restarted while most workers were away. |
 
 The simulator used to keep refusals and a forgetful store apart, and now draws them together.
@@ -40,11 +40,24 @@ Four of 25,000 schedules with firewalls, from seed 4294967296, still gave two ri
 In seed 4294981418 a member wrote a view, and was then cut off by refusals. It found the others' names in that view, took them for their own restarts, and entered it alone. An heir must now be a worker that is not itself
 taken for dead. A restart that has applied since the view was written counts too.
 
-In 4294973962, 4294983645 and 4294983844 the firewall parts two workers of one machine, and the store loses a write meanwhile. That is outside the rule above, and **these still fail**. A worker on that machine could vouch
-for the death by the socket of the next section, but its word would have to travel in reports and applications. That was not built.
+In 4294973962, 4294983645 and 4294983844 the firewall parts two workers of one machine, and the store loses a write meanwhile. So a neighbour on that machine was no proof either.
 
-Two more seeds fail, with no wrong result, and were not mended. In 8589952326 a ring of two gives up while one worker keeps being killed. In 4294981113 a flush is late while both members
-of a ring at `min_workers` are leaving. The second shows only since the fix above.
+| option | verdict |
+|---|---|
+| Widen the assumption | It stood for an hour. But a client can prevent this. |
+| Drop the rule on machines | Safe, but restarts under new names could no longer save a ring. |
+| **A worker on that machine finds the dead one's abstract Unix socket free** | Chosen. A member says so in the reports, and a newcomer in its application. |
+
+The proof counts only if it was known when the read of the store began, as a close now does too. A later death may have followed an acknowledgement of a rival.
+Burial matters only where fewer than `min_workers` members are left, so no ordinary recovery waits for a proof.
+
+Containers that advertise their host's address have namespaces of their own, and each would find the other's socket free. So only an address that the worker can bind gives a proof.
+That leaves a worker in the host's own namespace, beside a container that advertises the host's address. To tell those apart, each view would have to say whose address is its own.
+
+Two more seeds failed with no wrong result.
+
+- In 4294981113 both members of a ring at `min_workers` were leaving. Each view change forgot the count of leavers, so each member again thought itself needed, and held its flush back. The count now outlives a view that keeps the members.
+- In 8589952326 the only member that had the last step died while the other was fetching it. To give up is right there, and documented, but the checker knew no such cause. It now demands that no living member has that step.
 
 ## A second launch that is refused
 
@@ -87,4 +100,4 @@ lifted its own fence. It now challenges a larger count, and is refused if a live
 ## What is left, as an assumption
 
 The store must not lose a confirmed write at the very time that a part of the job is out of reach and is replaced: by a launcher that starts a live worker's name
-elsewhere, or by a whole new launch. That takes a lost or restored disk, or an etcd member that is given an old one.
+again, or by a whole new launch. That takes a lost or restored disk, or an etcd member that is given an old one.

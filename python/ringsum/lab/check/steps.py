@@ -115,6 +115,15 @@ def quorum(history: History) -> Iterator[str]:
         while number in history.steps and worker not in history.steps[number].members:
             idle.add((worker, number))
             number += 1
+    for worker, run in history.all_runs():
+        # A call that misses the first step on a script's own state takes a copy, and abstains.
+        turns = [
+            entry for entry in run if entry["kind"] in ("submit", "loaded", "step", "restored")
+        ]
+        for at in (0, *(n + 1 for n, entry in enumerate(turns) if entry["kind"] == "restored")):
+            first = next((n for n in range(at, len(turns)) if turns[n]["kind"] == "step"), 0)
+            if [entry["kind"] for entry in turns[at:first][-2:]] == ["submit", "loaded"]:
+                idle.add((worker, turns[first]["number"]))
     for number, step in history.steps.items():
         if len(step.members) + sum((name, number) in idle for name in step.skipped) < needed:
             yield f"step {number} has {len(step.members)} members, and min_workers is {needed}"

@@ -101,3 +101,33 @@ lifted its own fence. It now challenges a larger count, and is refused if a live
 
 The store must not lose a confirmed write at the very time that a part of the job is out of reach and is replaced: by a launcher that starts a live worker's name
 again, or by a whole new launch. That takes a lost or restored disk, or an etcd member that is given an old one.
+
+## Checked by another
+
+### Relaunches
+
+Both workers and their launcher were killed, and started again at another address, with the same store. One run each.
+
+| relaunch | what happens |
+|---|---|
+| torchrun in a new Slurm job, with the default name | It starts at once, since the name is new. |
+| the agent in new pods | It starts after 10 s, in the next generation. |
+| the agent or torchrun in a new Slurm job, with one `RINGSUM_JOB` | It waits 600 s, since generations of two Slurm jobs are not compared. |
+| torchrun in new pods, with one `RINGSUM_JOB` | It waits 600 s. With `RINGSUM_REPLACE_AFTER=0` it starts at once. |
+
+Those that wait said why only after 10 s. The rendezvous's host now says so within a second, and names the setting.
+
+### Tests that failed once
+
+**A write-off at a job's last step** came back in 1 of 400 short jobs on crowded cores. By reading: a member whose link broke just before the last commit reached it said that it wanted a ring, and
+nothing took that back. So those that were left evicted the first to close. The wish now names its round, and lapses when that has committed.
+
+**Newcomers that began their own run beside a silent one.** In 295 trials that happened 62 times, all when the shell that had started the trials ended, and each time the stopped process had died of SIGHUP. A stopped `sleep`
+dies the same way on that machine. So the newcomers were right. The first failure was also in a run in the background, but its log has no exit code. The test now shows it.
+
+**A step of one member, with `min_workers` of 3.** Two workers missed their first step, took a copy, and handed in nothing for the next, as `abstain()` does. Two more were late. Abstainers count, and the checker did not know of these.
+
+### Still open
+
+Of 48,000 fresh seeds, 12,000 in each range, two fail in lockstep: 12885002665 and 12885007856. They failed before these changes too. A firewall refuses between two members for a little less than the patience, and the job
+ends, naming the partition. By reading, the suspicion is tried again only with the next repeat of the gossip, and so outlasts the cut. That costs a restart, and no wrong result.

@@ -15,7 +15,9 @@
 #include <unistd.h>
 
 static int is_refused(const char *call, int folder, const char *path) {
-    const char *watched = getenv("CHECK_WATCHED");
+    /* On another thread, getenv would crash if the script set a variable just then. */
+    static const char *volatile watched, *volatile name;
+    if (gettid() == getpid()) name = getenv("CHECK_GATE"), watched = getenv("CHECK_WATCHED");
     char link[64] = "/proc/self/cwd", base[PATH_MAX] = "", message[3 * PATH_MAX];
     if (!watched || !path) return 0;
     if (folder != AT_FDCWD) snprintf(link, sizeof link, "/proc/self/fd/%d", folder);
@@ -24,7 +26,7 @@ static int is_refused(const char *call, int folder, const char *path) {
     if (strncmp(message + strlen(call) + 1, watched, strlen(watched))) return 0;
 
     struct sockaddr_un gate = {.sun_family = AF_UNIX};
-    strncpy(gate.sun_path + 1, getenv("CHECK_GATE"), sizeof gate.sun_path - 2);
+    strncpy(gate.sun_path + 1, name, sizeof gate.sun_path - 2);
     int line = socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
     unsigned char answer = 0;
     if (!connect(line, (void *)&gate, sizeof gate.sun_family + 1 + strlen(gate.sun_path + 1))) {

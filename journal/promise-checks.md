@@ -941,3 +941,19 @@ At 43d3e0b3, before the checker was extended, 21 runs had 551 faults, and 4 fail
 | `job_replicas` 207420223, 998795888 | A process died while its replica started, and a sibling raised Gloo's own error. | J15. Fixed by db980e73. |
 | `job_replicas` 207420232 | A span was not conserved. | **The checker's rule was wrong, and has changed.** The span had a discard, which two workers logged and recorded. All three were replaced before its end, and the rule asked only the workers there. A write-off that any worker of the run has listed inside the span now counts. Nobody else has checked that change. |
 | `job_replicas` 207420227 | The S3 server did not start. | The tester's copy of the tree lacked a script. This run tested nothing. |
+
+The extended checker then ran with fresh seeds, on seven cores of a busy machine. No run was repeated.
+
+| at | seeds from | plain runs | on replicas | faults | orders answered | failed |
+|---|--:|--:|--:|--:|--:|--:|
+| the checker's extension | 730915732 | 19 | 9 | 1,201 with the next | 78 with the next | 0 |
+| afdc59d8 | 305577683 | 0 | 8 | | | 0 |
+| 1f201c7b | 994920134 | 24 | 12 | 1,134 | 90 | 0 |
+| 4ab75c2e | 736300804 | 10 | 3 | 441 | 40 | 1 |
+
+**At 4ab75c2e, J1 to J15, J17 to J19 and P3 held. J16 is broken, and open.** In `job_replicas` 736300812 both of two workers were killed and replaced within two steps, and the log lacks steps 7 and 8.
+Nobody was left with the first record. One restart had the second, but when every worker has a gap the scribe stays as it is, and that was the later restart. The state and the checkpoints were right.
+By the code, plain workers can do the same. A fix would have the notes say whose gap is oldest.
+
+Five later commits of the product were not checked. One of them changes what `Job` does after SIGTERM, and others how a ring changes.
+No run had a GPU, NCCL, more than four replicas, etcd, a broken connection inside a replica, or a launch with other data.

@@ -256,4 +256,5 @@ Judged by someone who wrote none of these changes.
 | `test_a_requeue_that_renames_the_job_still_fences_the_last_run` closes all rings before a later job takes the id | Beside a live successor, that job is the very straggler that must be refused. | Stricter. The old launch is still made, and must now be refused, and the old run must stay fenced after it. |
 | `a_restart_settles_its_conflict_though_its_first_process_has_been_dropped` has the first bearer enrol again | A bearer that is never heard again may be dead. | As strict: both old assertions stand, and a third is new. Two live workers of one name still end the launch, since a live bearer enrols every 2 s. |
 | The rendezvous simulator draws `Walled` and `Moved` | The old worlds had no live ring behind a firewall, and no job that moved. | Stricter on safety. `Moved` with no machine in common is allowed 600 s, which is the new rule's price. Small killed runs are drawn half as often, with the same bound. |
-| The plant "the rest wait for ever for a worker that was refused" has a shorter pattern | The source had changed. | The same bug: `has_given_up` is always false. |
+| The plant "the rest wait for ever for a worker that was refused" has a shorter pattern | The source had changed. | The same bug: `has_given_up` is always false. It is caught. |
+| The plant "lasting refusals end a run whose lease may be live" is new | It undoes the wait for the lease. | It is caught. All 165 patterns match the source. |

@@ -129,5 +129,8 @@ dies the same way on that machine. So the newcomers were right. The first failur
 
 ### Still open
 
+The three seeds of a parted machine are weak as regressions. With a plant that takes any refusal on a member's own machine for a proof, they still pass, perhaps since the other changes have shifted their schedules.
+A unit test holds the rule, and no script does yet.
+
 Of 48,000 fresh seeds, 12,000 in each range, two fail in lockstep: 12885002665 and 12885007856. They failed before these changes too. A firewall refuses between two members for a little less than the patience, and the job
 ends, naming the partition. By reading, the suspicion is tried again only with the next repeat of the gossip, and so outlasts the cut. That costs a restart, and no wrong result.

@@ -138,7 +138,8 @@ def alone() -> Iterator[None]:
     try:
         yield
     finally:
-        for key in _ALONE:
+        # Adding a variable may move them all, under another thread's `getenv`. Changing one cannot.
+        for key in _ALONE.keys() - before:
             os.environ.pop(key, None)
         os.environ.update(before)
 

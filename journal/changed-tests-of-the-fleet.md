@@ -50,7 +50,7 @@ ringsum reads its own variables while it joins or starts a coordinator. But if t
 A bucket's client resolves names too. Rust's lock on the environment does not hold Python back.
 
 The window is narrow, since the array seldom has to move, and the resolver seldom reads it. No crash has been traced to it. It would cost a worker, and no wrong result.
-To overwrite the variables that were set, and remove only the others, would close it under torchrun and `ringsum run`. The rest needs them to be added once, before the ring forms.
+The variables that were set are now only overwritten, which closes it under torchrun and `ringsum run`. Other launches need them to be added once, before the ring forms.
 
 The integrations also add variables just after their ring has formed, as [they did before](integrations-in-lockstep.md#a-crash-at-the-start).
 

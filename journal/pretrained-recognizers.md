@@ -37,6 +37,12 @@ but a run is never resumed halfway, since that would lose its residuals. With `-
 Measured for `whisper-top`: a float32 run takes 19 core-minutes and 4 GB. A run at 16x takes 11 core-seconds a step, so about an hour in all, and 29 GB. The 15 runs are about 8.5 core-hours.
 In float32 the word error rate ends at 42.4%, and the letter error rate at 18.1%. The training loss is by then a seventh of the test's, so the model overfits, and noise may even help it.
 
+## The first result
+
+At 16x the five seeds' word error rates were 43.5, 41.2, 42.5, 41.8 and 42.7%, against float32's 42.7, 42.0, 43.3, 41.5 and 42.5%. The guide has the gaps.
+The error rate's interval is four times too wide to see 0.5%. The loss is measurably worse, and by more than the gate allows its small models.
+Two of the runs at 16x were frozen whole for about 20 minutes on the way. The filtered arm has not run.
+
 ## Resuming
 
 A result is keyed by the run's settings, a digest of the transcripts, and a digest of the sums that a real ring gives for fixed gradients with spikes.

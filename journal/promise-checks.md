@@ -957,3 +957,31 @@ By the code, plain workers can do the same. A fix would have the notes say whose
 
 Five later commits of the product were not checked. One of them changes what `Job` does after SIGTERM, and others how a ring changes.
 No run had a GPU, NCCL, more than four replicas, etcd, a broken connection inside a replica, or a launch with other data.
+
+## 2027-01-08, after the last fixes, at 6b702a75
+
+Someone who wrote none of the code ran two campaigns of 240 s side by side, with seeds from 986665013 and 786424797. The verdicts are model-labelled.
+`job` and `job_replicas` had 17 runs and 524 faults, and the other kinds 20 runs and 859 faults. Two more runs of `saves`, 786424812 and 786424815, were stopped for lack of time, and have no verdict.
+
+**Four runs failed, and one of them had a wrong gradient in silence.** No checkpoint was lost. One other run met the known X17.
+
+| run | promise | what happened |
+|---|---|---|
+| `job_replicas` 986665023 | J3 | **With `loss_scale=1024` on whole replicas, a replica's gradient counted 1,024 times** in 8 updates. They are exactly those in which its first process had no batch and another had. That process calls `begin(None)`, whose scale is 1, and `ReplicaExchange.begin` takes the first process's scale for all. It needs no fault: in one of three further runs, which had only requests to save and pause, an epoch's short last step did the same. |
+| `talk` 786424816 | P32, reported as P9 | After a resume from an exact checkpoint, a step that was held up by cuts and made in a new ring had other compressed bits than before the restart. All four workers agreed each time, and the exact tensors were right. The cause and the size of the difference are not known. |
+| `training` 786424797 | P72 | Ctrl-C inside `backward()` ended the job aloud, where the guide says to repeat the passes. It seems to have struck the collective that shares the buffers, which the repeat then found closed. |
+| `sum` 786424818 | P36 | A worker's `join` was interrupted twice, and the job was then bootstrapped anew. Its next `join` refused its overwritten state, and asked for a restart. The code means that, and the checker does not allow it. |
+
+### Reproducers of the core and the first week
+
+16 of 18 end in OK. Those on several slow links and on stacked experts do not, as expected. The one on Slurm's warning was not run.
+
+### Attacks on the fixes that nobody else had tried
+
+| fix | runs | outcome |
+|---|---|---|
+| the proof of a death | 8, with several workers to a host, a firewall that also parts one host, frozen and dead workers, and a store that comes back empty | Held. No step had two results, and real deaths were buried. |
+| the wait for the lease | 7 second launches behind a refusing firewall, with `RINGSUM_REPLACE_AFTER=28` | Held. They waited 29 s, or 6 s if a member had died on their host. The death of an evicted or replaced worker was no proof. |
+| | 1 more, with a store that came back empty | Two runs stepped for 6 s, until the old one reached the store and ended aloud. That is the stated assumption. |
+| a damaged table | 58 kinds and places of damage, under a live job | 32 were refused with the remedy, some after a panic's text, and 21 did no harm. **Five blocked the job.** Each had flipped bits in stored values after a clean stop. The coordinator served them, and the workers blamed "another version of ringsum". Wiping the disk mended the three on which it was tried. No sums differed. |
+| a fixed port that leaves loopback | 6, with four spellings, late arrivals, restarts, and other ports closed | Held. |

@@ -174,6 +174,22 @@ def test_whole_replicas_lower_their_loss_scale_and_lose_no_batch(replicas):
     check_against_plain_pytorch(crew, 2e-3)
 
 
+def test_the_loss_scale_is_undone_though_a_replicas_first_process_has_no_batch(replicas):
+    class Short(OnReplicas):
+        epochs, micro_batches, options = 8, 1, {"loss_scale": 1024}
+
+        def data(self):
+            return Batches(range(ITEMS), -(-ITEMS // 5), list)
+
+    crew = replicas(Short, "whole", 2).ends()
+    working = [{name for name, own in each["members"].items() if own} for each in history(crew)]
+    assert any(
+        f"{name}.1" in each and name not in each for each in working for name in ("w0", "w1")
+    )
+    check_each_item_once(crew, 8)
+    check_against_plain_pytorch(crew)
+
+
 def test_a_checkpoint_resumes_at_any_size_whole_or_sharded_and_is_exported_whole(
     replicas, tmp_path
 ):

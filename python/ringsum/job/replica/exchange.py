@@ -72,16 +72,19 @@ class ReplicaExchange:
     def begin(self, weight: float | None, loss_scale: float = 1.0, **_: bool) -> None:
         """A second call in a round does nothing. The process's note says that it has given up."""
 
-        def begin(weights: list[float | None]) -> list[int] | None:
-            given = [each for each in weights if each is not None]
+        def begin(parts: list[tuple[float | None, float]]) -> list[int] | None:
+            given = [each for each, _ in parts if each is not None]
+            # A process that hands in nothing has no loss scale.
+            scale = next((scale for each, scale in parts if each is not None), 1.0)
             # FSDP has divided by the number of processes.
-            scale = loss_scale / self._processes.size if self._sharded else loss_scale
+            scale = scale / self._processes.size if self._sharded else scale
             self._real.begin(sum(given) if given else None, scale, is_sum=True, unscaled=True)
             return self._gradients.open() if sum(given) else None
 
         if not self._has_begun:
             self._has_begun = True
-            if (order := self.ring.call("a round's start", begin, weight)) is not None:
+            order = self.ring.call("a round's start", begin, (weight, loss_scale))
+            if order is not None:
                 self._gradients.begin(order, 1.0)
 
     @contextmanager

@@ -972,6 +972,9 @@ Someone who wrote none of the code ran two campaigns of 240 s side by side, with
 | `training` 786424797 | P72 | Ctrl-C inside `backward()` ended the job aloud, where the guide says to repeat the passes. It seems to have struck the collective that shares the buffers, which the repeat then found closed. |
 | `sum` 786424818 | P36 | A worker's `join` was interrupted twice, and the job was then bootstrapped anew. Its next `join` refused its overwritten state, and asked for a restart. The code means that, and the checker does not allow it. |
 
+The first is fixed: the replica now takes the scale of a process that hands something in. `test_the_loss_scale_is_undone_though_a_replicas_first_process_has_no_batch` failed before that.
+No campaign has run since. The other three are open.
+
 ### Reproducers of the core and the first week
 
 16 of 18 end in OK. Those on several slow links and on stacked experts do not, as expected. The one on Slurm's warning was not run.

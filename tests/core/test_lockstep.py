@@ -132,6 +132,17 @@ def test_a_pause_within_the_patience_changes_no_bit(crew, unbroken, paused):
     assert end(workers) == {0}
 
 
+def test_a_new_ring_changes_no_bit_once_owners_hold_part_of_each_sum_back(crew, unbroken):
+    workers = crew.launch(4, heartbeat_timeout=0.5)
+    ask(workers, "steps(150)")
+    workers[2].send_signal(signal.SIGSTOP)
+    tell(workers, "steps(1)")
+    time.sleep(3)
+    workers[2].send_signal(signal.SIGCONT)
+    assert answers(workers) == [sums[150:151] for sums in unbroken]
+    assert ask(workers, "steps(49)") == [sums[151:] for sums in unbroken]
+
+
 def test_a_job_that_is_suspended_whole_for_longer_than_the_patience_goes_on(crew, unbroken):
     workers = crew.launch(4, patience=3)
     tell(workers, "steps(200)")

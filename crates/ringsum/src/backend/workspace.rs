@@ -5,7 +5,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use ringsum_codec::{Cause, Codec, Encode, Fate, Layout, Measure, Message, Sink, Source};
@@ -114,10 +114,7 @@ pub struct Workspace {
     pub step_offset: u64,
     pub residual: Residual,
     pub outputs: Arc<Outputs>,
-    /// Of the chunks that we own in `owner_in`.
     holdbacks: Holdbacks,
-    /// Reset whenever the residual may have been replaced.
-    owner_in: Weak<Routing>,
     narrow_first_hops: bool,
     /// The attempt under way decodes to the outputs.
     delivers: bool,
@@ -148,7 +145,6 @@ impl Workspace {
             residual,
             outputs,
             holdbacks: Holdbacks::new(&[], false),
-            owner_in: Weak::new(),
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
             overflows: 0,
@@ -172,7 +168,8 @@ impl Workspace {
 
     /// From the next attempt on.
     pub fn share_out(&mut self, shares: Arc<Shares>) {
-        (self.shares, self.owner_in) = (Some(shares), Weak::new());
+        self.shares = Some(shares);
+        self.holdbacks.forget();
     }
 
     fn regions(&self) -> Few<(&Floats, &File)> {
@@ -270,11 +267,7 @@ impl Backend for Workspace {
     fn begin(&mut self, at: Position, routing: &Arc<Routing>, delivers: bool) -> Arc<Routing> {
         begin(&mut self.codec, at.is_flush());
         self.residual.begin_staging();
-        if self.owner_in.as_ptr() != Arc::as_ptr(routing) {
-            self.owner_in = Arc::downgrade(routing);
-            self.holdbacks = Holdbacks::new(&routing.chunks, self.shares.is_some());
-        }
-        self.holdbacks.begin();
+        self.holdbacks.begin(&routing.chunks, self.shares.is_some());
         self.apply_discards(at.step);
         *self.waiting_energy.get_mut() = 0.0;
         self.sharing = self.shares.clone().map(|shares| Sharing::new(shares, &self.codec));
@@ -410,7 +403,8 @@ impl Backend for Workspace {
     }
 
     fn set_epoch(&mut self, epoch: u64) {
-        (self.residual.epoch, self.owner_in) = (epoch, Weak::new());
+        self.residual.epoch = epoch;
+        self.holdbacks.forget();
     }
 
     fn save_codec(&self, step: u64) -> Vec<u8> {
@@ -456,11 +450,14 @@ impl Backend for Workspace {
         if is_member {
             self.residual.publish().map_err(|error| error.to_string())?;
         }
+        let stamp = self.residual.stamp();
         self.residual.settle(settlement);
         if is_member {
             self.residual.gather();
         }
-        self.owner_in = Weak::new();
+        if self.residual.stamp() != stamp {
+            self.holdbacks.forget();
+        }
         Ok(())
     }
 

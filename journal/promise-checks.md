@@ -968,7 +968,7 @@ Someone who wrote none of the code ran two campaigns of 240 s side by side, with
 | run | promise | what happened |
 |---|---|---|
 | `job_replicas` 986665023 | J3 | **With `loss_scale=1024` on whole replicas, a replica's gradient counted 1,024 times** in 8 updates. They are exactly those in which its first process had no batch and another had. That process calls `begin(None)`, whose scale is 1, and `ReplicaExchange.begin` takes the first process's scale for all. It needs no fault: in one of three further runs, which had only requests to save and pause, an epoch's short last step did the same. |
-| `talk` 786424816 | P32, reported as P9 | After a resume from an exact checkpoint, a step that was held up by cuts and made in a new ring had other compressed bits than before the restart. All four workers agreed each time, and the exact tensors were right. The cause and the size of the difference are not known. |
+| `talk` 786424816 | P32, reported as P9 | After a resume from an exact checkpoint, a step that was held up by cuts and made in a new ring had other compressed bits than before the restart. All four workers agreed each time, and the exact tensors were right. [The new ring had forgotten the holdback](bugs/a-new-ring-forgot-the-holdback.md), which is fixed. |
 | `training` 786424797 | P72 | Ctrl-C inside `backward()` ended the job aloud, where the guide says to repeat the passes. It seems to have struck the collective that shares the buffers, which the repeat then found closed. |
 | `sum` 786424818 | P36 | A worker's `join` was interrupted twice, and the job was then bootstrapped anew. Its next `join` refused its overwritten state, and asked for a restart. The code means that, and the checker does not allow it. |
 

@@ -42,7 +42,7 @@ Speech alone would have had us ship the fourth row. On text, filtering float32's
 later ones and all alike, so their holdback swamped the next hundred steps. Hence the wait, which was chosen on that one model. Feedback stays at 0.2 until then, so a job's first
 100 steps are much as they were.
 
-The holdback is only a label on part of the owner's residual. It is in no file, message or vote, and a new ring forgets it, so conservation and recovery needed no change.
+The holdback is only a label on part of the owner's residual. It is in no file, message or vote, and a new ring forgot it, so conservation and recovery needed no change. [A ring of the same members now keeps it](bugs/a-new-ring-forgot-the-holdback.md).
 
 ## It offsets the harm more than it removes it
 

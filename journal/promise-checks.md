@@ -928,7 +928,7 @@ Each was held against one process at `bits=32`.
 ### Open
 
 - A batch that kills its worker takes those of the same step with it, if they stay together through four deaths. On two workers they always do: 3 good batches were named and dropped with `micro_batches=4`, and 1 on replicas of two. On three workers none was, in one run of each. The guide now says so.
-- Under `fully_shard` on CPUs, `randn_like` in `update` gives another result than on a whole model. Every process has the same seed, and two shards got the same noise. A seed for each process would break draws that all must share, so it is a known issue.
+- Under `fully_shard` on CPUs, `randn_like` in `update` gives another result than on a whole model. Every process has the same seed, and two shards got the same noise. A seed for each process would break draws that all must share. Since fixed: in `update` and tasks, a dispatch mode runs each random operator on whole tensors and keeps the shard, so the noise is a whole model's. It is only for CPUs, since PyTorch offsets each GPU's generator itself, and a compiled `update` runs eagerly under it.
 - From reading: items whose seeded augmentation depends on the machine, as by an unsorted list of noise files, are refused as other data. So are labels that change on the disk, at the next restart. `accept=["data.sample"]` allows both.
 - A sharded resume of a whole job's Adafactor fails aloud in `update`, and not by the refusal that names the cause.
 

@@ -21,7 +21,7 @@ from ringsum.torch import Batches, Stream
 from safetensors.torch import load_file
 from torch import nn
 from torch.distributed.fsdp import fully_shard
-from torch.nn.functional import cross_entropy, softplus
+from torch.nn.functional import cross_entropy, dropout, softplus
 
 
 @pytest.mark.parametrize("layout, count, processes", [("whole", 2, 2), ("sharded", 2, 3)])
@@ -60,6 +60,39 @@ def test_a_sharded_model_may_be_compiled_and_sharded_in_lists(replicas):
     crew = replicas(Compiled, "sharded", 1).ends()
     check_each_item_once(crew, 1)
     check_full(crew)
+
+
+def test_noise_for_sharded_tensors_is_what_a_whole_model_would_get(replicas):
+    def shake(weight):
+        weight.add_(torch.rand_like(weight), alpha=0.01)
+
+    class Noisy(OnReplicas):
+        epochs = 1
+
+        def add_tasks(self):
+            self.shake = torch.compile(shake, backend="eager")
+            self.job.every(self.start_a_layer_again, steps=4)
+
+        def start_a_layer_again(self):
+            nn.init.kaiming_uniform_(self.model[4].weight)
+            nn.init.normal_(self.model[4].bias, generator=torch.Generator().manual_seed(1))
+
+        @torch.no_grad()
+        def update(self):
+            for each in self.model.parameters():
+                each.grad += torch.randn_like(each.grad) * torch.rand(())
+            super().update()
+            weight = self.model[0].weight
+            self.shake(weight)
+            weight.copy_(dropout(weight, 0.1))
+            weight.mul_(torch.bernoulli(torch.full_like(weight, 0.9)))
+
+    whole, sharded = (
+        replicas(variant(Noisy, options={"checkpoints": layout}), layout, 1, 3).ends().result()
+        for layout in ("whole", "sharded")
+    )
+    assert whole["step"] > 4
+    torch.testing.assert_close(sharded, whole, rtol=2e-4, atol=2e-5)
 
 
 class Streamed(OnReplicas):

@@ -13,6 +13,7 @@ import torch
 from torch import Tensor
 from torch._C._distributed_c10d import GradBucket as GradBucket
 from torch.nn.parallel import DistributedDataParallel
+from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import keystr, tree_flatten_with_path, tree_leaves
 
 from ringsum.torch.errors import Unsupported
@@ -168,6 +169,19 @@ def is_plain(tensor: Tensor) -> bool:
     """Whether its values are simply its bytes."""
     is_dense = type(tensor.data) is Tensor and tensor.layout == torch.strided
     return is_dense and not (tensor.is_quantized or tensor.is_meta)
+
+
+class Intercepting(TorchDispatchMode):
+    """Inside it, `run` is given each operator that this thread calls, with its arguments."""
+
+    supports_higher_order_operators = True
+
+    def __init__(self, run: Callable[[Any, Any, Any], Any]) -> None:
+        super().__init__()
+        self._run = run
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        return self._run(func, args, kwargs or {})
 
 
 def local(tensor: Any) -> Any:

@@ -7,7 +7,7 @@ borrows one, and its gradient counts as zero. In an evaluation it only hands out
 
 import copy
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 from typing import Any
 
@@ -21,6 +21,7 @@ from ringsum.job.errors import JobError
 from ringsum.job.loaders import Loaders, Read
 from ringsum.job.notes import Note
 from ringsum.job.order import Reordered
+from ringsum.job.replica.draws import drawing_whole
 from ringsum.job.tasks import Tasks
 from ringsum.job.training import Training, are_finite, marks_of_gradients
 from ringsum.replicas import fsdp
@@ -92,6 +93,10 @@ class Passes:
                 "other processes use that shard. Keep an average as a second sharded model in "
                 "state=, and score with that"
             )
+
+    def applying(self) -> AbstractContextManager[object]:
+        """Around `update`, and around tasks."""
+        return drawing_whole(self._sharded)
 
     def meet(self, *step: object) -> list[tuple[Any, ...]]:
         """Returns what each process has come to."""
@@ -255,6 +260,10 @@ class ShardedTraining(Training):
     def _examine(self, batch: BatchId, read: Read) -> None:
         """`_backward` has, while it could still tell the others."""
 
+    def _update(self, *arguments: Any) -> None:
+        with self._passes.applying():
+            super()._update(*arguments)
+
     def _has_finite_gradients(self) -> bool:
         return self._is_finite
 
@@ -281,6 +290,10 @@ class ShardedTasks(Tasks):
             self._passes.rest(is_done=True)
             raise
         self._passes.rest(is_done=True)
+
+    def run_those_ready(self) -> None:
+        with self._passes.applying():
+            super().run_those_ready()
 
     def _score_one(self, name: str, loaders: Loaders, batch: BatchId) -> dict[str, Any]:
         try:

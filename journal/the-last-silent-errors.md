@@ -29,15 +29,13 @@ A resume and a warm start make the same calls on the same file: load the optimiz
 
 | option | verdict |
 |---|---|
-| Refuse every such load. | Tried earlier. It stops the promised resume. |
+| **Refuse `model.steps(n)` after every such load.** | Chosen in the end. It stops the promised resume at once, with its upgrade step, and loses nothing. |
 | Refuse unless the launcher says that this is a restart. | It stops a resume by hand, and torchrun's restart of the refused warm start would pass. |
 | Save the job's name, or the command line. | nanoGPT resumes with another command line, and a resubmitted job has another name. |
-| **Keep the one meaning, `range(model.step, n)`, say so in the log, and refuse what no resume can be.** | Chosen. |
+| Keep the one meaning, `range(model.step, n)`, say so in the log, and refuse what no resume can be. | Chosen at first. A warm start then made too few steps and exited 0, with only a warning. |
 
-What a script saves after its only loop is its result, as the released guide also says. A warm start from that made no step at all, and exited 0. It now raises, except in a launcher's restart.
-From a checkpoint inside the loop, the loop goes on, and a warning names `model.steps(0, n)`.
-
-DDP has no `model.steps`, so the comparison is with the loop that it stands for, `range(saved_step, n)`, as in nanoGPT. That makes the same steps. A script that writes `range(n)` makes all `n` under both.
+The stops that were saved beside the step are gone, and so is the exception for a launcher's restart. The refusal also outlasts an update before the loop, such as a warm-up, which used to end the doubt in silence.
+A script that loads `ringsum_state`, or sets `model.step`, has said that it resumes, and is not asked again.
 
 ## A step that is repeated after Ctrl-C (P72)
 

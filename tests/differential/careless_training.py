@@ -114,11 +114,10 @@ def sums_over_the_padding_of_a_distributed_sampler():
 
 
 def warm_starts_under_a_loop_that_resumes():
-    """DDP has no `model.steps(n)`. It stands for `range(the loaded step, n)`."""
     if saved:
         optimizer.load_state_dict(saved["optimizer"])
     made = []
-    for step in range(saved["step"] if saved else 0, 4) if is_ddp else model.steps(4):
+    for step in range(saved["step"] if saved else 0, 4) if is_ddp else model.steps(model.step, 4):
         made.append(update(torch.arange(BATCH)) or step)
         if step == 1 and rank == 0:
             torch.save({"optimizer": optimizer.state_dict(), "step": 2}, path)

@@ -117,7 +117,7 @@ def test_a_bare_module_and_optimizer_resume_at_their_step(job, launch, kind, whe
     for model in second if when == "after wrapping" else ():
         model.module.load_state_dict(saved["model"])
         model.optimizer.load_state_dict(saved["optimizer"])
-    assert [first_step(model) for model in second] == [3, 3]
+    assert [first_step(model, model.step, 100) for model in second] == [3, 3]
     train(job, second, 1)
     assert "written off. Training goes on at step 3" in caplog.text
 

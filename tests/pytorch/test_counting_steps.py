@@ -84,7 +84,7 @@ def test_a_loop_that_counts_from_0_in_each_epoch_is_refused(wrap):
 
 
 def optimizer_after_each_step(model):
-    loops = (step for epoch in range(3) for step in model.steps(2 * epoch + 2))
+    loops = (step for epoch in range(3) for step in model.steps(model.step, 2 * epoch + 2))
     return {step: update(model) or copy.deepcopy(model.optimizer.state_dict()) for step in loops}
 
 
@@ -106,24 +106,21 @@ def test_another_loops_optimizer_does_not_shorten_a_loop_in_silence(wrap, stop):
     assert next(model.steps(0, stop)) == 0
 
 
-def test_an_optimizer_from_inside_the_same_loop_resumes_it_and_says_how_not_to(wrap, caplog):
-    first, model = wrap(nn.Linear(64, 64), job="first"), wrap(nn.Linear(64, 64))
-    saved = [update(first) or first.optimizer.state_dict() for _ in first.steps(4)]
-    model.optimizer.load_state_dict(saved[1])
-    assert next(model.steps(4)) == 2
-    assert "model.steps(0, 4)" in caplog.text
-
-
-def test_a_warm_start_from_a_finished_loops_result_is_refused_and_a_restart_is_not(
-    wrap, monkeypatch
+@pytest.mark.parametrize("where", ["inside the loop", "after it"])
+@pytest.mark.parametrize("then", ["nothing", "a restart", "a warm-up"])
+def test_an_optimizer_of_the_same_loop_is_taken_for_neither_a_resume_nor_a_warm_start(
+    wrap, monkeypatch, where, then
 ):
     first, model = wrap(nn.Linear(64, 64), job="first"), wrap(nn.Linear(64, 64))
-    [update(first) for _ in first.steps(4)]
-    model.optimizer.load_state_dict(first.optimizer.state_dict())
-    with pytest.raises(Unsupported, match=r"model\.steps\(0, 4\)"):
+    saved = [update(first) or first.optimizer.state_dict() for _ in first.steps(4)][1]
+    model.optimizer.load_state_dict(first.optimizer.state_dict() if where == "after it" else saved)
+    if then == "a restart":
+        monkeypatch.setenv("TORCHELASTIC_RESTART_COUNT", "1")
+    elif then == "a warm-up":
+        update(model)
+    with pytest.raises(Unsupported, match=r"steps\(model\.step, 4\).*steps\(0, 4\)"):
         next(model.steps(4))
-    monkeypatch.setenv("TORCHELASTIC_RESTART_COUNT", "1")
-    assert not [*model.steps(4)]
+    assert [update(model) or step for step in model.steps(0, 4)] == [0, 1, 2, 3]
 
 
 @pytest.mark.parametrize("is_checked", [True, False])

@@ -132,7 +132,7 @@ def a_resume_of_zero_under_another_stop_is_refused():
         optimizer.consolidate_state_dict()
         dist.broadcast_object_list(saved := [rank or optimizer.state_dict()])
         optimizer.load_state_dict(saved[0])
-        with pytest.raises(ringsum.Error, match="saved at step 1, after its only loop"):
+        with pytest.raises(ringsum.Error, match="saved at step 1, and no ringsum_state"):
             next(model.steps(2))
 
     assert not any(run(script, 1))

@@ -164,7 +164,8 @@ class DataParallel(nn.Module):
         """As `range`, except that with no start it goes on from `step`, as a resume must.
 
         Backward passes before it that no optimizer has applied were a dry run, and are not counted.
-        A turn without any is made again.
+        A turn without any is made again. A script that has loaded an optimizer, and no
+        `ringsum_state`, must give a start: it may be resuming, or making a warm start.
         """
         if stop is None:
             stop = start_or_stop

@@ -7,7 +7,6 @@ from typing import Any, Literal
 from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle
 
-from ringsum.core.launchers import is_restart
 from ringsum.torch.errors import Unsupported
 
 logger = logging.getLogger("ringsum")
@@ -15,10 +14,8 @@ logger = logging.getLogger("ringsum")
 _STEP_KEY = "ringsum_step"
 """In the first group of a saved optimizer. PyTorch keeps a group's unknown keys when it loads one,
 so this reaches us even if the script loads its checkpoint before it wraps the model."""
-_STOP_KEYS = "ringsum_first_stop", "ringsum_stop"
-"""Beside it, the stops of the script's first and latest `model.steps()`. In a result, which is
-what a script has saved after its only loop, the latter is 0."""
-_KEYS = _STEP_KEY, *_STOP_KEYS, "ringsum_origin"
+_KEYS = _STEP_KEY, "ringsum_first_stop", "ringsum_stop", "ringsum_origin"
+"""With those that 0.1.0 saved beside it."""
 _MOST_REPEATS = 1000
 _NO_STEP = (
     "the optimizer has been trained before, and its state does not say for how many steps; set "
@@ -51,8 +48,8 @@ class Progress:
         """The step before any dry run."""
         self._top, self._passes_in_last_turn = 0, 1
         """The step after the last turn that had any passes, and how many that had."""
-        self._stops = 0, 0
-        self._saved_stops: list[int | None] = []
+        self._inherited = 0
+        """The step that a loaded optimizer has set, until the script says where it stands."""
         self._whole_loop = 0
         """The stop of a loop that has run from step 0 to its end."""
         for optimizer in sorted(optimizers, key=lambda each: _STEP_KEY in each.param_groups[0]):
@@ -78,14 +75,14 @@ class Progress:
 
     def tell(self, step: int, source: Source = "script") -> None:
         self.step = self._start = self._top = step
-        self.source = source
+        self.source, self._inherited = source, step if source == "optimizer" else 0
 
     def as_loaded(self) -> list[Any]:
         """What the optimizers said when they were wrapped, for the other workers to `adopt`."""
-        return [self.step, self.source, self.saved_step, self._saved_stops]
+        return [self.step, self.source, self.saved_step]
 
     def adopt(self, loaded: Sequence[Any]) -> None:
-        step, source, self.saved_step, self._saved_stops = loaded
+        step, source, self.saved_step = loaded
         self.tell(step, source)
 
     def count_pass(self, outcome: object) -> None:
@@ -126,7 +123,6 @@ class Progress:
         self._check_start(stop)
         was_in_loop, start, repeats = self.in_loop, self.step, 0
         self.in_loop, self.passes, self._top = True, 0, start
-        self._stops = self._stops[0] or stop, stop
         try:
             while (step := self.step) < stop:
                 yield step
@@ -146,24 +142,13 @@ class Progress:
     def _check_start(self, stop: int) -> None:
         if self.source == "nowhere":
             raise Unsupported(_NO_STEP)
-        is_result = self._saved_stops == [self.step, 0] and not is_restart()
-        is_doubtful = is_result or stop not in self._saved_stops
-        if self.source == "optimizer" and self.step and is_doubtful:
-            where = "after its only loop" if is_result else "in another loop"
+        if self._inherited:
             raise Unsupported(
-                f"the optimizer was saved at step {self.step}, {where}, so "
-                f"model.steps({stop}) may be a resume or a warm start. Write "
+                f"the optimizer was saved at step {self._inherited}, and no ringsum_state came with "
+                f"it, so model.steps({stop}) may be a resume or a warm start. Write "
                 f"model.steps(model.step, {stop}) to go on, or model.steps(0, {stop}) to count "
                 "afresh"
             )
-        if self.source == "optimizer":
-            self.source = "counting"
-            if 0 < self.step < stop:
-                logger.warning(
-                    "model.steps(%d) resumes at step %d, where the optimizer was saved. For a warm "
-                    "start, write model.steps(0, %d)",
-                    *(stop, self.step, stop),
-                )
         if self.step >= stop > 0:
             why = f"model.steps({stop}) has nothing to do, since it goes on from step {self.step}"
             if stop <= self._whole_loop:
@@ -172,7 +157,7 @@ class Progress:
 
     def _read(self, optimizer: Optimizer) -> None:
         group = optimizer.param_groups[0]
-        self.saved_step, self._saved_stops = group.get(_STEP_KEY), [*map(group.get, _STOP_KEYS)]
+        self.saved_step = group.get(_STEP_KEY)
         # Inside the loop, loading a checkpoint no more moves the step than it would move `range`.
         if not self.in_loop and self.source not in ("script", "ringsum_state"):
             is_known = self.saved_step is not None or not _has_history(optimizer)
@@ -185,9 +170,7 @@ class Progress:
     def _after_saving(self, _: Optimizer, state: dict[str, Any]) -> None:
         """Not at step 0: `torch.distributed.checkpoint` would then demand it of DDP's files."""
         if self.source != "nowhere" and (step := self.steps_applied):
-            is_result = self._stops == (step, step) and not self.in_loop
-            stops = (step, 0) if is_result else self._stops
-            state["param_groups"][0].update(zip(_KEYS, (step, *stops), strict=False))
+            state["param_groups"][0][_STEP_KEY] = step
 
     def _after_update(self, *_: object) -> None:
         if self.last_outcome is not None:

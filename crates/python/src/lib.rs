@@ -15,6 +15,7 @@ mod plan;
 mod record;
 mod ring;
 mod shares;
+mod signals;
 mod state;
 mod store;
 mod timeline;
@@ -37,6 +38,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(plan::plan_cost, module)?)?;
     module.add_function(wrap_pyfunction!(shares::serve_share, module)?)?;
     module.add_function(wrap_pyfunction!(shares::memory_file, module)?)?;
+    module.add_function(wrap_pyfunction!(signals::uninterrupted, module)?)?;
     module.add_class::<shares::Shares>()?;
     module.add_class::<config::Config>()?;
     module.add_class::<config::Log>()?;

@@ -75,19 +75,21 @@ class Buffers:
             **({_RIDING: self._encode()} if is_sender else {}),
         }
 
-    def adopt(self, step: Step | None, collectives: Collectives, sender: int) -> None:
-        """A step that was refused is None, and has carried nothing."""
+    def adopt(self, step: Step | None) -> dict[str, Tensor] | None:
+        """Takes the buffers that rode in a step, and gives the rest if all must `broadcast` them.
+
+        A step that was refused is None, and has carried nothing.
+        """
         self._at_forward = None
         if not self._layers:
-            return
+            return None
         if step is None:
             groups = [self._as_wrapped(self._sizes), *self._compared()]
         else:
             self._decode(step.sums[_RIDING])
             differing = fingerprint.differing(step.sums[_COMPARED], len(step.members))
             groups = [*map(self._compared().__getitem__, differing)] if differing else []
-        if groups:
-            self._broadcast({k: v for each in groups for k, v in each.items()}, collectives, sender)
+        return {k: v for each in groups for k, v in each.items()} if groups else None
 
     def _compared(self) -> list[dict[str, Tensor]]:
         """Each large buffer, and lastly all persistent ones that are new or have been resized."""
@@ -98,7 +100,7 @@ class Buffers:
         }
         return [*(self._as_wrapped([name]) for name in self._large), dict(sorted(others.items()))]
 
-    def _broadcast(self, ours: Mapping[str, Tensor], collectives: Collectives, sender: int) -> None:
+    def broadcast(self, ours: Mapping[str, Tensor], collectives: Collectives, sender: int) -> None:
         sizes = [*collectives.gather_objects({k: v.nbytes for k, v in ours.items()}).values()]
         unlike = {name for each in sizes for name, _ in each.items() ^ sizes[sender].items()}
         if persistent := sorted(unlike - (self._shapes.keys() - self._known)):

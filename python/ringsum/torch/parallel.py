@@ -7,7 +7,7 @@ import logging
 import math
 import operator
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Any, NoReturn
 
 import torch
@@ -15,6 +15,7 @@ from torch import Tensor, nn
 from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 
+from ringsum import _core
 from ringsum.core.collectives import Collectives
 from ringsum.core.errors import BadInput
 from ringsum.core.saving import PathLike, Saved
@@ -433,13 +434,25 @@ class DataParallel(nn.Module):
             logger.info("%s: %s", self.ring.name, str(outcome))
         exchange.set_gradients(gradients)
         self.last_step = step = outcome if isinstance(outcome, Step) else None
-        self._buffer_sync.adopt(step, self.collectives, self.follower.buffer_sender)
+        unshared, stream = self._buffer_sync.adopt(step), _current_stream(self._summed[0].device)
         self._discards.note_step(step, gradients)
         self._weight, self._updated = None, set()
         self.after_step()
         self._guard.objection = None
-        self.progress.count_pass(self.ring.last_outcome)  # Of a refusal, that is a copy.
-        self.follower.after_step(step)
+
+        def count() -> None:
+            if unshared is not None:
+                with stream:
+                    sender = self.follower.buffer_sender
+                    self._buffer_sync.broadcast(unshared, self.collectives, sender)
+            self.progress.count_pass(self.ring.last_outcome)  # Of a refusal, that is a copy.
+            self.follower.after_step(step)
+
+        # After Ctrl-C, all of the above can be done again. A collective or a loader's move cannot.
+        if unshared is None and type(self.follower) is Follower:
+            count()
+        else:
+            _core.uninterrupted(count)
         if isinstance(outcome, BadInput):
             self._refuse(outcome)
 
@@ -451,6 +464,13 @@ class DataParallel(nn.Module):
         if self._scaling.is_untold and not self.progress.has_trained:
             message += f". If the script has a GradScaler, {_NAME_THE_SCALER}"
         raise BadInput(message, *details)  # The ring keeps its own, which must get no traceback.
+
+
+def _current_stream(device: torch.device) -> AbstractContextManager[object]:
+    """For another thread to enter, since each has a current stream of its own."""
+    if device.type != "cuda":
+        return nullcontext()
+    return torch.cuda.stream(torch.cuda.current_stream(device))
 
 
 def _call(function: Callable[..., Any], args: Any, kwargs: Any) -> Any:

@@ -92,3 +92,32 @@ def test_gradients_that_overflow_cost_no_ordinary_residual(job):
     for _ in range(3):
         job.step(rings)
     assert not rings[0].write_offs
+
+
+@pytest.mark.parametrize("spoilt", ["w0", "w1"])
+def test_half_a_copy_is_given_to_no_other_worker_of_a_new_run(job, monkeypatch, spoilt):
+    def write_once(access, *args):
+        write(access, *args)
+        raise Interrupt
+
+    def start(name):
+        settings = {"job": "next", "same_start": True, "min_workers": 1}
+        job.join(name, {}, workers=2, state=[states[name]], **settings)
+
+    write, states = Access.write, {name: np.zeros(4 << 20, "f") for name in ("w0", "w1")}
+    ring = job.join("x0", {}, workers=1, min_workers=1, state=[np.ones(4 << 20, "f")])
+    ring.allreduce({})
+    with monkeypatch.context() as patch:
+        patch.setattr(Access, "write", write_once)
+        joining = job.start(lambda: job.join("x1", {}, workers=1, state=[states[spoilt]]))
+        while not joining.done():
+            ring.allreduce({})
+    assert isinstance(joining.exception(), Interrupt) and states[spoilt].any()
+    second = job.start(start, "w1")
+    if spoilt == "w0":
+        with pytest.raises(ringsum.JoinError, match="half overwritten"):
+            start("w0")
+        states["w0"][:] = 0
+    start("w0")
+    second.result()
+    assert not states["w1"].any()

@@ -28,7 +28,7 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger("ringsum")
 
-_overwritten: set[int] = set()
+_overwritten: set[int | None] = set()
 """The digests of states in which a `join` that raised has left a copy, or a part of one."""
 
 
@@ -106,6 +106,12 @@ def join(
     # `ringsum.torch`, which gives the divisor, watches over its model by itself.
     watched = access if divisor is None else None
     before = watched.digest() if watched and _overwritten else None
+    if watched and before in _overwritten:
+        watched.refusal = (
+            f"{settings.name} would start a new run from a state that is half overwritten, or "
+            "is a dead run's copy, since an earlier join() raised after it had begun to load "
+            "the job's. Restart this worker, or set the state anew before the next join()"
+        )
     try:
         core = _core.Ring(config, access, cancel)
     except BaseException as error:
@@ -118,14 +124,9 @@ def join(
             error.args = (f"{error}{launchers.origin_of(settings.job, settings.workers)}",)
         raise
     try:
-        if before in _overwritten and core.has_copy():
-            _overwritten.discard(before)
-        elif before in _overwritten:
-            raise JoinError(
-                f"{settings.name} would start a new run from a state that is half overwritten, or "
-                "is a dead run's copy, since an earlier join() raised after it had begun to load "
-                "the job's. Restart this worker, or set the state anew before the next join()"
-            )
+        if watched and watched.refusal:
+            raise JoinError(watched.refusal)
+        _overwritten.discard(before)
         report_formed()
         scribe = None
         if record and (recorder := core.recorder()):

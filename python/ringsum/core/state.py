@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ringsum.core.buffers import Buffer, Bytes, Concatenation, read
-from ringsum.core.errors import Error
+from ringsum.core.errors import Error, JoinError
 
 
 class SharedState(Protocol):
@@ -71,6 +71,8 @@ class Access:
         self.is_half_written = False
         """Part of another worker's state lies in the script's own buffers."""
         self.has_loaded = False
+        self.refusal: str | None = None
+        """Why no other worker may be given this state, until a copy has replaced it."""
 
     def digest(self) -> int | None:
         """Of the state as it is now. None if the script cannot give it yet."""
@@ -92,6 +94,8 @@ class Access:
         return checksum
 
     def describe(self) -> tuple[bytes, int, bool]:
+        if self.refusal:
+            raise JoinError(self.refusal)
         header, buffers = self._state.describe()
         self.described = Concatenation(buffers)
         return header, self.described.nbytes, self._is_in_place
@@ -117,7 +121,7 @@ class Access:
         self._prepared = None
         self.has_loaded = True
         self._state.loaded()
-        self.is_half_written = False
+        self.is_half_written, self.refusal = False, None
 
     @staticmethod
     def is_interrupt(error: BaseException, traceback: TracebackType | None) -> bool:

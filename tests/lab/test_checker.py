@@ -12,7 +12,8 @@ from typing import Any
 
 import numpy as np
 import pytest
-from ringsum.lab.check import Verdict, check
+from ringsum.lab.check import Verdict, check, steps
+from ringsum.lab.check.history import History
 from ringsum.lab.check.recovery import BUSY_MACHINE_ALLOWANCE_S, _usual_healthy_flush
 from ringsum.lab.faults import nemesis, record
 from ringsum.lab.faults.record import Entry, pack, unpack
@@ -446,3 +447,29 @@ def test_a_promise_that_the_record_cannot_show_is_not_called_kept(
     forgery.save()
     checked = run_check(tmp_path, f"--allowance={BUSY_MACHINE_ALLOWANCE_S}")
     assert checked.returncode != 0 and f"unchecked {promise}" in checked.stdout
+
+
+@pytest.mark.parametrize(
+    ("before", "has_abstained"),
+    [
+        ("submit loaded", True),
+        ("submit loaded unknown", True),
+        ("step restored submit loaded", True),
+        ("submit", False),
+        ("loaded submit", False),
+        ("submit loaded stale", False),
+        ("submit stale loaded", False),
+        ("submit aborted loaded", False),
+        ("submit loaded refusal", False),
+        ("step submit loaded", False),
+    ],
+)
+def test_a_skipped_worker_with_a_copy_counts_for_the_quorum_only_if_its_first_call_abstained(
+    before: str, has_abstained: bool, tmp_path: Path
+) -> None:
+    note = record.Writer(record.run_path(tmp_path, "w1")).write
+    note("start", worker="w1", min_workers=2)
+    for kind in before.split():
+        note(kind, step=5 if kind == "loaded" else 0, number=0, members=["w0", "w1"])
+    note("step", number=5, members=["w0"], skipped=["w1"])
+    assert bool([*steps.quorum(History.read(tmp_path))]) != has_abstained

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ringsum.lab.check.history import History
+from ringsum.lab.faults.record import Entry
 
 _MOST_SKIPPED_IN_A_ROW = 2
 # The next gradient is waited for, unless it takes twice as long as those, and this much more.
@@ -116,14 +117,22 @@ def quorum(history: History) -> Iterator[str]:
             idle.add((worker, number))
             number += 1
     for worker, run in history.all_runs():
-        # A call that misses the first step on a script's own state takes a copy, and abstains.
-        turns = [
-            entry for entry in run if entry["kind"] in ("submit", "loaded", "step", "restored")
-        ]
-        for at in (0, *(n + 1 for n, entry in enumerate(turns) if entry["kind"] == "restored")):
-            first = next((n for n in range(at, len(turns)) if turns[n]["kind"] == "step"), 0)
-            if [entry["kind"] for entry in turns[at:first][-2:]] == ["submit", "loaded"]:
-                idle.add((worker, turns[first]["number"]))
+        idle.update((worker, number) for number in _abstained_for_a_copy(run))
     for number, step in history.steps.items():
         if len(step.members) + sum((name, number) in idle for name in step.skipped) < needed:
             yield f"step {number} has {len(step.members)} members, and min_workers is {needed}"
+
+
+def _abstained_for_a_copy(run: list[Entry]) -> Iterator[int]:
+    """A call that misses the first step on a script's own state takes a copy, abstains from the
+    step that follows that copy, and returns it. A worker whose call raised instead was late."""
+    is_own_state, call = True, None
+    for entry in run:
+        if entry["kind"] in ("step", "restored"):
+            is_own_state, call = entry["kind"] == "restored", None
+        elif entry["kind"] == "submit" and is_own_state:
+            call = entry
+        elif entry["kind"] == "loaded" and call:
+            answer = call["answer"] or {}
+            if (answer.get("kind"), answer.get("number")) == ("step", entry["step"]):
+                yield entry["step"]

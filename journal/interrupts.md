@@ -86,3 +86,25 @@ takes real signals as well. Each of these was a wrong guess of ours:
 
 Afterwards, three PyTorch processes trained for 400 steps with a real signal aimed at each `backward()`. They took
 1,135 interrupts between them, and ended with the same weights, bit for bit, as a run that took none.
+
+## What cannot be done twice
+
+In lockstep nothing holds signals, so the delivery of a step is simply made again by the repeated pass. `training` 786424797 found a part that cannot be: after a refusal, or when a large buffer
+differs, delivery makes a collective, and an exception in one ends the run. A test of every point then had a second: the step was counted before the `Loader` moved on.
+
+| option | why not |
+|---|---|
+| Make a collective one that can be repeated. | It has several rounds, and the native side would have to keep each answer until it is claimed. |
+| Run it on a thread, and let the repeat wait for it again. | Meanwhile the script may make other calls on the same ring. |
+| **Run the collective, the count and the loader's move on a thread, and wait for it in native code.** | |
+
+So Ctrl-C waits for that collective, as it does for any of Gloo's. Every worker has just committed the step, so the wait is long only under a fault. A step with no such collective and no `Loader` starts no thread.
+
+## A `join` that is repeated on half a copy
+
+In `sum` 786424818 an interrupted `join` had written into the state, the job was bootstrapped anew, and the next `join` refused. Holding that with a test found two faults beside it, both under `same_start`.
+
+- **As rank 0, that worker gave its half-written state to all the others before it refused**, and they trained on it in silence. It now refuses when it is first asked to describe it.
+- As any other rank, it was given rank 0's whole state, and refused all the same. It now joins. That run had `same_start` and six workers, so this is probably what it met.
+
+Rank 0 must still refuse, since nobody has the state that it had. The checker's rule was wrong to call that a broken P36. It now allows this one error, if the state differs from what the worker had before its first `join`, and the job had made no round. Under `same_start` it allows it only of rank 0.

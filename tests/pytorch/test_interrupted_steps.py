@@ -1,7 +1,7 @@
 """Ctrl-C while a step is being delivered disturbs neither the buffers nor the place in the data."""
 
 import itertools
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 import ringsum
@@ -59,7 +59,7 @@ def test_an_interrupt_at_any_point_after_the_sum_loses_no_buffer_and_no_batch(jo
 
     ours, theirs = job.each(range(2), start)
     for point in itertools.count():
-        other = job.start(step, *theirs, suppress())
+        other = job.start(step, *theirs, nullcontext())
         assert_identical([step(*ours, interruption := AfterTheSum(point)), other.result()])
         if not interruption.has_struck:
             break

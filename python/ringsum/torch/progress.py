@@ -144,8 +144,8 @@ class Progress:
             raise Unsupported(_NO_STEP)
         if self._inherited:
             raise Unsupported(
-                f"the optimizer was saved at step {self._inherited}, and no ringsum_state came with "
-                f"it, so model.steps({stop}) may be a resume or a warm start. Write "
+                f"the optimizer was saved at step {self._inherited}, and no ringsum_state came "
+                f"with it, so model.steps({stop}) may be a resume or a warm start. Write "
                 f"model.steps(model.step, {stop}) to go on, or model.steps(0, {stop}) to count "
                 "afresh"
             )

@@ -3,6 +3,7 @@
 import random
 import tempfile
 from collections import UserDict
+from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
@@ -12,11 +13,12 @@ from crews import launch, through_a_restart  # noqa: F401
 from job_scripts import ITEMS, Script, check_each_item_once, history, variant
 from ringsum.checkpoints import Folder
 from ringsum.core.errors import BROKEN
+from ringsum.job.data import Catalogue
 from ringsum.job.sample import Sample
 from ringsum.job.state import State
 from ringsum.torch import Batches, JobError, Stream
 from torch import nn
-from torch.utils.data import default_collate
+from torch.utils.data import ConcatDataset, StackDataset, Subset, TensorDataset, default_collate
 
 
 class Items:
@@ -241,3 +243,89 @@ def test_a_restart_may_declare_a_placeholder_for_what_the_first_launch_computed(
         first["mean"] += 1
         carry(source, target)
         torch.testing.assert_close(later, first)
+
+
+@dataclass
+class Cut:
+    name: str
+    values: object
+
+
+CONTAINERS = {
+    "tensor": lambda values: values,
+    "array": lambda values: values.numpy(),
+    "transposed": lambda values: values.T,
+    "bfloat16": lambda values: values.bfloat16(),
+    "lists": lambda values: values.tolist(),
+    "text": lambda values: [str(row) for row in values.tolist()],
+    "bytes": lambda values: [row.tobytes() for row in values.numpy()],
+    "dicts": lambda values: [{"x": row, "tags": {"a", "b"}} for row in values],
+    "dataclasses": lambda values: {at: Cut("a", row) for at, row in enumerate(values.numpy())},
+    "subset": lambda values: Subset(TensorDataset(values), range(len(values))),
+    "joined": lambda values: ConcatDataset([StackDataset(x=part) for part in values.split(700)]),
+}
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.int64])
+@pytest.mark.parametrize("kind", CONTAINERS)
+def test_a_change_to_any_one_value_in_memory_is_found(kind, dtype):
+    def is_same(values):
+        ours, theirs = (Batches(CONTAINERS[kind](each), 4, list) for each in (values, first))
+        assert ours.sources[0].is_known
+        try:
+            Sample(ours, []).load_state_dict(Sample(theirs, []).state_dict())
+        except JobError:
+            return False
+        return ours.sources[0].facts == theirs.sources[0].facts
+
+    first = (10 * torch.randn(1100, 32, generator=torch.manual_seed(0))).to(dtype)
+    changed, swapped = first.clone(), first.clone()
+    changed[1001, 17] += 1
+    swapped[[301, 333]] = first[[333, 301]]
+    assert is_same(first.clone()) and not is_same(changed) and not is_same(swapped)
+
+
+def test_a_resume_refuses_one_changed_float_and_goes_on_aloud_after_other_rounding(launch):
+    def script(change, steps):
+        def data(_):
+            values = torch.randn(ITEMS, 3000, generator=torch.manual_seed(1))
+            change(values)
+            items = TensorDataset(torch.arange(ITEMS), values)
+            return Batches(items, 4, lambda pairs: default_collate(pairs)[0])
+
+        return variant(Script, data=data, steps=steps)
+
+    launch(script(lambda _: None, 3), 1).ends()
+    rounded = launch(script(lambda values: values.mul_(3).add_(1).sub_(1).div_(3), 5), 2).ends()
+    assert "only by rounding" in rounded.output()
+    changed = script(lambda values: values[101, 2001].add_(0.01), 7)
+    assert "RINGSUM_ACCEPT=data.sample" in launch(changed, 1).ends(BROKEN).output()
+    launch(changed, 1, RINGSUM_ACCEPT="data.sample").ends()
+    assert "version=" not in launch(variant(changed, steps=9), 1).ends().output()
+
+
+def test_a_change_to_any_one_batch_duration_or_shard_is_found():
+    def fingerprints(odd):
+        numbers = [odd if at == 1501 else 1 + at % 7 for at in range(3000)]
+        kinds = (
+            Batches(range(9), lambda *_: [[each] for each in numbers]),
+            Batches(range(9), lambda *_: np.array(numbers)[:, None]),
+            Batches.by_duration(range(3000), numbers, 50.0),
+            Stream(lambda *_: numbers, range, key=int),
+            Stream([Cut("a", each) for each in numbers], range, key=int),
+        )
+        return [Catalogue(each, 0, "train", is_training=True).fingerprint() for each in kinds]
+
+    assert fingerprints(2) == fingerprints(2)
+    assert all(a != b for a, b in zip(fingerprints(2), fingerprints(3), strict=True))
+
+
+def test_data_in_files_is_known_by_its_version_and_a_resume_without_one_says_so(launch):
+    def script(version, steps):
+        return variant(Script, data=lambda _: Batches(Items(), 4, version=version), steps=steps)
+
+    assert "version=" not in launch(script(None, 2), 1).ends().output()
+    assert launch(script(None, 4), 1).ends().output().count("a version=") == 1
+    accepted = launch(script("a", 6), 1, RINGSUM_ACCEPT="data").ends()
+    assert accepted.output().count("a version=") == 1
+    assert 'data.version was "a", and is "b"' in launch(script("b", 8), 1).ends(BROKEN).output()

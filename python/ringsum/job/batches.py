@@ -4,14 +4,13 @@ from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
 from typing import Any
 
 import numpy as np
-import torch
 from numpy.typing import ArrayLike
-from torch.utils.data import IterableDataset, Subset, TensorDataset, default_collate
+from torch.utils.data import IterableDataset, default_collate
 
-from ringsum.job.data import Computed, Data, Source, digest_of, spread
+from ringsum.job.contents import Contents
+from ringsum.job.data import Computed, Data, Source, digest_of, versioned
 from ringsum.job.errors import JobError, exiting_if_broken, whole
 from ringsum.job.seeds import Permutation
-from ringsum.torch import private
 
 Order = Callable[[int, int], Iterable[Any]]
 
@@ -28,6 +27,8 @@ class Batches(Data):
         collate: Makes a batch of a list of items.
         shuffle: With a number for `size`. By default training shuffles, and evaluation does not.
         num_workers: How many loader processes read ahead. With 0 the worker itself reads.
+        version: Names the data, as a manifest's hash does. A resume under another is refused.
+            Without it the job compares all the values that lie in memory, but not those in files.
     """
 
     is_indexed = True
@@ -41,6 +42,7 @@ class Batches(Data):
         *,
         shuffle: bool | None = None,
         num_workers: int = 0,
+        version: str | float | None = None,
     ) -> None:
         is_sized = isinstance(dataset, Sized)
         has_items = hasattr(dataset, "__getitem__") and not isinstance(dataset, IterableDataset)
@@ -54,10 +56,16 @@ class Batches(Data):
         self._dataset, self._collate, self._shuffle = dataset, collate, shuffle
         self._size = size if callable(size) else whole("the size of a batch", size)
         self.num_workers = whole("num_workers", num_workers, 0)
-        facts = {"items": len(dataset) if is_sized else None, "values": digest_of(_glance(dataset))}
+        facts = {"items": len(dataset) if is_sized else None, **versioned(version)}
+        if contents := Contents(dataset) if version is None else None:
+            facts["values"] = contents.digest
+        if isinstance(size, _Buckets):
+            facts["durations"] = size.digest
         places = np.linspace(0, len(dataset) if is_sized else 0, _ITEMS_READ + 2, dtype=int)[1:-1]
-        sample = places[:, None].tolist() if is_sized and not _is_container(dataset) else []
-        self.sources = [Source(self._list, self._read, facts, sample=sample)]
+        sample = (
+            [] if not is_sized or (contents and contents.is_whole) else places[:, None].tolist()
+        )
+        self.sources = [Source(self._list, self._read, facts, sample=sample, contents=contents)]
 
     @classmethod
     @exiting_if_broken()
@@ -70,6 +78,7 @@ class Batches(Data):
         *,
         buckets: int = 30,
         num_workers: int = 0,
+        version: str | float | None = None,
     ) -> "Batches":
         """Shuffled batches of items of like duration, each within `max_duration` when padded."""
         seconds = np.asarray(durations)
@@ -81,7 +90,7 @@ class Batches(Data):
                 f"within max_duration={max_duration}. Filter the dataset, or raise that"
             )
         order = _Buckets(seconds, max_duration, min(whole("buckets", buckets), 255))
-        return cls(dataset, order, collate, num_workers=num_workers)
+        return cls(dataset, order, collate, num_workers=num_workers, version=version)
 
     def _list(self, seed: int, epoch: int, is_training: bool) -> Iterable[Any]:
         if callable(size := self._size):
@@ -112,6 +121,7 @@ class _Buckets:
         self._sizes = [int(most // seconds[group].max()) for group in self._items]
         counts = [-(-len(g) // size) for g, size in zip(self._items, self._sizes, strict=True)]
         self._starts = np.cumsum([0, *counts])
+        self.digest = digest_of([self._items, self._sizes])
 
     def __call__(self, seed: int, epoch: int) -> Sequence[list[int]]:
         count = int(self._starts[-1])
@@ -126,25 +136,3 @@ class _Buckets:
             return self._items[bucket][within[bucket].between(start, start + size)].tolist()
 
         return Computed(count, batch)
-
-
-def _is_container(dataset: Any) -> bool:
-    if type(dataset) is Subset:
-        return _is_container(dataset.dataset)
-    return type(dataset) in (TensorDataset, torch.Tensor, np.ndarray, list, tuple, range)
-
-
-def _glance(dataset: Any) -> object:
-    """A few values of a dataset that is only a container. Any other's may be augmented."""
-    if type(dataset) is Subset:
-        return [spread(dataset.indices, 16), _glance(dataset.dataset)]
-    if not _is_container(dataset):
-        return None
-    return [_roughly(leaf) for leaf in private.leaves(spread(dataset, 8))]
-
-
-def _roughly(value: Any) -> object:
-    """Two machines may compute a value's last bits differently."""
-    if isinstance(value, torch.Tensor | np.ndarray):
-        return [_roughly(each) for each in value.reshape(-1)[:4].tolist()]
-    return f"{value:.1e}" if isinstance(value, float) else value

@@ -1,6 +1,5 @@
 """What `Batches` and `Stream` have in common: sources, which list units, which yield batches."""
 
-import json
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
@@ -9,8 +8,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
-from xxhash import xxh3_64_hexdigest
 
+from ringsum.job.contents import Contents
 from ringsum.job.errors import JobError, blaming
 from ringsum.job.seeds import seed_everything
 
@@ -49,6 +48,13 @@ class Source:
     """Names a batch's items, if the order in which they come is to be checked."""
     sample: Sequence[Any] = ()
     """Units to read at a launch, where `facts` do not tell other data from this."""
+    contents: Contents | None = None
+    """Of a dataset that has no version."""
+
+    @property
+    def is_known(self) -> bool:
+        """No change to its items can pass unseen, if the script keeps its word."""
+        return "version" in self.facts or bool(self.contents and self.contents.is_whole)
 
 
 class Data:
@@ -99,11 +105,14 @@ class Catalogue:
         return f"batch {batch.position} of the shard {self.unit(batch)!s:.300} of {self.name}"
 
     def digest(self, source: int, epoch: int) -> str:
-        """Of an epoch's length, and of units from all over it."""
+        """Of all of an epoch's units, or of some if each is computed when it is asked for."""
         if (source, epoch) not in self._digests:
             units = self._units(source, epoch)
-            some = spread(units, 2 if isinstance(units, Computed) else _UNITS_COMPARED)
-            self._digests[source, epoch] = digest_of([len(units), some])
+            if type(units) not in (list, tuple, range, np.ndarray):
+                most = min(len(units), 2 if isinstance(units, Computed) else _UNITS_COMPARED)
+                places = np.linspace(0, len(units) - 1, most, dtype=int).tolist()
+                units = [len(units), *(units[place] for place in places)]
+            self._digests[source, epoch] = digest_of(units)
         return self._digests[source, epoch]
 
     def fingerprint(self) -> dict[str, Any]:
@@ -144,23 +153,16 @@ def alone() -> Iterator[None]:
         os.environ.update(before)
 
 
-def spread(items: Any, most: int) -> list[Any]:
-    """Up to that many items, from the first to the last."""
-    places = np.linspace(0, len(items) - 1, min(most, len(items)))
-    return [items[int(place)] for place in places]
-
-
 def digest_of(value: object) -> str:
-    """An object that is no plain value counts by its type, since its `repr` may hold an address."""
+    contents = Contents(value if type(value) is list else [value])
+    return contents.digest + contents.bits
 
-    def plain(each: object) -> object:
-        if isinstance(each, np.ndarray | np.generic | torch.Tensor):
-            return each.tolist()
-        if isinstance(each, range):
-            return list(each)
-        return os.fspath(each) if isinstance(each, os.PathLike) else type(each).__name__
 
-    return xxh3_64_hexdigest(json.dumps(value, default=plain, skipkeys=True).encode())
+def versioned(version: object) -> dict[str, Any]:
+    """The fact that a script's `version=` adds to a fingerprint."""
+    if not isinstance(version, str | int | float | None):
+        raise JobError(f"version= takes a string or a number, and not a {type(version).__name__}")
+    return {} if version is None else {"version": version}
 
 
 def _item(index: Any) -> Any:

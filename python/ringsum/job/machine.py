@@ -196,7 +196,13 @@ class Machine:
         course.pause_at = None
         if not self.recipe.loss_scale or (course.loss_scale == 1 and not course.scaled_at):
             course.loss_scale = self.recipe.loss_scale or 1.0
+        is_known = all(source.is_known for source in self.recipe.catalogue.data.sources)
         self.log.add(resumed=start.checkpoint.name)
+        if not is_known and not self.recipe.rank:
+            logger.warning(
+                "the job resumes on its data as that is now, and cannot tell whether the files "
+                "have changed. To have a change refused, give Batches or Stream a version="
+            )
         self.tasks.run_those_ready()
 
     def before_save(self, ring: Ring) -> dict[str, Any]:

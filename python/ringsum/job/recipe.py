@@ -72,9 +72,7 @@ class Recipe:
         return {name: getattr(self, name) for name in names} | {
             "tasks": [[name, t.steps, t.epochs, t.at_start] for name, t in self.tasks.items()],
             "num_workers": None if data.is_indexed else data.num_workers,
-            **{
-                f"the data of {each.name}": digest_of(each.fingerprint()) for each in scored if each
-            },
+            **{f"the data of {each.name}": _digest(each) for each in scored if each},
         }
 
     def is_done(self, step: int, epoch: int, stopped_under: list[int | None] | None) -> bool:
@@ -84,3 +82,10 @@ class Recipe:
             or (self.steps is not None and step >= self.steps)
             or (self.epochs is not None and epoch >= self.epochs)
         )
+
+
+def _digest(catalogue: Catalogue) -> str:
+    """A few floats, roughly, tell one rank's part of an evaluation's data from another's."""
+    contents = catalogue.data.sources[0].contents
+    floats = [f"{each:.1e}" for each in contents.first_floats] if contents else []
+    return digest_of([catalogue.fingerprint(), floats])

@@ -1,23 +1,28 @@
-"""A few items of the data, by which a job tells other data, or a rank's part, from its own.
+"""What tells other data, or a rank's part, from a job's own, and cannot be compared exactly.
 
-They cannot be part of the job's identity, which is compared exactly. An item may be unreadable on
-one machine, or augmented by a generator that the job does not seed.
+That is its floats, which machines may round differently, and a few items of data that is not in
+memory. An item may be unreadable on one machine, or augmented by a generator that is not seeded.
 """
 
+import logging
 import os
 from collections.abc import Sequence
 from concurrent import futures
 from contextlib import closing
 from typing import Any
 
+import numpy as np
 import torch
 
 from ringsum.core.launchers import is_restart
+from ringsum.job.contents import differ_by_rounding
 from ringsum.job.data import BatchId, Catalogue, Data, digest_of
 from ringsum.job.errors import JobError
 from ringsum.job.loaders import Loaders, Read
 from ringsum.job.order import SHARD_ORDER
 from ringsum.torch.contents import tensors_in
+
+logger = logging.getLogger("ringsum")
 
 _NAME = "data.sample"
 _READS = 3
@@ -31,27 +36,42 @@ class Sample:
     def __init__(self, data: Data, accept: Sequence[str]) -> None:
         self._is_accepted = any(name.partition(".")[0] in ("data", SHARD_ORDER) for name in accept)
         self._data = data
-        self._ours = self._jobs = self._launch = _read(data)
+        self._ours: dict[str, Any] = {"items": _read(data)}
+        if (contents := data.sources[0].contents) and contents.first_floats:
+            self._ours |= {"bits": contents.bits, "sums": contents.sums.tobytes()}
+        self._jobs = self._launch = self._ours
 
     def state_dict(self) -> dict[str, Any]:
-        return {"items": self._jobs}
+        return self._jobs
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         """The script's objects have been loaded. Items that follow those cannot be compared."""
-        differing = [a != b for a, b in zip(self._ours, state["items"], strict=False)]
-        is_other = 2 * sum(differing) > len(differing) and not self._is_accepted
-        if is_other and _read(self._data) == self._ours:
+        ours = self._ours["items"]
+        differing = [a != b for a, b in zip(ours, state["items"], strict=False)]
+        is_other = 2 * sum(differing) > len(differing)
+        if not self._is_accepted and (
+            self._has_other_floats(state) or (is_other and _read(self._data) == ours)
+        ):
             raise JobError(
                 "this worker's data gives other items than the job's did, at the same places. "
                 "Give every worker all of the same data, and no part for its rank. If it is meant "
                 f"to differ, set RINGSUM_ACCEPT={_NAME}. To start again, give the job a new folder"
             )
-        self._launch, self._jobs = self._jobs, state["items"]
+        self._launch, self._jobs = self._jobs, state
 
     def resume(self) -> None:
         """From now on the job's items are those that this launch's first workers agreed on."""
-        if self._launch or self._is_accepted:
-            self._jobs = self._launch
+        is_read = self._launch["items"] or self._is_accepted
+        self._jobs = self._launch if is_read else self._launch | {"items": self._jobs["items"]}
+
+    def _has_other_floats(self, state: dict[str, Any]) -> bool:
+        if "bits" not in state or self._ours.get("bits") in (None, state["bits"]):
+            return False
+        sums = (np.frombuffer(each["sums"]).reshape(2, -1) for each in (state, self._ours))
+        if not differ_by_rounding(*sums):
+            return True
+        logger.warning("this worker's data has other floats than the job's, but only by rounding")
+        return False
 
 
 def _read(data: Data) -> list[str]:

@@ -7,7 +7,7 @@ from dataclasses import replace
 from itertools import islice
 from typing import Any
 
-from ringsum.job.data import Computed, Data, Source, digest_of
+from ringsum.job.data import Computed, Data, Source, digest_of, versioned
 from ringsum.job.errors import JobError, exiting_if_broken, whole
 from ringsum.job.seeds import Permutation, number_of
 
@@ -27,6 +27,8 @@ class Stream(Data):
             checks that order, and raises `JobError` before any item counts twice.
         shuffle: With a list. By default training shuffles the shards, and evaluation does not.
         num_workers: How many loader processes read ahead, each in a shard of its own.
+        version: Names what the shards hold, as a manifest's hash does. A resume under another is
+            refused. Of itself the job compares the list of shards, but not the files.
     """
 
     is_indexed = False
@@ -40,6 +42,7 @@ class Stream(Data):
         key: Callable[[Any], Any] | None = None,
         shuffle: bool | None = None,
         num_workers: int = 0,
+        version: str | float | None = None,
     ) -> None:
         if isinstance(shards, str | bytes | os.PathLike | Set | Mapping) or not callable(read):
             raise JobError(
@@ -64,12 +67,18 @@ class Stream(Data):
             return Computed(len(listed), lambda place: listed[order.at(place)])
 
         self.num_workers = whole("num_workers", num_workers, 0)
-        self.sources = [Source(units, read, {"shards": digest_of(listed)}, key=key)]
+        facts = {"shards": digest_of(listed), **versioned(version)}
+        self.sources = [Source(units, read, facts, key=key)]
 
     @classmethod
     @exiting_if_broken()
     def endless(
-        cls, read: Callable[[int], Iterable[Any]], *, batches: int = 1000, num_workers: int = 0
+        cls,
+        read: Callable[[int], Iterable[Any]],
+        *,
+        batches: int = 1000,
+        num_workers: int = 0,
+        version: str | float | None = None,
     ) -> "Stream":
         """A source with no end and no epochs: `read(seed)` yields batches for as long as asked.
 
@@ -84,7 +93,8 @@ class Stream(Data):
         def read_some(seed: int) -> Iterable[Any]:
             return islice(read(seed), most)
 
-        return cls._of([Source(seeds, read_some, {"batches": most}, is_endless=True)], num_workers)
+        facts = {"batches": most, **versioned(version)}
+        return cls._of([Source(seeds, read_some, facts, is_endless=True)], num_workers)
 
     @classmethod
     @exiting_if_broken()

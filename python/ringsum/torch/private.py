@@ -223,10 +223,6 @@ def rows_of(sparse: Tensor) -> Tensor:
     return sparse._indices()[0]
 
 
-def leaves(state: Any) -> list[Any]:
-    return tree_leaves(state)
-
-
 def leaves_by_name(state: Any) -> list[Any]:
     try:
         named, _ = tree_flatten_with_path(state)

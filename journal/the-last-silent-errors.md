@@ -68,6 +68,29 @@ An evaluation's data was not compared at all. Its length and a container's value
 A search for more of this kind found one. A job hid its rank from lhotse and WebDataset only if `RANK` was set. After `mp.spawn` and `init_process_group(rank=...)`, as in icefall, they
 ask the process group instead, and so each shard's reader kept only its part, with exit code 0: 96 of 192 items counted on two workers. The variables are now always set while data is read.
 
+### A small change
+
+Eight items missed one corrected label. All that lies in memory is now compared: every value, every batch of a listed epoch, every shard's entry, and the buckets of `by_duration`.
+
+| option | verdict |
+|---|---|
+| Hash every bit, in the job's identity. | Right for all but floats. `ringsum run` sets `OMP_NUM_THREADS` by the number of workers, and `x - x.mean()` may then have other last bits, so a good resume would be refused. |
+| Round the floats, and hash those. | Of a million values, some always lie at a boundary. |
+| **Hash the floats' bits apart. If they differ, 1,024 weighted sums say by how much: beyond 1e-5 of their norms it is refused, and otherwise it warns.** | Chosen. No change is silent. |
+| Read all of a dataset of the script's own class, or hash its attributes. | The first may take days. The second guesses which attributes are data, and which are caches or paths. |
+| Compare the shards' sizes or dates. | A copy changes the dates, and a corrected label keeps the size. |
+| **Take `version=`, and warn at each resume that has none.** | Chosen for files. Demanding it would stop the restarts of every script that lacks it. |
+
+It is paid once in a launch, on one core: 1.3 s for 1 GB of floats, 0.04 s for 30e6 indices in an array, 0.4 s for 3e6 paths, and 30 microseconds for each small tensor of a list.
+An epoch that the script lists as Python lists costs 0.1 s for each million indices. `Batches(range(30_000_000), 16)` costs nothing.
+A list of paths is compared as text, and `collate` may read what it likes, so those need `version=` too, and get no warning.
+
+## The log when every worker is replaced
+
+Two workers were killed in turn, and nobody was left with two steps' records. Choosing the worker with the oldest gap as the scribe would have saved only one of them.
+A copy of the state now brings the records that are owed. Its header must be the same on all members, so it leaves out timings, which become NaN, and `job.log`'s values, which may come from a clock.
+For those, the worker with the oldest gap writes. Checkpoints hold no records, or each resume would repeat its last step's. So a job whose workers are all killed at once loses what its writer had queued, as any log does.
+
 ## A task that changes the dataset
 
 Loader processes were forked once, before the checkpoint was loaded. So they saw no task's change, and after a resume not even the declared state.

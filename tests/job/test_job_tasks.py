@@ -14,6 +14,7 @@ from job_scripts import Script, check_against_plain_pytorch, replay, variant
 from ringsum.checkpoints import Folder
 from ringsum.core.errors import BROKEN
 from ringsum.torch import Batches, Stream
+from support import until
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 from torch import nn
 from torch.nn.functional import cross_entropy
@@ -218,6 +219,33 @@ def test_tensorboard_has_every_step_though_its_writer_is_killed(launch):
     assert set(curves["valid/errors"]) == {step for step in steps if step % 6 == 0}
     assert "valid/transcripts/text_summary" in board.Tags()["tensors"]
     assert "epoch 2: 100%" in crew.output("w1") and "2 workers" in crew.output("w1")
+
+
+def test_the_log_has_every_step_and_score_though_all_who_made_them_die_before_writing(launch):
+    class Unwritten(Evaluating):
+        """No life has written the first steps by the time that both workers have been replaced."""
+
+        epochs = None
+
+        def record(self, kind, /, **values):
+            if kind == "log":
+                until(Path("replaced").exists)
+            super().record(kind, **values)
+
+    crew = launch(Unwritten, 2)
+    crew.reach(8)
+    for name in "w0", "w1":
+        crew.signal(name, SIGKILL)
+        assert crew.code(name) == -SIGKILL
+        if name == "w1":
+            (crew.folder / "replaced").touch()
+        crew.start(name)
+        crew.wait_until_it_counts(name)
+    crew.release()
+    last, records = crew.ends().result()["step"], crew.events("log")
+    assert {each["step"] for each in records if "loss" in each} == set(range(1, last + 1))
+    assert {each["step"] for each in records if "valid" in each} >= set(range(6, last + 1, 6))
+    assert not any("resumed" in each for each in records)
 
 
 def test_another_worker_writes_the_log_when_one_cannot(launch):

@@ -347,7 +347,7 @@ class Job:
     def log(self, /, **values: Any) -> None:
         """Adds a record to the log."""
         machine, _ = self._applying("log()")
-        machine.log.add(**{"step": self.step + bool(machine.training.update), **values})
+        machine.log.add_own({"step": self.step + bool(machine.training.update), **values})
 
     def _check_process(self) -> None:
         if self._running and os.getpid() != self._process:

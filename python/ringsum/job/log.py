@@ -3,9 +3,14 @@
 Every worker makes the same records, and keeps them until a round says that they have been written.
 One worker, the *scribe*, writes them, on a thread, so that a slow disk delays no step. When it is
 lost another goes on from there. A record may thus be written twice, and none is left out.
+
+A copy of the state brings the records that are still owed, in case all who made them die. Members
+must agree on a copy, so it lacks what may be a worker's own: its figures, and `job.log`'s values.
 """
 
+import json
 import logging
+import math
 import threading
 import time
 from collections import deque
@@ -14,6 +19,7 @@ from copy import deepcopy
 from queue import SimpleQueue
 from typing import Any
 
+import numpy as np
 import torch
 
 from ringsum.core.step import Report
@@ -23,7 +29,9 @@ from ringsum.job.sinks import Record, Sink
 
 logger = logging.getLogger("ringsum")
 
+_TENSOR = "(tensor)"
 _MOST_KEPT = 20_000
+_MOST_COPIED = 1000
 _SECONDS_TO_WRITE = 10.0
 _SECONDS_OF_REST = 30.0
 
@@ -33,24 +41,40 @@ class Log:
         self._course, self._sinks = course, sinks
         self._kept: deque[tuple[int, Record]] = deque(maxlen=_MOST_KEPT)
         """Each record, and the number of rounds that had been applied once it was made."""
-        self._whole_from = self._confirmed = self._queued = 0
+        self._shared: deque[tuple[int, Record]] = deque(maxlen=_MOST_COPIED)
+        """As much of those as is the same on every worker."""
+        self._whole_from = self._followed = self._confirmed = self._queued = 0
         self._writer: _Writer | None = None
         self._rests_until = 0.0
         self._stepped_at = time.monotonic()
 
     def add(self, /, **values: Any) -> None:
-        record = {"step": self._course.step} | {k: _kept(v) for k, v in values.items()}
-        self._kept.append((self._course.round + 1, record))
+        """A record that every worker makes alike."""
+        self._shared.append(self._entry(values))
+        self.add_own(values)
 
-    def add_step(self, values: Record, figures: Record, report: Report) -> None:
+    def add_own(self, values: Record) -> None:
+        self._kept.append(self._entry(values))
+
+    def add_step(self, values: Record, figures: Record, report: Report, bytes_sent: int) -> None:
         before, self._stepped_at = self._stepped_at, time.monotonic()
-        figures |= {"step_seconds": self._stepped_at - before, "wait_seconds": report.seconds}
-        figures |= {"error": report.error, "residual": report.residual}
-        self.add(step=self._course.step + 1, **values, ringsum=figures)
+        own = {"bytes_sent": bytes_sent, "step_seconds": self._stepped_at - before}
+        own |= {"wait_seconds": report.seconds, "error": report.error, "residual": report.residual}
+        at, values = self._course.round + 1, {"step": self._course.step + 1, **values}
+        self._kept.append((at, values | {"ringsum": figures | own}))
+        self._shared.append((at, values | {"ringsum": figures | dict.fromkeys(own, math.nan)}))
 
-    def note_gap(self) -> None:
+    def owed(self) -> bytes:
+        """For a copy of the state."""
+        owed = [self._confirmed, list(self._shared)]
+        return json.dumps(owed, default=lambda tensor: {_TENSOR: tensor.tolist()}).encode()
+
+    def take_over(self, owed: bytes) -> None:
         """A copy has taken this worker past rounds whose records it never made."""
-        self._whole_from = self._course.round
+        self._confirmed, shared = json.loads(owed, object_hook=_decoded)
+        self._shared = deque(map(tuple, shared), _MOST_COPIED)
+        self._kept.extend(deepcopy(each) for each in self._shared if each[0] > self._followed)
+        self._whole_from = self._followed = self._course.round
 
     def report(self, note: Note) -> None:
         if self._writer and self._writer.is_stuck:
@@ -58,18 +82,21 @@ class Log:
             self._resign()
         if self._writer:
             note.logged = self._writer.written
-        if time.monotonic() < self._rests_until or self._confirmed < self._whole_from:
+        if time.monotonic() < self._rests_until:
             note.flags |= Flag.CANNOT_LOG
+        if self._confirmed < self._whole_from:
+            note.details["gap"] = self._whole_from
 
     def follow(self, worker: str, notes: Notes) -> None:
         """At the end of a round."""
         course, self._confirmed = self._course, max(self._confirmed, notes.logged)
-        while self._kept and self._kept[0][0] <= self._confirmed:
-            self._kept.popleft()
-        unfit = set(notes.having(Flag.CANNOT_LOG))
-        fit = [name for name in notes.names if name not in unfit] or notes.names
-        if fit and course.scribe not in fit:
-            course.scribe = min(fit)
+        for records in self._kept, self._shared:
+            while records and records[0][0] <= self._confirmed:
+                records.popleft()
+        self._followed = course.round
+        gaps = notes.details("gap") | dict.fromkeys(notes.having(Flag.CANNOT_LOG), math.inf)
+        if notes.names and (course.scribe in gaps or course.scribe not in notes.names):
+            course.scribe = min(notes.names, key=lambda name: (gaps.get(name, 0), name))
         if course.scribe != worker:
             self._resign()
         elif time.monotonic() >= self._rests_until:
@@ -80,6 +107,9 @@ class Log:
             self._write(self._course.round + 1)  # An error may have cut the round short.
             self._resign()
             writer.join(_SECONDS_TO_WRITE)
+
+    def _entry(self, values: Record) -> tuple[int, Record]:
+        return self._course.round + 1, {"step": self._course.step} | _kept(values)
 
     def _write(self, up_to: int) -> None:
         self._writer = self._writer or _Writer(self._sinks)
@@ -135,6 +165,10 @@ class _Writer(threading.Thread):
                 logger.exception(
                     "log= has raised on the record %.300r, and the job goes on", record
                 )
+
+
+def _decoded(value: Record) -> Any:
+    return torch.from_numpy(np.array(value[_TENSOR])) if _TENSOR in value else value
 
 
 def _kept(value: Any) -> Any:

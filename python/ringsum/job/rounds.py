@@ -270,10 +270,11 @@ class Rounds:
 
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
         header, buffers = self._checkpoints.describe()
-        return json.dumps(self._recipe.terms).encode() + b"\n" + header, buffers
+        terms = json.dumps(self._recipe.terms).encode()
+        return b"\n".join([terms, self._machine.log.owed(), header]), buffers
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
-        terms, _, header = header.partition(b"\n")
+        terms, self._owed, header = header.split(b"\n", 2)
         for key, theirs in json.loads(terms).items():
             if (ours := self._recipe.terms[key]) != theirs:
                 raise JobError(
@@ -289,7 +290,7 @@ class Rounds:
 
     def loaded(self) -> None:
         self._checkpoints.loaded()
-        self._machine.log.note_gap()
+        self._machine.log.take_over(self._owed)
 
 
 def _is_alone(options: Mapping[str, Any]) -> bool:

@@ -263,8 +263,8 @@ class Training:
         course.has_updated = True
         figures = {"workers": len(step.members), "batches": len(counted)}
         figures |= {"late": len(step.members) + len(step.skipped) - len(step.notes)}
-        figures |= {"bytes_sent": exchange.ring.bytes_sent}
-        self._log.add_step({f"loss{course.turn or ''}": loss, "epoch": epoch}, figures, step.report)
+        values = {f"loss{course.turn or ''}": loss, "epoch": epoch}
+        self._log.add_step(values, figures, step.report, exchange.ring.bytes_sent)
 
     def _follow_refusals(
         self, outcome: Step | BadInput, *, has_overflow: bool, has_trouble: bool

@@ -52,6 +52,13 @@ def test_a_step_through_data_parallel_is_compressed_and_right(model):
     assert 0.01 < result["error"] < 1
 
 
+def test_a_step_through_job_sleeps_for_all_its_micro_batches_and_is_right():
+    options = "--forward=0.1", "--backward=0.2", "--micro-batches=4"
+    (result,) = bench("-n2", "--backend=job", *options)
+    assert result["wrong"] == 0 and min(result["step_seconds"]) > 0
+    assert 12 < result["compression"] < 16
+
+
 def test_workers_of_a_fleet_find_one_another_and_just_one_reports():
     results = bench("--values=1000", "--bits=32", launcher=[*RINGSUM, "run", "-n3"])
     assert [(r["job"]["workers"], r["job"]["values"]) for r in results] == [(3, 10**6), (3, 1000)]

@@ -86,9 +86,10 @@ class Ringsum(Summer):
     def _stream(self) -> Tensors:
         """Hands in tensors last to first, each after its share of the backward pass."""
         pending = self._ring.begin()
-        due = time.monotonic() + self.job.forward
+        last = self.job.backward / self.job.micro_batches
+        due = time.monotonic() + self.job.forward + self.job.backward - last
         for name, tensor in reversed(self.gradients.tensors.items()):
-            due += self.job.backward * tensor.size / self.job.values
+            due += last * tensor.size / self.job.values
             sleep_until(due)
             called = time.monotonic()
             pending.add(name, tensor)

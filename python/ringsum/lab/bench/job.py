@@ -13,6 +13,7 @@ SIMULATED_BUS_BYTES_PER_S = 12e9
 class Backend(str, Enum):
     RINGSUM = "ringsum"
     TORCH = "torch"
+    JOB = "job"
     TORCH_ALONE = "torch-alone"
     GLOO = "gloo"
     GLOO_FP16 = "gloo-fp16"
@@ -21,11 +22,11 @@ class Backend(str, Enum):
 
     @property
     def is_ringsum(self) -> bool:
-        return self in (Backend.RINGSUM, Backend.TORCH)
+        return self in (Backend.RINGSUM, Backend.TORCH, Backend.JOB)
 
     @property
     def is_torch(self) -> bool:
-        return self in (Backend.TORCH, Backend.TORCH_ALONE)
+        return self in (Backend.TORCH, Backend.JOB, Backend.TORCH_ALONE)
 
 
 class Dtype(str, Enum):
@@ -67,6 +68,8 @@ class BenchJob:
     forward: float = 0.0
     backward: float = 0.0
     """Seconds of pretended compute. Tensors are handed in all through the backward pass."""
+    micro_batches: int = 1
+    """They share those seconds, and the last one's backward pass hands the tensors in."""
     tcp_compression: float | None = None
     """The bare TCP ring moves a float32 ring's bytes over this. By default, as the floor does."""
     flush: bool = False

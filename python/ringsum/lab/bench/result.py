@@ -11,6 +11,7 @@ from ringsum.lab.bench.job import Backend, BenchJob, Dtype
 _ALLOWED_LEAK = {
     Backend.RINGSUM: 1e-5,
     Backend.TORCH: 1e-5,
+    Backend.JOB: 1e-5,
     Backend.GLOO: 1e-5,
     Backend.MPI: 1e-5,
     Backend.GLOO_FP16: 5e-2,

@@ -32,21 +32,25 @@ class _PacedModel(nn.Module):
         )
         self.gradients: list[Tensor] = []
         """What the next backward pass yields, last first. Autograd takes each without a copy."""
-        self._job = job
+        self.yields = True
+        last = job.backward / job.micro_batches
+        self.seconds = job.forward + job.backward - last, last
+        """Of each pass. By default all before the last micro-batch's backward pass is one sleep."""
+        self._values, self._listed = job.values, list(self.weights)
         self._seconds_owed = 0.0
 
     def forward(self) -> Tensor:
         began = time.monotonic()
         loss = torch.zeros((), device=self.weights[0].device)
-        for weight in self.weights:
+        for weight in self._listed if self.yields else ():
             loss = _Layer.apply(loss, weight, self)
-        sleep_until(began + self._job.forward)
+        sleep_until(began + (self.seconds[0] if self.yields else sum(self.seconds)))
         self._seconds_owed = 0.0
-        return loss
+        return loss.requires_grad_()
 
     def next_gradient(self) -> Tensor:
         gradient = self.gradients.pop()
-        self._seconds_owed += self._job.backward * gradient.numel() / self._job.values
+        self._seconds_owed += self.seconds[1] * gradient.numel() / self._values
         began = time.monotonic()
         sleep_until(began + self._seconds_owed)
         self._seconds_owed -= time.monotonic() - began
@@ -121,21 +125,21 @@ class Torch(TorchAlone):
         self._model = self._wrapper = ringsum.torch.DataParallel(
             self._module, self._optimizer, job=meeting.name, **self.job.ring_settings
         )
-        self.schedule = self._wrapper.ring.schedule
+        self._ring, self.schedule = self._wrapper.ring, self._wrapper.ring.schedule
 
     def close(self) -> None:
         self._wrapper.close()
 
     def bytes_sent(self) -> int:
-        return self._wrapper.ring.bytes_sent
+        return self._ring.bytes_sent
 
     def residuals(self) -> Tensors:
-        residuals = self._wrapper.ring.residuals()
+        residuals = self._ring.residuals()
         of_weights = [residuals[name] for name in sorted(residuals) if not name.startswith("(")]
         return dict(zip(self.gradients.tensors, of_weights, strict=True))
 
     def timeline(self) -> AbstractContextManager[list[Event]]:
-        return self._wrapper.ring.timeline() if self.job.traced else super().timeline()
+        return self._ring.timeline() if self.job.traced else super().timeline()
 
 
 def _owned(shape: tuple[int, ...], dtype: torch.dtype) -> NDArray[Any]:

@@ -84,8 +84,10 @@ def serve(conductor: Channel, rank: int) -> None:
 def _summer_class(backend: Backend) -> type[Summer]:
     if not backend.is_torch:
         return SUMMERS[backend]
-    from ringsum.lab.bench import trainer
+    from ringsum.lab.bench import through_job, trainer
 
+    if backend is Backend.JOB:
+        return through_job.ThroughJob
     return trainer.Torch if backend is Backend.TORCH else trainer.TorchAlone
 
 

@@ -41,7 +41,8 @@ def bench(
         typer.Option(
             show_default="ringsum",
             help="May be repeated. `torch` goes through DataParallel, and `torch-alone` is its "
-            "script without ringsum. `tcp` only moves bytes: as many as ringsum just did.",
+            "script without ringsum. `job` goes through Job, and on a fleet needs a shared TMPDIR. "
+            "`tcp` only moves bytes: as many as ringsum just did.",
         ),
     ] = None,
     dtype: Annotated[Dtype, typer.Option(help="The model's, for `torch`.")] = BenchJob.dtype,
@@ -67,6 +68,9 @@ def bench(
     backward: Annotated[
         float, typer.Option(min=0, help="Seconds of backward pass, which the sum overlaps.")
     ] = 0.0,
+    micro_batches: Annotated[
+        int, typer.Option(min=1, help="They share a step's forward and backward seconds.")
+    ] = BenchJob.micro_batches,
     # Times a checkpoint's step, and gains nothing: a flush took 1.27 to 1.32 times float32's wire
     # floor. Off since few steps are flushes. Turn it on to choose how often to save. See
     # journal/flushes-and-absent-gradients.md.
@@ -106,7 +110,7 @@ def bench(
     if (forward or backward) and not all(b.is_ringsum or b.is_torch for b in backends):
         raise typer.BadParameter("only ringsum is overlapped here; time its peers without compute")
     if (dtype, device) != (Dtype.FLOAT32, Device.CPU) and not all(b.is_torch for b in backends):
-        raise typer.BadParameter("--dtype and --device need --backend torch")
+        raise typer.BadParameter("--dtype and --device need --backend torch or job")
     if flush and (backends != [Backend.RINGSUM] or not warmup):
         raise typer.BadParameter("--flush needs --backend ringsum, and a step to warm up")
     with ExitStack() as stack:
@@ -134,6 +138,7 @@ def bench(
             warmup=warmup,
             forward=forward,
             backward=backward,
+            micro_batches=micro_batches,
             flush=flush,
             min_workers=min_workers,
             traced=trace is not None,

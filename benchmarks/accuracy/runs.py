@@ -44,13 +44,14 @@ class Run:
     """For `LateWorkers`, if any are."""
     interrupted_by: str = ""
     """Ten "flushes", or ten "resumes"."""
+    carried: float = 0.0
+    """The share of each batch that is computed on the step before's weights, as by `carry`."""
 
     def in_float32(self) -> "Run":
         """An exact sum does not depend on the number of workers, so this takes the cheapest."""
         workers = 8 if self.network == "conformer" else self.batch // model.SHARD
-        return replace(
-            self, method="float32", settings={}, late={}, interrupted_by="", workers=workers
-        )
+        plain = replace(self, settings={}, late={}, interrupted_by="", carried=0.0)
+        return replace(plain, method="float32", workers=workers)
 
 
 @dataclass(frozen=True)
@@ -125,7 +126,7 @@ def _trainer(
             if run.interrupted_by:
                 summer = Interrupted(summer, run.interrupted_by, run.steps)
     late = LateWorkers(corpus, seed=run.seed, **run.late) if run.late else None
-    return DataParallel(network, shapes, values, run.optimizer, summer, pool, late)
+    return DataParallel(network, shapes, values, run.optimizer, summer, pool, late, run.carried)
 
 
 def _settings(run: Run, shapes: model.Shapes) -> dict[str, Any]:

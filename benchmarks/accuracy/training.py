@@ -64,10 +64,12 @@ class DataParallel:
         summer: Summer,
         pool: Executor,
         late: LateWorkers | None,
+        carried: float = 0.0,
     ) -> None:
         self.shapes, self.summer, self.pool, self.late = shapes, summer, pool, late
         self.network = network
         self.weights = model.views(values, shapes)
+        self._values, self._before, self._carried = values, values.copy(), carried
         self.optimizers = optimizers.for_tensors(optimizer, self.weights)
 
     def step(self, batch: Batch, rate: float) -> None:
@@ -75,7 +77,10 @@ class DataParallel:
         passes = min(len(rows), len(batch[0]) // self.network.SHARD)
         gradients = [model.views(part, self.shapes) for part in np.split(rows, passes)]
         inputs, targets = (np.split(part, passes) for part in batch)
-        list(self.pool.map(self.network.loss, [self.weights] * passes, inputs, targets, gradients))
+        stale = round(self._carried * passes)
+        weights = [model.views(self._before, self.shapes)] * stale + [self.weights] * passes
+        list(self.pool.map(self.network.loss, weights, inputs, targets, gradients))
+        self._before[:] = self._values
         batches = self.late.skip(batch[1], rows) if self.late else len(rows)
         mean = model.views(clipped(self.summer.sum() / batches), self.shapes)
         list(self.pool.map(lambda name: self.optimizers[name].step(mean[name], rate), mean))

@@ -76,7 +76,7 @@ Eight items missed one corrected label. All that lies in memory is now compared:
 |---|---|
 | Hash every bit, in the job's identity. | Right for all but floats. `ringsum run` sets `OMP_NUM_THREADS` by the number of workers, and `x - x.mean()` may then have other last bits, so a good resume would be refused. |
 | Round the floats, and hash those. | Of a million values, some always lie at a boundary. |
-| **Hash the floats' bits apart. If they differ, 1,024 weighted sums say by how much: beyond 1e-5 of their norms it is refused, and otherwise it warns.** | Chosen. No change is silent. |
+| **Hash the floats' bits apart. If they differ, 1,024 weighted sums say by how much: beyond 1e-5 of their norms it is refused, and otherwise it warns.** | Chosen. No change is silent. At first a column of timestamps made every other change look like rounding, so values above 4 now count by their logarithm. |
 | Read all of a dataset of the script's own class, or hash its attributes. | The first may take days. The second guesses which attributes are data, and which are caches or paths. |
 | Compare the shards' sizes or dates. | A copy changes the dates, and a corrected label keeps the size. |
 | **Take `version=`, and warn at each resume that has none.** | Chosen for files. Demanding it would stop the restarts of every script that lacks it. |

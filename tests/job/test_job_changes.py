@@ -285,6 +285,16 @@ def test_a_change_to_any_one_value_in_memory_is_found(kind, dtype):
     assert is_same(first.clone()) and not is_same(changed) and not is_same(swapped)
 
 
+@pytest.mark.parametrize("large", [1.7e9, -torch.inf, torch.nan])
+def test_large_floats_hide_no_change_to_small_ones(large):
+    values = torch.randn(5000, 7, generator=torch.manual_seed(0))
+    values[:, 0] = large
+    saved = Sample(Batches(values, 4), []).state_dict()
+    values[1234, 3] += 0.01
+    with pytest.raises(JobError, match="other items"):
+        Sample(Batches(values, 4), []).load_state_dict(saved)
+
+
 def test_a_resume_refuses_one_changed_float_and_goes_on_aloud_after_other_rounding(launch):
     def script(change, steps):
         def data(_):

@@ -24,6 +24,8 @@ _FEW = 256
 _SUMS = 1024
 _PIECE = 256 * _SUMS
 _ROUNDING = 1e-5
+_LARGE = 4.0
+"""Beyond this a value counts by its logarithm, or a timestamp or a mask would hide all else."""
 
 
 class Contents:
@@ -107,7 +109,9 @@ class Contents:
         values = np.concatenate([*self._unsummed, np.zeros(-self._waiting % _SUMS)])
         self.first_floats = self.first_floats or values[:8].tolist()
         rows = values.reshape(-1, _SUMS)
-        rows[~(np.abs(rows) < 1e30)] = np.pi  # A NaN, or a mask's infinity, would hide all else.
+        is_large = ~(np.abs(rows) < _LARGE)
+        large = np.nan_to_num(rows[is_large], nan=np.pi * _LARGE)
+        rows[is_large] = np.copysign(_LARGE + np.log(np.abs(large) / _LARGE), large)
         waves = np.sin((np.arange(len(rows)) + self._rows + 1.0) ** 2)
         self.sums[0] += np.einsum("i,ij", (waves + np.sign(waves)) / 2, rows)
         self.sums[1] += np.einsum("ij,ij->j", rows, rows)

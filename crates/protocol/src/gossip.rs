@@ -20,6 +20,9 @@ const FAN_OUT: usize = 4;
 const MOST_ADOPTED: usize = 32;
 /// All are told again this often even without news, in case a link has mended.
 const REPEAT: Duration = Duration::from_secs(1);
+/// A suspect that has reported is tried this often. In lockstep a partition that has lasted ends the
+/// job half a second later, so one that has healed must have been tried well before that.
+const RETRY: Duration = Duration::from_millis(100);
 /// Reports swell when many links fail. Batches then slow down, as if sent whole at this rate.
 const BYTES_PER_SECOND: f64 = 40e3;
 /// News must still cross the ring well within a writer's head start.
@@ -36,8 +39,8 @@ pub struct Gossip {
     /// The neighbour that was told last, and how many have yet to be.
     last_told: usize,
     untold: usize,
-    /// Of those that we suspect though they have reported, the one that was told last.
-    last_retried: usize,
+    /// Of those that we suspect though they have reported, the one that was told last, and when.
+    last_retried: (usize, Duration),
     last_batch: Option<Duration>,
     /// What each neighbour has been told over its present link, and when it was last sent all.
     told: BTreeMap<usize, (Arc<Reports>, Duration)>,
@@ -52,7 +55,7 @@ impl Gossip {
             has_news: true,
             last_told: me,
             untold: 0,
-            last_retried: me,
+            last_retried: (me, Duration::ZERO),
             last_batch: None,
             told,
         }
@@ -91,6 +94,9 @@ impl Gossip {
         let pause = if self.has_news || self.untold > 0 { batch } else { REPEAT };
         let mut told = BTreeSet::new();
         if self.last_batch.is_some_and(|at| now < at + pause) {
+            if now >= self.last_retried.1 + RETRY {
+                told.extend(self.retry(reports, now));
+            }
             return told;
         }
         self.last_batch = Some(now);
@@ -106,15 +112,19 @@ impl Gossip {
             (self.last_told, self.untold) = (neighbour, self.untold - 1);
             told.insert(neighbour);
         }
-        // A partition that has healed holds the ring up until each suspicion has been answered.
-        let reporters = reports.reporters();
+        told.extend(self.retry(reports, now));
+        told
+    }
+
+    /// The suspect to try next. A partition that has healed holds the ring up until each suspicion
+    /// has been answered.
+    fn retry(&mut self, reports: &Reports, now: Duration) -> Option<usize> {
+        let (reporters, last) = (reports.reporters(), self.last_retried.0);
         let ours = reports.suspicions.standing().filter(|s| s.observer == self.me);
         let returned = ours.map(|s| s.suspect).filter(|&rank| reporters.contains(rank));
-        if let Some(next) = returned.min_by_key(|&rank| (rank <= self.last_retried, rank)) {
-            self.last_retried = next;
-            told.insert(next);
-        }
-        told
+        let next = returned.min_by_key(|&rank| (rank <= last, rank));
+        self.last_retried = (next.unwrap_or(last), now);
+        next
     }
 
     /// The edges that mend the tree. A member whose parent is a suspect that has not reported turns
@@ -155,6 +165,17 @@ mod tests {
         assert!(batches.iter().all(|told| told.len() <= 1 + FAN_OUT));
         assert_eq!(BTreeSet::from_iter(batches.iter().flatten().copied()), neighbours);
         assert!(batches[10..].iter().all(BTreeSet::is_empty));
+    }
+
+    #[test]
+    fn a_suspect_that_has_reported_is_tried_between_repeats_and_nobody_else_is() {
+        let (mut gossip, mut reports) = (Gossip::new(3, 4), Reports::default());
+        let report = Report { position: Default::default(), progress: Progress::Partial };
+        reports.reports.insert(report, (0..4).collect());
+        reports.suspicions.raise(Suspicion { suspect: 1, observer: 3 });
+        let batch = |n| gossip.recipients(&BTreeSet::from_iter(0..3), &reports, RETRY * n);
+        let batches = Vec::from_iter((0..10).map(batch));
+        assert!(batches[1..].iter().all(|told| *told == BTreeSet::from([1])), "{batches:?}");
     }
 
     #[test]

@@ -140,3 +140,11 @@ fn a_worker_brings_in_no_residual_that_is_not_owed() {
 fn a_member_that_returns_after_a_retry_cannot_vouch_for_it() {
     assert_eq!(sweep(5601001244..5601001245, None, 1, 1).1, []);
 }
+
+/// A firewall refuses between two members for a little less than the patience.
+#[test]
+fn a_partition_that_has_healed_within_the_patience_ends_no_job() {
+    for seed in [12885002665, 12885007856] {
+        assert_eq!(sweep(seed..seed + 1, None, 1, 1).1, []);
+    }
+}

@@ -100,9 +100,11 @@ impl Harm {
 pub enum Ordeal {
     /// Before that: what the random faults have left.
     Aftermath,
-    /// These five must be waited out.
+    /// These six must be waited out.
     ShortPause,
     ShortCut,
+    /// Two neighbours cannot reach each other, and both reach the rest.
+    ShortPartition,
     Resets,
     /// Two spells of those, with steps between them for longer than the patience.
     Relapse,
@@ -125,10 +127,10 @@ pub enum Ordeal {
 
 impl Ordeal {
     #[rustfmt::skip]
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::ShortPause, Self::ShortCut, Self::Resets, Self::Busy, Self::End, Self::Death,
         Self::DeathWithStore, Self::Vanishing, Self::LongPause, Self::LongCut, Self::BadCard,
-        Self::Hang, Self::EarlyClose, Self::Relapse, Self::NoDials,
+        Self::Hang, Self::EarlyClose, Self::Relapse, Self::NoDials, Self::ShortPartition,
     ];
 
     pub(crate) fn is_a_cut(self) -> bool {

@@ -69,6 +69,7 @@ impl World {
             Ordeal::Aftermath => {}
             Ordeal::ShortPause
             | Ordeal::ShortCut
+            | Ordeal::ShortPartition
             | Ordeal::Resets
             | Ordeal::Relapse
             | Ordeal::Busy => {
@@ -106,8 +107,9 @@ impl World {
         let (workers, timing) = (env.scenario.quorum.workers, env.scenario.timing);
         let patience = env.scenario.patience.expect("it is in lockstep");
         // Of two workers, nobody can say which is cut off.
+        let needs_a_third = |it: Ordeal| it.is_a_cut() || it == Ordeal::ShortPartition;
         let is_possible =
-            |it: &Ordeal| workers > 1 + usize::from(it.is_a_cut()) || *it == Ordeal::End;
+            |&it: &Ordeal| workers > 1 + usize::from(needs_a_third(it)) || it == Ordeal::End;
         let ordeal = env.rng.pick(&Vec::from_iter(Ordeal::ALL.into_iter().filter(is_possible)));
         let ordeal = ordeal.expect("any job can end");
         let most = if ordeal.strikes_one() || env.rng.percent(50) { 1 } else { (workers - 1) / 2 };
@@ -136,6 +138,13 @@ impl World {
             }
             Ordeal::ShortCut => {
                 self.isolate(side, now..now + short, one_way);
+                (short, HEALING_BOUND)
+            }
+            Ordeal::ShortPartition => {
+                env.scenario.refuses = env.scenario.ever_refuses;
+                let neighbours = self.neighbours_of(first);
+                let other = neighbours[other % neighbours.len()];
+                self.partition_pair(first, other, now..now + short, one_way);
                 (short, HEALING_BOUND)
             }
             Ordeal::Resets | Ordeal::Relapse => {

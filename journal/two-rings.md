@@ -132,5 +132,9 @@ dies the same way on that machine. So the newcomers were right. The first failur
 The three seeds of a parted machine are weak as regressions. With a plant that takes any refusal on a member's own machine for a proof, they still pass, perhaps since the other changes have shifted their schedules.
 A unit test holds the rule, and no script does yet.
 
-Of 48,000 fresh seeds, 12,000 in each range, two fail in lockstep: 12885002665 and 12885007856. They failed before these changes too. A firewall refuses between two members for a little less than the patience, and the job
-ends, naming the partition. By reading, the suspicion is tried again only with the next repeat of the gossip, and so outlasts the cut. That costs a restart, and no wrong result.
+Of 48,000 fresh seeds, 12,000 in each range, two failed in lockstep: 12885002665 and 12885007856. A firewall refused between two members for a little less than the patience, and the job
+ended, naming the partition. The traces showed why: a finding stands for 0.5 s before it ends the job, but a suspicion was tried again only with the gossip's repeat, once a second. So the
+verdict could rest on a refusal from before the cut healed. A suspect that has reported is now tried every 0.1 s. A longer wait for the finding would have done too, but it would delay every true verdict, and leave the healed ring idle for that second.
+
+Of 46,000 more seeds, one failed (12886011228). A member closed, and died before it had sent a collective's answer. The survivor took the answer to be on its way, and ended only because the simulator also finds a dead peer silent, so it blamed a partition. By reading, a real one would have waited for ever. It now names the closed member after the patience. Our first guess, that the sender of the collective gave up, was wrong.
+All three seeds are regressions, and the ordeal `ShortPartition` now parts two neighbours for just under the patience.

@@ -148,3 +148,9 @@ fn a_partition_that_has_healed_within_the_patience_ends_no_job() {
         assert_eq!(sweep(seed..seed + 1, None, 1, 1).1, []);
     }
 }
+
+/// It dies just after it has said that it closes, with a collective's answer yet to send.
+#[test]
+fn a_member_that_closes_in_debt_is_not_said_to_have_a_bad_network() {
+    assert_eq!(sweep(12886011228..12886011229, None, 1, 1).1, []);
+}

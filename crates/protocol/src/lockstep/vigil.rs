@@ -49,14 +49,16 @@ pub struct Vigil {
     /// For how long each member has been unheard, or at one end of a partition.
     troubled_for: Vec<Duration>,
     whole_for: Duration,
+    /// For how long our caller has awaited an answer since a member that had it has closed and gone.
+    owed_for: Duration,
     found_for: Duration,
 }
 
 impl Vigil {
     pub fn new(me: usize, members: usize, limits: Limits, now: Duration) -> Self {
-        let (whole_for, found_for) = Default::default();
+        let (whole_for, owed_for, found_for) = Default::default();
         let troubled_for = vec![Duration::ZERO; members];
-        Self { me, limits, looked: now, troubled_for, whole_for, found_for }
+        Self { me, limits, looked: now, troubled_for, whole_for, owed_for, found_for }
     }
 
     /// Our own link shows that this member has been silent for so long, before the ring stopped too.
@@ -71,6 +73,9 @@ impl Vigil {
         }
         let ran_for = (now - std::mem::replace(&mut self.looked, now)).min(LONGEST_LOOK);
         self.count(reports, ran_for);
+        if awaited.collective.is_some() && reports.gone.iter().any(|it| reports.has_closed(it)) {
+            self.owed_for += ran_for;
+        }
         let finding = self.find(reports, awaited);
         self.found_for = finding.as_ref().map_or(Duration::ZERO, |_| self.found_for + ran_for);
         finding.filter(|finding| self.found_for >= SETTLE + self.turn(reports, finding))
@@ -103,8 +108,10 @@ impl Vigil {
         if closed.is_some() && !awaited.step && awaited.collective.is_none() {
             return None;
         }
-        // An answer that they were given before they closed is on its way to us.
-        let needs_closed = awaited.step || awaited.collective >= reports.answered;
+        // An answer that they were given before they closed is on its way to us, unless it has died
+        // with one of them.
+        let is_lost = self.owed_for >= self.limits.patience;
+        let needs_closed = awaited.step || awaited.collective >= reports.answered || is_lost;
         let plea = reports.excused.values().copied().filter(|&it| it != Reason::Closed).min();
         let reporters = reports.reporters();
         let unheard = MemberSet::from_iter(ranks().filter(|&rank| !reporters.contains(rank)));
@@ -127,7 +134,9 @@ impl Vigil {
 
     /// Of the partitions that have lasted: whoever is at the end of most, or may be deaf.
     fn one_end_of_each(&self, reports: &Reports) -> MemberSet {
-        let mut open = Vec::from_iter(reports.partitions(|rank| self.is_overdue(rank)));
+        let has_left = |rank| reports.has_closed(rank) && reports.gone.contains(rank);
+        let mut open =
+            Vec::from_iter(reports.partitions(|it| self.is_overdue(it) && !has_left(it)));
         let mut chosen = MemberSet::default();
         while !open.is_empty() {
             let mut counts = vec![0; self.troubled_for.len()];

@@ -16,7 +16,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload differential oldest-frameworks
 .PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
-.PHONY: job-promises agents slurm
+.PHONY: job-promises agents slurm sick
 
 # A release build, in .venv.
 build: toolchain
@@ -179,6 +179,11 @@ returns: build
 stragglers: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.stragglers $(ROWS)
+
+# Needs root, 8 idle cores and an hour. `make sick ROWS="lossy-link --seeds 1"` takes three minutes.
+sick: build
+	scripts/install-debian $(LAB_PACKAGES)
+	$(PYTHON) -m benchmarks.sick $(ROWS)
 
 # Needs root, and 32 cores for its 600 workers.
 uneven: build

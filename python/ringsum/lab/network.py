@@ -73,18 +73,26 @@ class Network:
             self.close()
             raise
 
-    def cut(self, sources: Iterable[str], targets: Iterable[str], *, one_way: bool = False) -> None:
+    def cut(
+        self,
+        sources: Iterable[str],
+        targets: Iterable[str],
+        *,
+        one_way: bool = False,
+        share: float = 1,
+    ) -> None:
         """Silently drops all that `sources` send to `targets`, and the reverse unless `one_way`.
 
-        Cuts add up until `heal`.
+        With a `share`, each packet is dropped by that chance. Cuts add up until `heal`.
         """
         senders = [self.hosts[name] for name in sources]
         receivers = [self.hosts[name] for name in targets]
         if not senders or not receivers:
             return
         directions = [(senders, receivers), *([] if one_way else [(receivers, senders)])]
+        drop = _drop(share)
         rules = [
-            f"add rule ip lab cuts ip saddr {_address_set(a)} ip daddr {_address_set(b)} drop"
+            f"add rule ip lab cuts ip saddr {_address_set(a)} ip daddr {_address_set(b)} {drop}"
             for a, b in directions
         ]
         chain = [
@@ -96,10 +104,10 @@ class Network:
         self._racks_with_cuts |= racks
         self._filter(racks, chain + rules)
 
-    def isolate(self, names: Iterable[str]) -> None:
+    def isolate(self, names: Iterable[str], share: float = 1) -> None:
         """Cuts these hosts off from all the others. They still reach one another."""
         inside = set(names)
-        self.cut(inside, self.hosts.keys() - inside)
+        self.cut(inside, self.hosts.keys() - inside, share=share)
 
     def set_rate(self, name: str, rate: float) -> None:
         """Changes a host's link to `rate` bits a second, both ways, until `heal`."""
@@ -238,8 +246,12 @@ def _lose_packets(share: float) -> list[str]:
     return [
         "add table ip loss",
         "add chain ip loss ports { type filter hook forward priority 0; }",
-        f'add rule ip loss ports oifname "p*" numgen random mod 1000000 < {share * 1e6:.0f} drop',
+        f'add rule ip loss ports oifname "p*" {_drop(share)}',
     ]
+
+
+def _drop(share: float) -> str:
+    return "drop" if share >= 1 else f"numgen random mod 1000000 < {share * 1e6:.0f} drop"
 
 
 def _address_set(hosts: Iterable[Host]) -> str:

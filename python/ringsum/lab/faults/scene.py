@@ -64,6 +64,8 @@ class RecordedJob:
     straggler_wait: float | str = "auto"
     outage: float = 5.0
     """Seconds for which a fault of the store lasts."""
+    program: str = workload.__name__
+    """The module that each worker runs."""
 
     @property
     def skips(self) -> bool:
@@ -88,7 +90,7 @@ class Scene:
         self.twins: list[Process] = []
         self._last_whole_step: dict[str, int] = {}
 
-        command = [sys.executable, "-m", workload.__name__, str(folder), "--progress"]
+        command = [sys.executable, "-m", job.program, str(folder), "--progress"]
         command += [f"--values={job.values}", f"--compute={job.compute}"]
         command += [f"--backward={job.backward}", f"--loaders={job.loaders}"]
         command += [f"--bad-input={job.bad_input}", *(["--light"] if job.light else [])]

@@ -400,7 +400,7 @@ def _digest(tensors: Mapping[str, Array], prefix: str = "", stride: int = 1) -> 
     return digest.hexdigest()[:12]
 
 
-def main() -> None:
+def main(trainer: type[Trainer] = Trainer) -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
@@ -428,7 +428,7 @@ def main() -> None:
     add("--light", action="store_true", help="for timing: thin digests, and no residuals")
     add("--progress", action="store_true", help="print each step's number and size")
     logging.basicConfig(level=logging.INFO, format="%(message)s")
-    Trainer(parser.parse_args(), os.environ["RINGSUM_NAME"]).run()
+    trainer(parser.parse_args(), os.environ["RINGSUM_NAME"]).run()
 
 
 if __name__ == "__main__":

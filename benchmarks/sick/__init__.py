@@ -1,0 +1,1 @@
+"""How much of its healthy workers' work a job keeps while some machines are sick."""

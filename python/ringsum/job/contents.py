@@ -110,7 +110,7 @@ class Contents:
         self.first_floats = self.first_floats or values[:8].tolist()
         rows = values.reshape(-1, _SUMS)
         is_large = ~(np.abs(rows) < _LARGE)
-        large = np.nan_to_num(rows[is_large], nan=np.pi * _LARGE)
+        large = np.nan_to_num(rows[is_large], nan=13.7, posinf=17.3, neginf=-17.3)
         rows[is_large] = np.copysign(_LARGE + np.log(np.abs(large) / _LARGE), large)
         waves = np.sin((np.arange(len(rows)) + self._rows + 1.0) ** 2)
         self.sums[0] += np.einsum("i,ij", (waves + np.sign(waves)) / 2, rows)

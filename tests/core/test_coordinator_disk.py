@@ -1,15 +1,20 @@
 """A coordinator with a disk comes back with all that it knew."""
 
 import os
+import random
+import re
 import subprocess
 import sys
 from contextlib import ExitStack
 
 import pytest
 import ringsum
+from ringsum import _core
 from ringsum.lab import Fleet
 from support import until
 
+SECRET = "a secret of the disk's tests"
+VALUES = {f"key-{at}": f"value-{at}".encode() + bytes(range(100)) * at for at in range(3)}
 WORKER = """
 import time, numpy as np, ringsum
 with ringsum.join({"w": (4,)}, bits=32) as ring:
@@ -58,20 +63,42 @@ def test_a_url_is_no_data_dir(tmp_path, monkeypatch):
         ringsum.Coordinator(data_dir="s3://bucket/coordinator")
 
 
-def test_a_table_that_was_cut_short_is_named(tmp_path):
-    ringsum.Coordinator(data_dir=tmp_path).close()
+def served(folder, write=None):
+    """What one life of a coordinator finds under the keys of `VALUES`."""
+    with ringsum.Coordinator(data_dir=folder, secret=SECRET) as coordinator:
+        store = _core.Store(coordinator.url, SECRET)
+        found = {key: store.read(key) for key in VALUES}
+        for key, value in (write or {}).items():
+            assert store.swap(key, found[key][0], value)
+        return {key: value for key, (_, value) in found.items() if value}
+
+
+def test_a_table_that_was_cut_short_is_named_and_set_aside(tmp_path, capfd):
+    served(tmp_path, VALUES)
     os.truncate(tmp_path / "table.redb", 5000)
-    with pytest.raises(ringsum.Error, match=r"table\.redb is damaged.* --data-dir"):
-        ringsum.Coordinator(data_dir=tmp_path)
+    assert served(tmp_path, VALUES) == {}
+    assert f"is damaged, and has been moved to {tmp_path}" in capfd.readouterr().err
+    assert (tmp_path / "table.redb.damaged").stat().st_size == 5000
+    assert served(tmp_path) == VALUES
 
 
-def test_no_overwritten_page_of_a_table_is_a_panic(tmp_path):
-    ringsum.Coordinator(data_dir=tmp_path).close()
-    whole, refused = (table := tmp_path / "table.redb").read_bytes(), 0
-    for at in (at for at in range(0, len(whole), 4096) if any(whole[at : at + 4096])):
-        table.write_bytes(whole[:at] + b"\xee" * 4096 + whole[at + 4096 :])
-        try:
-            ringsum.Coordinator(data_dir=tmp_path).close()
-        except ringsum.Error as error:
-            refused += "--data-dir" in str(error)
-    assert refused
+def harms(whole):
+    """Each page that is in use overwritten, a bit of each key and value, and bits at random."""
+    pages = [at for at in range(0, len(whole), 4096) if any(whole[at : at + 4096])]
+    yield from ((at, b"\xee" * 4096) for at in pages)
+    dice, used = random.Random(0), [at for at, byte in enumerate(whole) if 0 < byte < 255]
+    named = [found.start() for found in re.finditer(rb"key-|value-", whole)]
+    for at in named + dice.sample(used, 60):
+        yield at, bytes([whole[at] ^ 1 << dice.randrange(8)])
+
+
+def test_a_damaged_table_is_served_whole_or_not_at_all(tmp_path, capfd):
+    served(tmp_path, VALUES)
+    whole, emptied = (table := tmp_path / "table.redb").read_bytes(), 0
+    for at, harm in harms(whole):
+        table.write_bytes(whole[:at] + harm + whole[at + len(harm) :])
+        found, said = served(tmp_path, VALUES), capfd.readouterr().err
+        assert found == ({} if "is damaged" in said else VALUES), at
+        assert "without its disk" not in said, at
+        emptied += not found
+    assert emptied

@@ -4,11 +4,12 @@
 //! in shared memory, which outlives the process, but is in no backup.
 //! A disk is also old once its coordinator has served without it, so a start breaks the other seals
 //! that were made on its port and with its secret.
+//!
+//! A table that is damaged is set aside, and the coordinator starts empty, which jobs survive.
 
 use std::collections::HashMap;
-use std::error::Error;
 use std::fs::{self, DirBuilder, File};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
@@ -16,12 +17,16 @@ use std::sync::LazyLock;
 
 use redb::{Database, ReadableTable, TableDefinition};
 use ringsum_secure::{SIGNATURE_LEN, random};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Entry;
 
 const ENTRIES: TableDefinition<&str, &[u8]> = TableDefinition::new("entries-1");
 /// The seal's name, and how many writes there have been under it.
 const SEAL: TableDefinition<(), (u64, u64)> = TableDefinition::new("seal-1");
+/// Of the entries as they were handed in. redb's own checksums are of pages, and it gives a new one
+/// to a damaged page that it rewrites.
+const DIGEST: TableDefinition<(), u64> = TableDefinition::new("digest-1");
 /// A launcher whose store ends with it has the seals kept among the files that it removes.
 pub(super) static SEALS: LazyLock<PathBuf> =
     LazyLock::new(|| std::env::var_os("_RINGSUM_SEAL_DIR").unwrap_or("/dev/shm".into()).into());
@@ -29,37 +34,55 @@ const SEAL_PREFIX: &str = ".ringsum-seal-";
 
 /// A signature of the port. It is the same for all coordinators that one job could take for its own.
 pub(super) type Identity = [u8; SIGNATURE_LEN];
-type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
+type Outcome<T> = Result<T, redb::Error>;
 
 pub(super) struct Disk {
     database: Database,
     seal: File,
     name: u64,
     writes: u64,
+    digests: HashMap<String, u64>,
 }
 
 impl Disk {
     /// Without its seal, every entry is given a new serial, which a guarded key takes for a doubt.
     pub fn open(folder: &Path, identity: Identity) -> io::Result<(Self, HashMap<String, Entry>)> {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let [table, aside] = ["table.redb", "table.redb.damaged"].map(|name| folder.join(name));
         // redb panics at a file that has been cut short, and at a page that has been overwritten.
-        let opened = catch_unwind(|| Self::try_open(folder, identity));
-        opened.unwrap_or(Err("table.redb is damaged".into())).map_err(io::Error::other)
+        match catch_unwind(|| Self::try_open(&table, identity)) {
+            Ok(Ok(opened)) => return Ok(opened),
+            Ok(Err(error)) if !is_damage(&error) => return Err(io::Error::other(error)),
+            _ => fs::rename(&table, &aside)?,
+        }
+        eprintln!(
+            "ringsum: the coordinator's table is damaged, and has been moved to {}. It starts \
+             empty, and running jobs fill it again. Check that disk",
+            aside.display()
+        );
+        Self::try_open(&table, identity).map_err(io::Error::other)
     }
 
-    fn try_open(folder: &Path, identity: Identity) -> Outcome<(Self, HashMap<String, Entry>)> {
-        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        let database = Database::create(folder.join("table.redb"))?;
+    fn try_open(table: &Path, identity: Identity) -> Outcome<(Self, HashMap<String, Entry>)> {
+        let mut database = Database::create(table)?;
+        // After a clean stop redb checks nothing unless it is asked. If its repair goes back to an
+        // earlier write, the seal shows that.
+        database.check_integrity()?;
         let transaction = database.begin_write()?;
         let last = transaction.open_table(SEAL)?.get(())?.map(|found| found.value());
         let is_latest = last.is_some_and(|(name, writes)| is_sealed(name, writes));
-        let mut entries = HashMap::new();
+        let (mut entries, mut digests) = (HashMap::new(), HashMap::new());
         for row in transaction.open_table(ENTRIES)?.iter()? {
             let (key, bytes) = row?;
-            let mut entry: Entry = postcard::from_bytes(bytes.value())?;
+            let mut entry: Entry = postcard::from_bytes(bytes.value()).map_err(corrupted)?;
+            digests.insert(key.value().to_owned(), digest(key.value(), bytes.value()));
             if !is_latest {
                 (entry.version, entry.serial.created) = (crate::new_version(), random());
             }
             entries.insert(key.value().to_owned(), entry);
+        }
+        if transaction.open_table(DIGEST)?.get(())?.is_some_and(|it| it.value() != sum(&digests)) {
+            return Err(corrupted("its entries are not those that were written"));
         }
         drop(transaction);
 
@@ -67,7 +90,7 @@ impl Disk {
         let name = random();
         let seal =
             File::options().write(true).create_new(true).mode(0o600).open(seal_path(name))?;
-        let mut disk = Self { database, seal, name, writes: 0 };
+        let mut disk = Self { database, seal, name, writes: 0, digests };
         disk.seal.write_all_at(&[&0u64.to_le_bytes()[..], &identity].concat(), 0)?;
         disk.commit(entries.iter().map(|(key, entry)| (key.as_str(), entry)))?;
         if let Some((last, _)) = last {
@@ -88,11 +111,36 @@ impl Disk {
         self.writes += 1;
         let transaction = self.database.begin_write()?;
         for (key, entry) in entries {
-            transaction.open_table(ENTRIES)?.insert(key, &*postcard::to_stdvec(entry)?)?;
+            let bytes = postcard::to_stdvec(entry).map_err(io::Error::other)?;
+            transaction.open_table(ENTRIES)?.insert(key, &*bytes)?;
+            self.digests.insert(key.to_owned(), digest(key, &bytes));
         }
+        transaction.open_table(DIGEST)?.insert((), sum(&self.digests))?;
         transaction.open_table(SEAL)?.insert((), (self.name, self.writes))?;
         transaction.commit()?;
         Ok(self.seal.write_all_at(&self.writes.to_le_bytes(), 0)?)
+    }
+}
+
+fn digest(key: &str, entry: &[u8]) -> u64 {
+    xxh3_64_with_seed(entry, xxh3_64(key.as_bytes()))
+}
+
+fn sum(digests: &HashMap<String, u64>) -> u64 {
+    digests.values().fold(0, |sum, digest| sum ^ digest)
+}
+
+fn corrupted(why: impl ToString) -> redb::Error {
+    redb::Error::Corrupted(why.to_string())
+}
+
+/// A table that another coordinator has open, or that the system will not let us use, may be whole.
+fn is_damage(error: &redb::Error) -> bool {
+    match error {
+        redb::Error::Io(it) => {
+            matches!(it.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+        }
+        _ => !matches!(error, redb::Error::DatabaseAlreadyOpen),
     }
 }
 

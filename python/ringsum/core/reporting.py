@@ -8,20 +8,27 @@ REPORTS = "_RINGSUM_REPORTS"
 WORKER = "_RINGSUM_WORKER"
 """What `ringsum run` calls this worker, whatever name its script joins under."""
 LOCKSTEP, PAUSED, HELD = "lockstep", "paused", "held"
-FINISHED, JOINED, FORMED = "finished-", "joined-", "formed-"
+FINISHED, JOINED, FORMED, STUCK = "finished-", "joined-", "formed-", "stuck-"
 
 
 def report_joining() -> None:
     """Tells `ringsum run` which of a worker's processes is the script."""
     for owner in (os.getpgrp(), os.environ.get(WORKER)):
         _report(f"{JOINED}{owner}/{os.getpid()}")
-    if folder := os.environ.get(REPORTS):  # In a script's next job, restarts are wanted again.
-        Path(folder, f"{FINISHED}{os.environ.get(WORKER)}").unlink(missing_ok=True)
+    report_stuck(holds=True)
+    # In a script's next job, restarts are wanted again.
+    _report(f"{FINISHED}{os.environ.get(WORKER)}", holds=False)
 
 
 def report_formed() -> None:
     """Tells `ringsum run` that this worker is past the rendezvous."""
+    report_stuck(holds=False)
     _report(f"{FORMED}{os.environ.get(WORKER)}")
+
+
+def report_stuck(*, holds: bool) -> None:
+    """Tells `ringsum run` whether this worker waits for a ring: to join one, or for the next."""
+    _report(f"{STUCK}{os.environ.get(WORKER)}", holds=holds)
 
 
 def report_lockstep() -> None:
@@ -44,7 +51,9 @@ def report_finished() -> None:
     _report(f"{FINISHED}{os.environ.get(WORKER)}")
 
 
-def _report(word: str) -> None:
-    if folder := os.environ.get(REPORTS):
+def _report(word: str, *, holds: bool = True) -> None:
+    if (folder := os.environ.get(REPORTS)) and holds:
         Path(folder, word).parent.mkdir(exist_ok=True)
         Path(folder, word).touch()
+    elif folder:
+        Path(folder, word).unlink(missing_ok=True)

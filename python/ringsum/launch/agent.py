@@ -38,6 +38,8 @@ from ringsum.launch.variables import OF_A_PLACE, Layout
 _TICK_SECONDS = 0.1
 _SPEAKERS = 5
 _REMINDS_EVERY_SECONDS = 10.0
+_STUCK_AFTER_SECONDS = 20.0
+"""A ring that can take its newcomers has begun to do so long before."""
 _AWAITS_THE_STORE_SECONDS = 300.0
 """To tell the others that this host's workers have finished, or have paused."""
 
@@ -69,6 +71,7 @@ class Agent:
         self._warning = 0
         self._busy_at = self._reminded_at = time.monotonic()
         self._not_stranded_at = self._needed_at = time.monotonic()
+        self._stuck_ticks = 0
         self._last_news: int | None = None
 
     def leave(self, number: int = 0) -> None:
@@ -96,6 +99,7 @@ class Agent:
                         self._stand_up()
                         return roster.code
                     self._follow(roster)
+                self._time_a_stuck_ring(delegate)
                 delegate.offer(self._report())
                 if (code := self._parting(delegate, roster)) is not None:
                     return code
@@ -162,6 +166,12 @@ class Agent:
         is_its_own_end &= roster.last_formed == roster.generation or not crew.has_joined
         self._has_given_up |= bool(crew.code) and is_its_own_end and roster.phase == RUNNING
 
+    def _time_a_stuck_ring(self, delegate: Delegate) -> None:
+        """In ticks, so that a pause of this host does not count. No ring forms without a store."""
+        has_a_store = time.monotonic() - delegate.heard_at < self._terms.lost_after
+        is_stuck = has_a_store and not delegate.trouble and self._crew and self._crew.is_stuck
+        self._stuck_ticks = self._stuck_ticks + 1 if is_stuck else 0
+
     def _muster(self, roster: Roster, at: int) -> Crew:
         layout, board, folder = self._layout, self._board, self._supervisor.directory
         env = {key: value for key, value in os.environ.items() if key not in OF_A_PLACE}
@@ -217,6 +227,7 @@ class Agent:
         )
         if not (crew := self._crew):
             return report
+        is_stuck = self._stuck_ticks * _TICK_SECONDS > _STUCK_AFTER_SECONDS
         return report._replace(
             is_done=crew.is_done,
             code=0 if crew.has_succeeded else crew.code,
@@ -228,6 +239,8 @@ class Agent:
             is_paused=crew.is_paused,
             is_held=crew.is_held,
             has_finished=bool(crew.finishers),
+            is_stuck=is_stuck,
+            has_a_newcomer=is_stuck and crew.has_a_newcomer,
         )
 
     def _parting(self, delegate: Delegate, roster: Roster | None) -> int | None:

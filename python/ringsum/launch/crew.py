@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from ringsum.core.errors import BROKEN, LOST
-from ringsum.core.reporting import FINISHED, FORMED, HELD, JOINED, LOCKSTEP, PAUSED
+from ringsum.core.reporting import FINISHED, FORMED, HELD, JOINED, LOCKSTEP, PAUSED, STUCK
 from ringsum.launch.janitor import kill_strays
 from ringsum.launch.process import Process, kill_together
 
@@ -96,6 +96,15 @@ class Crew:
     def awaits_a_ring(self) -> bool:
         """All that still run are in their first call of `join`."""
         return {*self._waiting} <= {*self._reporting(JOINED)} - {*self.formed}
+
+    @property
+    def is_stuck(self) -> bool:
+        """Each is in `join`, or in a ring that cannot go on."""
+        return not self.is_done and {*self._waiting} <= {*self._reporting(STUCK)}
+
+    @property
+    def has_a_newcomer(self) -> bool:
+        return not {*self._waiting} <= {*self.formed}
 
     @property
     def has_only_laggards(self) -> bool:
@@ -211,7 +220,8 @@ class Crew:
 
     def _start(self, worker: Process) -> None:
         kill_strays(self._reports, worker.name)
-        (self._reports / f"{FORMED}{worker.name}").unlink(missing_ok=True)
+        for word in (FORMED, STUCK):
+            (self._reports / f"{word}{worker.name}").unlink(missing_ok=True)
         count = int(worker.env.get("RINGSUM_RESTART_COUNT") or 0) + worker.starts
         worker.start({"RINGSUM_RESTART_COUNT": str(count)} if count else None)
         if self.is_stopping:  # The signal came in between.

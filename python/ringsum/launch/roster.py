@@ -55,6 +55,10 @@ class Report(NamedTuple):
     is_paused: bool = False
     is_held: bool = False
     has_finished: bool = False
+    is_stuck: bool = False
+    """For some time, its workers have only waited for a ring, though the store has answered."""
+    has_a_newcomer: bool = False
+    """One of those has yet to be in any ring."""
 
 
 class Seat(NamedTuple):

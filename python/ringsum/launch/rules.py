@@ -231,6 +231,10 @@ class _Decision:
             self._enter(CLOSING)
         elif not is_live and (failed or is_short):
             self._enter(FAILING)
+        elif is_live and self._needs_a_resume():
+            self._enter(
+                FAILING, "its ring cannot go on, though all lost workers have been replaced"
+            )
         elif is_live and not roster.is_whole:
             self._refill()
         elif len(seats) < self.wanted and not succeeded and self._may_restart_to_grow():
@@ -239,6 +243,15 @@ class _Decision:
 
     def _has_enough(self) -> bool:
         return len(self._fit(self.roster.present)) >= self.terms.min_hosts
+
+    def _needs_a_resume(self) -> bool:
+        """A ring waits for lost members that might be going on without it. Only agents know that
+        those will not be back, since new workers have their names."""
+        seats = self.roster.seats
+        reports = [self._report(seat) for seat in seats if seat.agent in self.present]
+        is_hopeless = len(reports) == len(seats) and all(report.is_stuck for report in reports)
+        may_restart = self.roster.failures < self.terms.restarts
+        return is_hopeless and may_restart and any(report.has_a_newcomer for report in reports)
 
     def _may_restart_to_grow(self) -> bool:
         has_settled = self.roster.is_whole and self.sight.since_epoch > self.terms.wait

@@ -23,6 +23,7 @@ from ringsum.core.errors import BadInput, Error, OutcomeUnknown, StaleGradient, 
 from ringsum.core.handle import is_already_here
 from ringsum.core.joining import join
 from ringsum.core.pending import Pending
+from ringsum.core.reporting import report_stuck
 from ringsum.core.settings import resolve
 from ringsum.core.step import Array, Step
 from ringsum.torch import private
@@ -394,20 +395,26 @@ class Exchange:
 
     def _persist(self, call: Callable[[], T]) -> T:
         """A training loop has no way to try again, so we do, while workers may yet come back."""
-        deadline = time.monotonic() + self._quorum_timeout
-        while True:
-            try:
-                return call()
-            except BadInput:
-                raise
-            except StaleGradient:
-                self.withdraw()
-            except (StepAborted, OutcomeUnknown) as error:
-                # A worker that the ring needs may take longer than that to fetch the model.
-                quiet = self.ring._core.seconds_since_transfer()
-                if time.monotonic() > deadline and quiet > self._quorum_timeout:
+        began, is_stuck = time.monotonic(), False
+        try:
+            while True:
+                tried_at = time.monotonic()
+                try:
+                    return call()
+                except BadInput:
                     raise
-                logger.warning("%s: still trying: %s", self.ring.name, error)
+                except StaleGradient:
+                    self.withdraw()
+                except (StepAborted, OutcomeUnknown) as error:
+                    # A worker that the ring needs may take longer than that to fetch the model.
+                    quiet, now = self.ring._core.seconds_since_transfer(), time.monotonic()
+                    if min(now - began, quiet) > self._quorum_timeout:
+                        raise
+                    report_stuck(holds=(is_stuck := quiet > now - tried_at))
+                    logger.warning("%s: still trying: %s", self.ring.name, error)
+        finally:
+            if is_stuck:
+                report_stuck(holds=False)
 
 
 def ring_names(parameters: Mapping[str, Tensor]) -> dict[Tensor, str]:

@@ -41,8 +41,6 @@ def end_of_epoch():
 
 optimizer = torch.optim.SGD(model.parameters(), 0)
 options = {"save_every": 20, "log": log, "progress": False, "bits": 32}
-# Under the test's patience, so that a ring which cannot go on is seen to end and resume.
-options |= {"quorum_timeout": 30, "join_timeout": 30}
 job = Job(model, optimizer, state={"test": state}, checkpoints="exp", **options)
 job.evaluate("valid", score, Batches(torch.arange(3), 1), epochs=10)
 job.every(end_of_epoch, epochs=1)

@@ -26,7 +26,7 @@ Four faults that were planted in a record were all caught. The checks of ranks a
 
 Of the ten, eight were a wrong call in the tester's lockstep script, and one was a race in its wait for a pause.
 In the last, the coordinator came back empty and a host then died, so the ring was in doubt. A `Job` waits `quorum_timeout` for that, 600 s, and the agents do not cut it short.
-**The test's script now sets that and `join_timeout` to 30 s.** Nobody else has checked this change, and the wait of 600 s was not run out.
+The test's script then set that and `join_timeout` to 30 s. It has the defaults again, since [the agents now end that wait](a-ring-that-only-a-resume-mends.md).
 
 ## What was fixed
 

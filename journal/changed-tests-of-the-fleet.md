@@ -14,7 +14,7 @@ and resumes inside the limit. The test allows 100 restarts and does not ask why 
 **The record does not show that the stall was right.** It says that the coordinator came back empty and a host then died. Two survivors of a ring of three are a majority, and leave fewer than `min_workers`
 unaccounted for, so [the guarantees](../docs/guarantees.md#a-store-that-forgets) let them go on. The stall was right if the ring was already short, or if a second member was lost. The entry names neither the ring nor the seed.
 
-To be as strict, the test should allow such an ending only after faults that the guarantees say a ring cannot survive.
+To be as strict, the test should allow such an ending only after faults that the guarantees say a ring cannot survive. [It has since been traced and undone](a-ring-that-only-a-resume-mends.md).
 
 ### A call that takes a copy counts among the abstainers: right, but a little too wide
 

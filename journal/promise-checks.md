@@ -986,5 +986,5 @@ No campaign has run since. The other three are open.
 | the proof of a death | 8, with several workers to a host, a firewall that also parts one host, frozen and dead workers, and a store that comes back empty | Held. No step had two results, and real deaths were buried. |
 | the wait for the lease | 7 second launches behind a refusing firewall, with `RINGSUM_REPLACE_AFTER=28` | Held. They waited 29 s, or 6 s if a member had died on their host. The death of an evicted or replaced worker was no proof. |
 | | 1 more, with a store that came back empty | Two runs stepped for 6 s, until the old one reached the store and ended aloud. That is the stated assumption. |
-| a damaged table | 58 kinds and places of damage, under a live job | 32 were refused with the remedy, some after a panic's text, and 21 did no harm. **Five blocked the job.** Each had flipped bits in stored values after a clean stop. The coordinator served them, and the workers blamed "another version of ringsum". Wiping the disk mended the three on which it was tried. No sums differed. |
+| a damaged table | 58 kinds and places of damage, under a live job | 32 were refused with the remedy, some after a panic's text, and 21 did no harm. **Five blocked the job.** Each had flipped bits in stored values after a clean stop. The coordinator served them, and the workers blamed "another version of ringsum". Wiping the disk mended the three on which it was tried. No sums differed. [Since fixed](a-ring-that-only-a-resume-mends.md#a-damaged-table). |
 | a fixed port that leaves loopback | 6, with four spellings, late arrivals, restarts, and other ports closed | Held. |

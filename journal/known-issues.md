@@ -48,9 +48,9 @@ Each part's author gave its verdicts. Someone who had written none of that code 
 | F23 | a warning reaches the script's forks | 1 | `test_a_warning_reaches_the_script_alone_and_not_its_forks` |
 | R1 | a replaced run that cannot reach the store goes on saving | 1 | `test_a_replaced_run_that_cannot_reach_the_store_saves_nothing`, `test_with_no_store_a_run_saves_only_while_it_holds_its_lease`. [Two cases](two-rings.md#a-replaced-runs-saves) are fenced later than the rest. |
 | R2 | a forked child's save raises after its parent has failed | 1 | Any forked child's save through a ring raises, and the last file stays: `test_a_forked_childs_save_raises_and_changes_no_file`. The frameworks' saves were not tried from a child. |
-| R3 | an empty store knows nothing of a silent run | 3 | `ringsum coordinator` now has a disk. A store that loses its data is [an assumption](../two-rings.md). `test_newcomers_do_not_replace_a_silent_run_that_the_store_has_forgotten` is expected to fail. |
-| R4 | a firewall refuses while the store forgets | 1 | `one_side_of_a_cut_that_refuses_goes_on_though_the_store_forgets`, `test_a_launch_that_a_firewall_refuses_waits_for_a_ring_that_is_cut_off_from_the_store`. Restarted workers beside a store that forgets fall under the assumption of R3. |
-| R5 | an etcd member has an old disk | 3 | The same assumption. `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign` is expected to fail. |
+| R3 | an empty store knows nothing of a silent run | 1 | `test_newcomers_do_not_replace_a_silent_run_that_the_store_has_forgotten`. A launch that has no sign at all of that run [is a new job](two-rings.md#what-is-left). |
+| R4 | a firewall refuses while the store forgets | 1 | `one_side_of_a_cut_that_refuses_goes_on_though_the_store_forgets`, `test_a_launch_that_a_firewall_refuses_waits_for_a_ring_that_is_cut_off_from_the_store`. Restarted workers: the script `a_namesake_elsewhere_is_no_proof_of_a_death`. |
+| R5 | an etcd member has an old disk | 3 | [An assumption](two-rings.md#what-is-left). `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign` is expected to fail. |
 | W1, W12, W13, L1, L12, L13, L14, L22, L30 | calls are mixed or refused after a missed, aborted or interrupted step | 1 | refused, and `test_a_call_that_the_others_do_not_make_ends_the_run` |
 | W2, L5 | a lone restart enters the script's next job, or is kept from it | 1 | faults |
 | W3 | an older checkpoint's gradient counts after a dry run | 1 | `test_a_run_does_not_go_back_to_the_older_checkpoint_of_rank_0[after a dry run]` |

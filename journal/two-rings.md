@@ -52,7 +52,7 @@ The proof counts only if it was known when the read of the store began, as a clo
 Burial matters only where fewer than `min_workers` members are left, so no ordinary recovery waits for a proof.
 
 Containers that advertise their host's address have namespaces of their own, and each would find the other's socket free. So only an address that the worker can bind gives a proof.
-That leaves a worker in the host's own namespace, beside a container that advertises the host's address. To tell those apart, each view would have to say whose address is its own.
+That leaves a worker in the host's own namespace, beside a container that advertises the host's address. That was [closed later](#the-proof-of-death-had-three-gaps).
 
 Two more seeds failed with no wrong result.
 
@@ -97,10 +97,44 @@ would narrow the first, but would litter users' repositories.
 A count of requeues, under the allocation's id, fences a run whose job a requeue has renamed. Slurm uses its ids again, so a worker that joined overwrote any count. An old run that joined late thereby
 lifted its own fence. It now challenges a larger count, and is refused if a live run answers within 6 s. A reused id pays those 6 s once.
 
-## What is left, as an assumption
+## Replacements, and a store that forgets
 
-The store must not lose a confirmed write at the very time that a part of the job is out of reach and is replaced: by a launcher that starts a live worker's name
-again, or by a whole new launch. That takes a lost or restored disk, or an etcd member that is given an old one.
+For a while we assumed that the store loses no confirmed write while a part of the job is out of reach and is being replaced. But a replacement usually knows what it is.
+
+### The proof of death had three gaps
+
+| gap | now |
+|---|---|
+| A worker in the host's namespace found a container's socket free, if the container advertised the host's address. | Each worker names its `machine`: its host name, its address, and behind NAT the ports that it was told. A proof needs the same on both. So NAT gives proofs too. |
+| Loopback was taken for one machine, though two machines can share a store. | The same. |
+| A member that refused was buried if a newcomer bore its name. But an agent gives a silent host's names to a spare, and cannot know that they are dead. | The rule is deleted. |
+
+We could have kept names as proof unless a launcher said otherwise. That guesses for every launcher but ours. The cost of deleting it: a majority that is killed at once, and restarted on other machines,
+blocks its ring, and the job resumes from a checkpoint. It always did if the old machines were silent. A namespace's inode with the boot id would name a machine exactly, but a reboot would then prove nothing.
+
+Three scripts hold this in the simulator: a namesake elsewhere, a firewall inside one machine, and a newcomer that does prove a majority dead. `scripts/plant-bugs "proof of death"` plants four bugs for them.
+
+### A new run on an empty or doubted store
+
+The rule: a store that may have lost a run lets no known replacement begin sooner than a store that holds it would.
+
+| what a newcomer knows | its rendezvous |
+|---|---|
+| Its launcher has restarted it, by `RINGSUM_RESTART_COUNT` or torchrun's count. | Waits 7 s. Its predecessor has ended, so that ring commits nothing without the store. In lockstep that ring is over, and nobody waits. |
+| It has the seat of a host that went silent. The agent says so, for the rest of the generation. | Waits out the lease. |
+| A worker of this job and store still runs on its machine, as an abstract socket shows. | Waits out the lease, or until that worker ends. |
+| It is of a later generation or requeue. | Begins at once, as it always did. But the store no longer names the last writer, so no mark was left, and the old run saved on. The new run now leaves a mark for all earlier starts, with its first save in a folder. |
+| It is a `Job`. | Was already safe: the folder's lease refuses it, or the log fences the old run. Neither uses the store. |
+
+To wait out the lease at every restart on an empty store would cost 600 s whenever a first attempt dies before `join`.
+
+### What is left
+
+**A first launch, on machines that have no worker of the job, on a store that has lost the job.** Take history A, in which the job has never run, and B, in which it runs elsewhere, out of the store's reach, and the store has been wiped.
+A newcomer's inputs are its environment, its machine, the store's answers and the packets that it gets. They are the same in both: the old ring learns addresses only from the store and from callers. So it acts alike in both, and in A
+it must begin. A wait of any length does not help, since the old ring may be frozen for longer. It is a second job under the first one's name. No worker is in both, no sum mixes them, and the old ring ends when it reads the store.
+
+**An etcd member with an old disk** is [etcd's own loss of a write](bugs/an-etcd-member-with-an-old-disk.md), with no sign. It needs two groups of `min_workers`, so more workers than the job began with, or a `min_workers` below the default.
 
 ## Checked by another
 
@@ -128,9 +162,6 @@ dies the same way on that machine. So the newcomers were right. The first failur
 **A step of one member, with `min_workers` of 3.** Two workers missed their first step, took a copy, and handed in nothing for the next, as `abstain()` does. Two more were late. Abstainers count, and the checker did not know of these.
 
 ### Still open
-
-The three seeds of a parted machine are weak as regressions. With a plant that takes any refusal on a member's own machine for a proof, they still pass, perhaps since the other changes have shifted their schedules.
-A unit test holds the rule, and no script does yet.
 
 Of 48,000 fresh seeds, 12,000 in each range, two failed in lockstep: 12885002665 and 12885007856. A firewall refused between two members for a little less than the patience, and the job
 ended, naming the partition. The traces showed why: a finding stands for 0.5 s before it ends the job, but a suspicion was tried again only with the gossip's repeat, once a second. So the

@@ -168,14 +168,48 @@ def test_a_worker_that_is_catching_up_is_told_that_the_job_has_finished(job: Job
         list(late.catch_up())
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="an empty store looks as it does before a job's first run",
-)
-def test_newcomers_do_not_replace_a_silent_run_that_the_store_has_forgotten(job: Job) -> None:
+def wipe_store(job: Job) -> None:
+    job.coordinator.close()
+    job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
+
+
+def test_newcomers_do_not_replace_a_silent_run_that_the_store_has_forgotten(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
+    def come(name: str) -> int:
+        ring = job.join(name, SHAPES, workers=2)
+        while len(ring.allreduce(ONES).members) < 4:
+            pass
+        return ring.next_step
+
+    with silent_run(job) as first:
+        wipe_store(job)
+        newcomers = [job.start(come, name) for name in "cd"]
+        until(lambda: "may have forgotten a run" in caplog.text)
+        first.send_signal(signal.SIGCONT)
+        assert all(newcomer.result() > 3 for newcomer in newcomers)
+        assert first.communicate()[0] == ""
+
+
+def test_newcomers_begin_once_the_run_that_the_store_has_forgotten_is_killed(
+    job: Job, caplog: pytest.LogCaptureFixture
+) -> None:
     with silent_run(job):
-        job.coordinator.close()
-        job.coordinator = ringsum.Coordinator(job.coordinator.url.removeprefix("ringsum://"))
-        with pytest.raises(ringsum.JoinError):
-            job.found(2, SHAPES, join_timeout=60)
+        wipe_store(job)
+        newcomers = job.start(lambda _: job.found(2, SHAPES), None)
+        until(lambda: "may have forgotten a run" in caplog.text)
+    step(job, newcomers.result())
+
+
+@pytest.mark.parametrize(
+    ("variable", "seconds"),
+    [("RINGSUM_RESTART_COUNT", 7), ("TORCHELASTIC_RESTART_COUNT", 7), ("RINGSUM_STANDS_IN", 12)],
+)
+def test_a_replacement_gives_its_run_time_to_return_to_an_empty_store(
+    job: Job, monkeypatch: pytest.MonkeyPatch, variable: str, seconds: int
+) -> None:
+    monkeypatch.setenv("RINGSUM_REPLACE_AFTER", "12")
+    first, began = job.start(lambda _: job.join("a", SHAPES, workers=2), None), time.monotonic()
+    joins = f"ringsum.join({SHAPES}, '{job.coordinator.url}', name='b', workers=2).close()"
+    subprocess.run(["env", f"{variable}=1", sys.executable, "-c", f"import ringsum; {joins}"])
+    assert first.result().next_step == 0 and time.monotonic() - began >= seconds

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from relay import relay
-from ringsum import Collectives, JoinError, Ring, SaveFailed, WorkerLost
+from ringsum import Collectives, Coordinator, JoinError, Ring, SaveFailed, WorkerLost
 from ringsum.core import drafts, files
 from ringsum.core.saving import Writer
 from saved_files import FORMS, contents, file_of, kept, saver, start, visible
@@ -99,6 +99,26 @@ def test_a_replaced_run_that_cannot_reach_the_store_saves_nothing(job, out, monk
         assert all("another run has taken" in str(error) for error in errors)
     assert visible(out) == {"last": "10"}
     new.save(file_of("30"), out / "30")
+
+
+@pytest.mark.parametrize("restart", ["SLURM_RESTART_COUNT", "RINGSUM_GENERATION"])
+def test_a_later_start_fences_a_run_that_the_store_has_forgotten(job, out, monkeypatch, restart):
+    monkeypatch.setenv("SLURM_JOB_ID", "7")
+    with Coordinator("127.0.0.1:0") as lost:
+        _, old = start(job, 2, coordinator=lost.url)
+        job.each(old, lambda group: group.save(file_of("10"), out / "10"))
+    monkeypatch.setenv(restart, "1")
+    _, [new] = start(job, 1, state_dir=out.with_name("new"))
+    new.save(file_of("15"), out / "15")
+    errors = job.errors(old, lambda it: it.save(file_of("20"), out / "20", remove=[out / "10"]))
+    assert all("another run has taken" in str(error) for error in errors)
+    new.save(file_of("30"), out / "30")
+    assert visible(out) == {"10": "10", "15": "15", "30": "30"}
+
+    monkeypatch.delenv(restart)
+    with Coordinator("127.0.0.1:0") as fresh:
+        _, [later] = start(job, 1, coordinator=fresh.url, state_dir=out.with_name("later"))
+        later.save(file_of("0"), out / "a later job with that id")
 
 
 def test_a_restart_marks_no_folder_if_it_knows_that_the_last_writer_has_ended(job, out):

@@ -46,6 +46,7 @@ def test_a_frozen_host_is_replaced_and_wakes_as_a_spare_with_no_workers(hosts, k
     worker = hosts.seen("a")["pid"]
     hosts.signal_everything(signal.SIGSTOP, "a")
     hosts.await_steps(*"dbc")
+    assert hosts.variable("RINGSUM_STANDS_IN", *"db") == [str(int(kind == "join")), "0"]
     hosts.signal_everything(signal.SIGCONT, "a")
     until(lambda: has_ended(worker) and spares(hosts) == ["a"])
     hosts.await_steps(*"dbc")

@@ -67,7 +67,7 @@ impl fmt::Display for Blocked {
                 f,
                 "{silent} members have gone silent or refuse connections, which is enough to go on \
                  without us, so new workers cannot take their places; mend the network, restart \
-                 them or, if they are gone for good, restart the job from a checkpoint"
+                 them on their own machines, or restart the job from a checkpoint"
             ),
             Self::StoreForgot { acks, members } => write!(
                 f,

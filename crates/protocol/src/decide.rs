@@ -199,11 +199,7 @@ impl Decision<'_> {
 
     fn standing(&self) -> Standing {
         match self.memory {
-            StoreState::Current => {
-                let admitted = self.candidates(&self.reports.reporters());
-                let next = admitted.into_iter().map(|candidate| &candidate.worker);
-                Standing::first(self.view, &self.reports.dead(), self.reports.surely_dead(), next)
-            }
+            StoreState::Current => Standing::First { buried: self.reports.surely_dead() },
             StoreState::MaybeRolledBack | StoreState::Lost => Standing::MaybeRolledBack,
         }
     }

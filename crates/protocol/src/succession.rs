@@ -5,14 +5,13 @@
 //! one ring. So nobody acts on a view merely because it was written. Each member of the stopped
 //! ring *acknowledges* the first successor that it sees, and no other, and says so in the reports.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::blocked::Blocked;
 use crate::set::MemberSet;
-use crate::view::{Peer, View};
+use crate::view::View;
 
 /// The view that a member of a stopped ring acknowledges.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,31 +26,12 @@ pub enum Standing {
     /// The store may have lost an earlier one.
     MaybeRolledBack,
     /// It came before any. The `buried` were dead before there could be one, and so acknowledged
-    /// none.
+    /// none. That needs a proof: a firewall refuses just as a dead worker's host does, and a
+    /// launcher that cannot reach a worker starts its name again elsewhere.
     First { buried: MemberSet },
 }
 
 impl Standing {
-    /// That of the first successor to `ring`, which has the workers `next`.
-    ///
-    /// A firewall refuses a connection just as a dead worker's host does, and the members behind it
-    /// would go on if the store forgot. So one of the `dead` is buried only if it is `surely_dead`,
-    /// or one of `next` has taken over its name. The `dead` may be among `next`, if they were cut off
-    /// after it was written, and are no heirs.
-    pub fn first<'a>(
-        ring: &View,
-        dead: &MemberSet,
-        surely_dead: MemberSet,
-        next: impl Iterator<Item = &'a Peer>,
-    ) -> Self {
-        let worker = |rank: usize| &ring.members[rank].worker;
-        let gone = BTreeSet::from_iter(dead.iter().map(|rank| worker(rank).incarnation));
-        let heirs = next.filter(|worker| !gone.contains(&worker.incarnation));
-        let names = BTreeSet::from_iter(heirs.map(|worker| &worker.name));
-        let replaced = dead.iter().filter(|&rank| names.contains(&worker(rank).name));
-        Self::First { buried: replaced.chain(surely_dead.iter()).collect() }
-    }
-
     /// What has once been shown stays true, whatever becomes of the store.
     pub fn merge(&mut self, other: Self) {
         match (self, other) {

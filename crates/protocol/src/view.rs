@@ -15,6 +15,8 @@ pub struct Peer {
     pub name: String,
     /// Its machine, as people name it. No decision depends on it.
     pub host: String,
+    /// The same for workers that can prove one another's end.
+    pub machine: u32,
     pub rack: String,
     pub address: SocketAddr,
     pub incarnation: Incarnation,

@@ -36,7 +36,15 @@ impl Ring {
         let founders = Vec::from_iter((0..MEMBERS).map(|rank| {
             let (name, incarnation) = (format!("w{rank:04}"), Incarnation(rank as u64));
             let address = ([10, 0, 0, rank as u8], 0).into();
-            Peer { name, host: String::new(), rack: String::new(), address, incarnation }.into()
+            Peer {
+                name,
+                host: String::new(),
+                machine: 0,
+                rack: String::new(),
+                address,
+                incarnation,
+            }
+            .into()
         }));
         let quorum = Quorum { workers: MEMBERS, min_workers: MEMBERS / 2 + 1 };
         let view = Arc::new(bootstrap(&founders, quorum, 0));

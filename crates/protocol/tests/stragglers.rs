@@ -27,7 +27,15 @@ impl Ring {
         let founders = Vec::from_iter((0..members).map(|rank| {
             let (name, incarnation) = (format!("w{rank:04}"), Incarnation(rank as u64));
             let address = ([127, 0, 0, 1], 0).into();
-            Peer { name, host: String::new(), rack: String::new(), address, incarnation }.into()
+            Peer {
+                name,
+                host: String::new(),
+                machine: 0,
+                rack: String::new(),
+                address,
+                incarnation,
+            }
+            .into()
         }));
         let quorum = Quorum { workers: members, min_workers: members / 2 + 1 };
         let view = Arc::new(bootstrap(&founders, quorum, 0));

@@ -27,6 +27,7 @@ mod memory;
 mod net;
 mod node;
 mod observer;
+mod occupancy;
 mod ordering;
 mod orders;
 pub mod portable;

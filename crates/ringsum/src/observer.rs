@@ -40,6 +40,7 @@ impl Observer {
         let me = Peer {
             name: OBSERVER.to_owned(),
             host: String::new(),
+            machine: 0,
             rack: String::new(),
             address: SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
             incarnation: Incarnation(random()),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ringsum_protocol::rendezvous::Orders;
+use ringsum_protocol::rendezvous::{Orders, Predecessor};
 
 use crate::Error;
 
@@ -11,7 +11,15 @@ fn variable(name: &str) -> Option<String> {
 }
 
 pub fn from_env() -> Result<Orders, Error> {
-    let mut orders = Orders::default();
+    let counts = |name| variable(name).is_some_and(|count| count.trim().parse() != Ok(0.0));
+    let predecessor = if counts("RINGSUM_STANDS_IN") {
+        Predecessor::MayLive
+    } else if counts("RINGSUM_RESTART_COUNT") || counts("TORCHELASTIC_RESTART_COUNT") {
+        Predecessor::Ended
+    } else {
+        Predecessor::Unknown
+    };
+    let mut orders = Orders { predecessor, ..Orders::default() };
     if let Some(value) = variable("RINGSUM_REPLACE_AFTER") {
         let seconds = value.parse::<f64>().ok().filter(|seconds| *seconds >= 0.0);
         let seconds = seconds.ok_or_else(|| {

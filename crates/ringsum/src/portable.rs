@@ -152,7 +152,14 @@ fn outline_of(peer: &Peer) -> PeerOutline {
 }
 
 pub fn peer((name, rack, address, incarnation): PeerOutline) -> Peer {
-    Peer { name, host: String::new(), rack, address, incarnation: Incarnation(incarnation) }
+    Peer {
+        name,
+        host: String::new(),
+        machine: 0,
+        rack,
+        address,
+        incarnation: Incarnation(incarnation),
+    }
 }
 
 fn outline_of_launch(Launch { id, generation, restarts }: Launch) -> LaunchOutline {

@@ -26,6 +26,7 @@ use crate::net::{
     Acceptor, DialError, Identity, Inbound, Patience, Purpose, has_ended_here, has_ended_on,
 };
 use crate::node::{Parts, last_closed};
+use crate::occupancy;
 use crate::orders;
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, answer, first_response, next_request};
@@ -106,11 +107,12 @@ struct Driver<'a> {
 impl Driver<'_> {
     async fn search(&self) -> Result<Arc<View>, Error> {
         let (registry, mut event) = (self.registry, Event::Waited);
-        let (ours, mut has_warned) = (self.rpc.identity.me.address.ip(), false);
+        let (ours, mut has_warned) = (self.rpc.identity.me.machine, false);
         loop {
-            self.rendezvous.lock().look_for_a_death(|member| {
-                has_ended_on(ours, member.address.ip(), member.incarnation)
-            });
+            self.rendezvous
+                .lock()
+                .look_for_a_death(|member| has_ended_on(ours, member.machine, member.incarnation));
+            self.rendezvous.lock().note_occupancy(occupancy::is_held(self.config));
             let action = self.rendezvous.lock().advance(event, self.epoch.elapsed());
             if !has_warned && self.rendezvous.lock().is_waiting_out_refusals() {
                 has_warned = true;

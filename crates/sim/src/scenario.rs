@@ -172,7 +172,7 @@ impl Scenario {
     /// A script speaks of ranks and of seconds, so it fixes the order of the ring and the timeouts.
     pub fn draw_for(script: &Script, rng: &mut Rng) -> Self {
         let (workers, milliseconds) = (script.quorum.workers, Duration::from_millis);
-        Self {
+        let drawn = Self {
             quorum: script.quorum,
             racks: 1,
             shares_model: script.shares_model,
@@ -192,6 +192,7 @@ impl Scenario {
             refuses: script.refuses,
             widens: script.widens,
             ..Self::draw(rng)
-        }
+        };
+        if script.is_one_machine { Self { hosts_per_machine: usize::MAX, ..drawn } } else { drawn }
     }
 }

@@ -4,12 +4,13 @@
 //! the plan, and the job must heal afterwards as from any other faults. `heartbeat_timeout` is
 //! 500 ms, and `step_timeout` 3 s. With `skipping`, the last worker is always late. With `refusing`,
 //! a dial across a cut is refused. With `widening`,
-//! members of different epochs cannot read one another's frames.
+//! members of different epochs cannot read one another's frames. With `one-machine`, all share one.
 //!
 //! ```text
 //! ring 5 min 3                 the first line; it may end in any of those words, and in `no-model`
 //!
 //! kill W                       it stays dead until `start W`, or the script's end
+//! double W                     a launcher starts its name again, on the next free host
 //! crash W                      it dies between two of its next few effects
 //! copy-files W                 its next process begins with a copy of its files as they are now
 //! pause W for 2s               the whole process
@@ -61,6 +62,7 @@ pub struct Script {
     pub(crate) shares_model: bool,
     pub(crate) refuses: bool,
     pub(crate) widens: bool,
+    pub(crate) is_one_machine: bool,
     /// Each with its text.
     pub(crate) lines: Vec<(String, Line)>,
 }
@@ -85,6 +87,7 @@ pub(crate) enum Line {
 pub(crate) enum Deed {
     Kill,
     Start,
+    Double,
     Crash,
     CopyFiles,
     Pause(Duration),
@@ -209,7 +212,12 @@ impl Script {
 
     fn hosts(&self, words: &[&str]) -> Option<Hosts> {
         let workers = self.quorum.workers;
-        let host = |name: &str| name.strip_prefix('w')?.parse().ok().filter(|&host| host < workers);
+        let doubles = self.lines.iter().map(|(_, line)| match line {
+            Line::Each(Deed::Double, hosts) => hosts.len(),
+            _ => 0,
+        });
+        let count = workers + doubles.sum::<usize>();
+        let host = |name: &str| name.strip_prefix('w')?.parse().ok().filter(|&host| host < count);
         let mut hosts = Hosts::new();
         for &word in words {
             hosts.extend(match (word, word.split_once('-')) {
@@ -225,13 +233,14 @@ impl Script {
 
 fn header(words: &[&str]) -> Option<Script> {
     let ["ring", workers, "min", min_workers, options @ ..] = words else { return None };
-    let known = ["skipping", "no-model", "refusing", "widening"];
+    let known = ["skipping", "no-model", "refusing", "widening", "one-machine"];
     options.iter().all(|option| known.contains(option)).then_some(Script {
         quorum: Quorum { workers: workers.parse().ok()?, min_workers: min_workers.parse().ok()? },
         skips: options.contains(&"skipping"),
         shares_model: !options.contains(&"no-model"),
         refuses: options.contains(&"refusing"),
         widens: options.contains(&"widening"),
+        is_one_machine: options.contains(&"one-machine"),
         lines: Vec::new(),
     })
 }
@@ -240,6 +249,7 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
     Some(match (verb, lasts) {
         ("kill", None) => Deed::Kill,
         ("start", None) => Deed::Start,
+        ("double", None) => Deed::Double,
         ("crash", None) => Deed::Crash,
         ("copy-files", None) => Deed::CopyFiles,
         ("pause", Some(time)) => Deed::Pause(time),

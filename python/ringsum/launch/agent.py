@@ -182,6 +182,7 @@ class Agent:
             "RINGSUM_HOST": host_of(self._name),
             "RINGSUM_GENERATION": str(roster.generation),
             "RINGSUM_RESTART_COUNT": str(self._seat.restart_count),
+            "RINGSUM_STANDS_IN": str(int(self._seat.stands_in)),
             "GROUP_RANK": str(at),
             "GROUP_WORLD_SIZE": str(roster.size),
             "TORCHELASTIC_RUN_ID": board.job,

@@ -71,6 +71,8 @@ class Seat(NamedTuple):
     owed: int = 0
     """The code of the host that failed here. It is the job's, unless another makes up for it."""
     last_host: str = ""
+    stands_in: bool = False
+    """A host that had it in this generation went silent, and its workers may live."""
 
 
 @dataclass

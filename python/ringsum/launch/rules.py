@@ -265,13 +265,13 @@ class _Decision:
         for at, seat in enumerate(seats):
             report, host = self._report(seat), host_of(seat.agent)
             if report.is_leaving and self._has_ended(seat):
-                seat = Seat(last_host=host)
+                seat = Seat(last_host=host, stands_in=seat.stands_in or self._is_silent(seat))
                 roster.tell(f"{host} has left")
             elif report.is_done and report.code:
-                seat = Seat(owed=report.code, last_host=host)
+                seat = Seat(owed=report.code, last_host=host, stands_in=seat.stands_in)
                 roster.tell(f"the workers of {host} have failed for good, with code {report.code}")
             elif self._is_silent(seat) and spares and not self._are_stepping([at]):
-                seat = Seat(owed=_FAILED, last_host=host)
+                seat = Seat(owed=_FAILED, last_host=host, stands_in=True)
             if spares and not seat.agent:
                 spares.remove(spare := min(spares, key=lambda it: host_of(it) != seat.last_host))
                 count = max(seat.restart_count, roster.restart_count) + 1

@@ -131,11 +131,10 @@ enum Phase {
 
 #[derive(Clone, Debug)]
 enum StoreCall {
-    /// `dead` are the members that we knew to be dead when we called.
+    /// `surely_dead` are the members that we knew to be dead when we called.
     Read {
         asked_in: RingId,
         held_proposals: bool,
-        dead: MemberSet,
         surely_dead: MemberSet,
     },
     /// From outside a short ring, all of whose members we knew to be dead when we called.

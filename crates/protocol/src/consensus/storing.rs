@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Consensus, Output, Phase, StoreCall, Stored};
 use crate::blocked::Blocked;
-use crate::decide::{Candidate, Decision, Proposal, StoreState, take_over};
+use crate::decide::{Candidate, Decision, StoreState, take_over};
 use crate::lockstep::LEAST_PAUSE;
 use crate::rendezvous::{REFUSED_FOR, SILENT_FOR};
 use crate::set::MemberSet;
@@ -16,8 +16,8 @@ impl Consensus {
     pub(super) fn read_store(&mut self, now: Duration) {
         if self.store_call.is_none() {
             let (asked_in, held_proposals) = (self.view.ring, !self.proposals.is_empty());
-            let (dead, surely_dead) = (self.dead(), self.surely_dead());
-            self.store_call = Some(StoreCall::Read { asked_in, held_proposals, dead, surely_dead });
+            let surely_dead = self.surely_dead();
+            self.store_call = Some(StoreCall::Read { asked_in, held_proposals, surely_dead });
             self.store_watched = now;
             self.outputs.push_back(Output::ReadStore);
         }
@@ -113,9 +113,9 @@ impl Consensus {
     }
 
     pub fn store_read(&mut self, result: Result<Stored, String>, now: Duration) {
-        let (asked_in, held_proposals, dead, surely_dead) = match self.store_call.take() {
-            Some(StoreCall::Read { asked_in, held_proposals, dead, surely_dead }) => {
-                (asked_in, held_proposals, dead, surely_dead)
+        let (asked_in, held_proposals, surely_dead) = match self.store_call.take() {
+            Some(StoreCall::Read { asked_in, held_proposals, surely_dead }) => {
+                (asked_in, held_proposals, surely_dead)
             }
             Some(StoreCall::ReadToTakeOver { asked_in, candidate }) => {
                 if let Some(stored) = result.ok().filter(|_| asked_in == self.view.ring) {
@@ -155,13 +155,7 @@ impl Consensus {
             Some(view) if view.ring.number > ours.number => {
                 let is_first = !view.restored && !may_be_rolled_back;
                 let standing = if is_first {
-                    // Members that died after it was written have heirs only among the applicants.
-                    let applicants = self.proposals.iter().filter_map(|proposal| match proposal {
-                        Proposal::Admit { candidate, .. } => Some(&candidate.worker),
-                        _ => None,
-                    });
-                    let next = view.members.iter().map(|member| &member.worker).chain(applicants);
-                    Standing::first(&self.view, &dead, surely_dead, next)
+                    Standing::First { buried: surely_dead }
                 } else {
                     Standing::MaybeRolledBack
                 };
@@ -264,8 +258,8 @@ mod tests {
 
     use super::*;
     use crate::consensus::Timing;
-    use crate::decide::bootstrap;
     use crate::decide::tests::candidate;
+    use crate::decide::{Proposal, bootstrap};
     use crate::reports::Fault;
     use crate::view::Quorum;
 

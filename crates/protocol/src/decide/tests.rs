@@ -18,7 +18,8 @@ const READY: Progress = Progress::Ready(SUM);
 pub(crate) fn candidate(name: &str, incarnation: u64, holds: &[ResidualVersion]) -> Candidate {
     let (name, incarnation) = (name.to_owned(), Incarnation(incarnation));
     let address = ([127, 0, 0, 1], 0).into();
-    let worker = Peer { name, host: String::new(), rack: String::new(), address, incarnation };
+    let worker =
+        Peer { name, host: String::new(), machine: 0, rack: String::new(), address, incarnation };
     Candidate::new(worker, holds.to_vec())
 }
 
@@ -333,7 +334,8 @@ fn a_majority_that_refuses_is_replaced_by_its_restarts_and_not_by_a_spare_elsewh
         ring.decide(StoreState::Current).map(|view| names(&view))
     };
     assert_eq!(decide("x", 9, &[]), Err(Blocked::TooManySilent { silent: 2 }));
-    assert_eq!(decide("b", 9, &[]).unwrap(), "ab");
+    assert_eq!(decide("b", 9, &[]), Err(Blocked::TooManySilent { silent: 2 }));
+    assert_eq!(decide("b", 1, &[1]).unwrap(), "ab");
     assert_eq!(decide("x", 1, &[]), Err(Blocked::TooManySilent { silent: 2 }));
     assert_eq!(decide("x", 1, &[1]).unwrap(), "ax");
 }

@@ -97,6 +97,17 @@ impl RunNote {
     }
 }
 
+/// What a newcomer knows, without the store, of a worker that was in its job before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Predecessor {
+    #[default]
+    Unknown,
+    /// Its launcher saw it end. Its ring may live, but commits nothing more without the store.
+    Ended,
+    /// Its launcher could not reach it, or it still runs on the newcomer's machine.
+    MayLive,
+}
+
 /// What the operator and the launcher have told a worker about earlier runs.
 #[derive(Clone, Copy, Debug)]
 pub struct Orders {
@@ -105,11 +116,17 @@ pub struct Orders {
     pub is_lockstep: bool,
     /// Of silence, before a run is taken for ended.
     pub replace_after: Duration,
+    pub predecessor: Predecessor,
 }
 
 impl Default for Orders {
     fn default() -> Self {
-        Self { launch: Launch::default(), is_lockstep: false, replace_after: SILENT_FOR }
+        Self {
+            launch: Launch::default(),
+            is_lockstep: false,
+            replace_after: SILENT_FOR,
+            predecessor: Predecessor::Unknown,
+        }
     }
 }
 

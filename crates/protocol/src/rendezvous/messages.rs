@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::RunNote;
+use super::{Predecessor, RunNote};
 use crate::consensus::Stored;
 use crate::view::{Incarnation, Launch, Peer, View};
 
@@ -43,6 +43,7 @@ pub enum Query {
         leftover: f64,
         replaces: Option<Incarnation>,
         dead: Option<Incarnation>,
+        predecessor: Predecessor,
     },
 }
 

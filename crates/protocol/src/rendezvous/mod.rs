@@ -16,9 +16,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::last_run::{Heard, LastRun};
-pub use self::last_run::{LastCommit, Orders, REFUSED_FOR, RunNote, SILENT_FOR};
+pub use self::last_run::{LastCommit, Orders, Predecessor, REFUSED_FOR, RunNote, SILENT_FOR};
 pub use self::messages::{Action, Closed, Doubt, Event, JobConfig, Query, Refusal, Reply};
 use self::roster::Roster;
+use crate::consensus::Stored;
 use crate::decide::{Founder, bootstrap};
 use crate::names::some_of;
 use crate::view::{Incarnation, Peer, Quorum, View};
@@ -57,6 +58,9 @@ pub struct Rendezvous {
     has_missed_store: bool,
     /// Until then, that the store holds no view may only mean that it has come back empty.
     doubts_store_until: Duration,
+    /// Since when a full roster has found the store empty, or unable to vouch for its view.
+    unvouched_since: Option<Duration>,
+    is_machine_occupied: bool,
     most_present: usize,
 }
 
@@ -110,6 +114,8 @@ impl Rendezvous {
             blames_store: true,
             has_missed_store: false,
             doubts_store_until: Duration::ZERO,
+            unvouched_since: None,
+            is_machine_occupied: false,
         }
     }
 
@@ -179,7 +185,10 @@ impl Rendezvous {
                 self.roster.refuse(&from.name, format!("{} {why}", from.name), now);
                 Reply::OtherConfig(self.config.clone())
             }
-            Query::Enrol { leftover, replaces, launch, dead, .. } if self.is_hosting => {
+            Query::Enrol { leftover, replaces, launch, dead, predecessor, .. }
+                if self.is_hosting =>
+            {
+                self.roster.predecessors.insert(from.name.clone(), predecessor);
                 self.dead.extend(dead);
                 self.roster.restarts = self.roster.restarts.max(launch.restarts);
                 self.roster.enrol(Founder { worker: from.clone(), leftover }, replaces, now)
@@ -220,6 +229,20 @@ impl Rendezvous {
         if let Some(last) = self.last_run.as_ref().filter(|_| self.dead_member().is_none()) {
             let mut members = last.view.members.iter().map(|member| &member.worker);
             self.dead.extend(members.find(|member| has_ended(member)).map(|it| it.incarnation));
+        }
+    }
+
+    /// Call it before each `advance`, with whether a worker of this job is in a run on our machine.
+    pub fn note_occupancy(&mut self, is_occupied: bool) {
+        self.is_machine_occupied = is_occupied;
+    }
+
+    fn predecessor(&self) -> Predecessor {
+        match self.orders.predecessor {
+            _ if self.is_machine_occupied => Predecessor::MayLive,
+            // Such a run outlives none of its members.
+            Predecessor::Ended if self.orders.is_lockstep => Predecessor::Unknown,
+            told => told,
         }
     }
 
@@ -283,17 +306,20 @@ impl Rendezvous {
             (State::PreparingView(founders), Event::Stored(stored))
                 if self.is_unchanged(&stored.view) =>
             {
-                self.propose_view(&founders, stored.version)
+                self.propose_view(&founders, &stored, now)
             }
             (State::Challenging(founders), Event::Challenged(stored, challenge))
                 if self.is_unchanged(&stored.view) =>
             {
+                if stored.view.is_none() || stored.may_be_rolled_back {
+                    self.unvouched_since.get_or_insert(now);
+                }
                 let has_lost_a_member = self.dead_member().is_some();
                 let last = self.last_run.as_mut().expect("only a run is challenged");
                 last.has_lost_a_member = has_lost_a_member;
                 last.note_challenge(challenge, now);
                 if last.is_given_up(&self.orders) {
-                    return self.propose_view(&founders, stored.version);
+                    return self.propose_view(&founders, &stored, now);
                 }
                 let is_passing = !last.is_heard() && !last.reaches_the_store();
                 let why = last.doubt(&self.orders);
@@ -313,12 +339,40 @@ impl Rendezvous {
         action
     }
 
-    fn propose_view(&mut self, founders: &[Founder], version: u64) -> Action {
+    /// A store that may have lost a run must not let its replacements begin sooner than one that
+    /// holds it would. Meanwhile that run writes its view again, or its lease ends.
+    fn doubt_of_a_forgotten_run(&mut self, now: Duration) -> Option<String> {
+        let waited = now - *self.unvouched_since.get_or_insert(now);
+        let (name, known) = self.roster.predecessors.iter().max_by_key(|(_, known)| **known)?;
+        let (wait, sign) = match known {
+            Predecessor::Unknown => return None,
+            Predecessor::Ended => (RING_FINDS_THE_STORE, "is a restart"),
+            Predecessor::MayLive => (
+                Duration::MAX,
+                "stands in for a silent host, or an earlier worker still runs on its machine",
+            ),
+        };
+        let left = wait.min(self.orders.replace_after).saturating_sub(waited);
+        (!left.is_zero()).then(|| {
+            format!(
+                "the store may have forgotten a run of this job, since {name} {sign}. A new run \
+                 begins in {} s; if the last is gone for good, RINGSUM_REPLACE_AFTER=0 says so",
+                left.as_secs()
+            )
+        })
+    }
+
+    fn propose_view(&mut self, founders: &[Founder], stored: &Stored, now: Duration) -> Action {
+        let (version, restored) =
+            (stored.version, stored.view.is_none() || stored.may_be_rolled_back);
+        if restored && let Some(why) = self.doubt_of_a_forgotten_run(now) {
+            return self.wait_in_doubt(Doubt { why, is_passing: true });
+        }
         // A swap that seems to have failed may yet take effect, so no two share a run.
         self.run = self.run.wrapping_add(1);
         let Orders { launch, is_lockstep, .. } = self.orders;
         let first = bootstrap(founders, self.quorum, self.run);
-        let view = Arc::new(View { launch, is_lockstep, ..first });
+        let view = Arc::new(View { launch, is_lockstep, restored, ..first });
         self.then(State::ProposingView(view.clone()), Action::SwapView { version, view })
     }
 
@@ -334,6 +388,7 @@ impl Rendezvous {
         }
         if !self.is_unchanged(&view) {
             (self.last_run, self.roster.last_run) = (view.map(LastRun::new), None);
+            self.unvouched_since = None;
         }
         let me = self.me.worker.incarnation;
         match &self.last_run {
@@ -439,8 +494,9 @@ impl Rendezvous {
     fn enrol(&mut self, enrolment: Enrolment) -> Action {
         let (config, leftover) = (self.config.digest(), self.me.leftover);
         let (closed, replaces) = (self.closed, enrolment.replaces);
-        let (launch, dead) = (self.orders.launch, self.dead_member());
-        let query = Query::Enrol { config, closed, launch, leftover, replaces, dead };
+        let (launch, dead, predecessor) =
+            (self.orders.launch, self.dead_member(), self.predecessor());
+        let query = Query::Enrol { config, closed, launch, leftover, replaces, dead, predecessor };
         let call = Action::Call(enrolment.host.clone(), query);
         self.then(State::Enrolling(enrolment), call)
     }
@@ -485,6 +541,7 @@ impl Rendezvous {
     fn host(&mut self, now: Duration) -> Action {
         self.roster.drop_the_gone(&self.me.worker, enrol_every(self.quorum.workers), now);
         self.roster.enrol(self.me.clone(), None, now);
+        self.roster.predecessors.insert(self.me.worker.name.clone(), self.predecessor());
         match self.last_run {
             Some(_) => self.then(State::ReadingNote, Action::ReadNote),
             None => self.judge_last_run(RunNote::default(), now),
@@ -529,7 +586,6 @@ impl Rendezvous {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::consensus::Stored;
     use crate::decide::tests::candidate;
 
     /// When a lone newcomer replaces a run that stays silent.
@@ -649,6 +705,45 @@ mod tests {
         assert_eq!(beginning(|_| false), Duration::ZERO);
         assert_eq!(beginning(|now| now < minute), minute + RING_FINDS_THE_STORE);
         assert!(beginning(|now| now < minute && now.as_secs() % 5 == 0) < minute);
+    }
+
+    /// When a lone newcomer begins a run on a store that is empty, or old and holds a finished run.
+    fn start_of(predecessor: Predecessor, is_occupied: bool, is_old: bool) -> Duration {
+        let quorum = Quorum { workers: 1, min_workers: 1 };
+        let [old, me] = [0, 1].map(|id| candidate("a", id, &[]).worker);
+        let note = RunNote { run: 1, closed: vec![old.incarnation], ..RunNote::default() };
+        let view = is_old.then(|| Arc::new(bootstrap(&[old.into()], quorum, 1)));
+        let stored = Stored { version: 0, view, may_be_rolled_back: is_old, empty_for: None };
+        let mut rendezvous = Rendezvous::new(me.clone().into(), quorum, JobConfig([].into()), 7)
+            .after(Orders { predecessor, ..Orders::default() }, None);
+        rendezvous.note_occupancy(is_occupied);
+        let (mut event, mut now) = (Event::Waited, Duration::ZERO);
+        loop {
+            event = match rendezvous.advance(event, now) {
+                Action::PeekView => Event::View(stored.view.clone()),
+                Action::ReadView => Event::Stored(stored.clone()),
+                Action::ReadNote => Event::Note(note.clone()),
+                Action::ReadHost => {
+                    Event::Host { version: 0, host: Some((me.clone(), Default::default())) }
+                }
+                Action::SwapView { .. } => return now,
+                Action::Wait(time) => {
+                    now += time;
+                    Event::Waited
+                }
+                _ => Event::Gone,
+            };
+        }
+    }
+
+    #[test]
+    fn known_replacements_wait_for_a_run_that_the_store_may_have_lost() {
+        for is_old in [false, true] {
+            assert_eq!(start_of(Predecessor::Unknown, false, is_old), Duration::ZERO);
+            assert_eq!(start_of(Predecessor::Ended, false, is_old), RING_FINDS_THE_STORE);
+            assert_eq!(start_of(Predecessor::MayLive, false, is_old), SILENT_FOR);
+            assert_eq!(start_of(Predecessor::Unknown, true, is_old), SILENT_FOR);
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Doubt, Reply};
+use super::{Doubt, Predecessor, Reply};
 use crate::decide::Founder;
 use crate::view::{Incarnation, Peer};
 
@@ -26,6 +26,8 @@ pub struct Roster {
     pub last_run: Option<Doubt>,
     /// The highest [`Launch::restarts`](crate::Launch::restarts) of any that has come.
     pub restarts: u64,
+    /// What each last said, by name.
+    pub predecessors: BTreeMap<String, Predecessor>,
     /// When a worker last came, or was refused.
     arrival: Duration,
 }
@@ -69,6 +71,7 @@ impl Roster {
             now < *enrolled + ENROLMENTS_MISSED * enrol_every
                 && (*name != host.name || founder.worker == *host)
         });
+        self.predecessors.retain(|name, _| self.participants.contains_key(name));
     }
 
     pub fn len(&self) -> usize {
@@ -93,6 +96,7 @@ mod tests {
         Peer {
             name,
             host: String::new(),
+            machine: 0,
             rack: String::new(),
             address,
             incarnation: Incarnation(incarnation),

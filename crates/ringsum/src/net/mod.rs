@@ -16,4 +16,4 @@ pub use self::patience::Patience;
 pub use acceptor::{Acceptor, DialError, Identity, Inbound, OBSERVER, Purpose};
 pub use link::{Link, Listen};
 pub use links::Links;
-pub use presence::{has_ended_here, has_ended_on};
+pub use presence::{has_ended_here, has_ended_on, machine};

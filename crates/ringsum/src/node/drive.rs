@@ -40,8 +40,8 @@ impl Node {
             if timeout(deadline.saturating_sub(self.now()), self.timer.notified()).await.is_err() {
                 self.update(|State { worker, links, transfer, deadline, .. }, now| {
                     *deadline = Duration::MAX;
-                    let ours = worker.consensus().me().address.ip();
-                    let has_ended = |it: &Peer| has_ended_on(ours, it.address.ip(), it.incarnation);
+                    let ours = worker.consensus().me().machine;
+                    let has_ended = |it: &Peer| has_ended_on(ours, it.machine, it.incarnation);
                     worker.tick(|_, is_flushing| links.samples(is_flushing), has_ended, now);
                     transfer.hang_up_if_idle();
                     self.recorder.iter().for_each(|it| it.look(worker.consensus()));

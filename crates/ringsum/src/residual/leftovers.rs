@@ -114,6 +114,7 @@ async fn ask(
     let worker = Peer {
         name: OBSERVER.to_owned(),
         host: String::new(),
+        machine: 0,
         rack: String::new(),
         address,
         incarnation,

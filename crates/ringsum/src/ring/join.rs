@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use ringsum_protocol::{Call, Goal, Incarnation, Peer};
 use ringsum_secure::{BindError, Listener, random};
 
+use super::saves::Saves;
 use super::{Caller, Ring};
 use crate::Error;
 use crate::Level;
@@ -16,8 +17,9 @@ use crate::backend::Workspace;
 use crate::config::Config;
 use crate::descriptors;
 use crate::failpoint;
-use crate::net::{Acceptor, Identity, Patience};
+use crate::net::{Acceptor, Identity, Patience, machine};
 use crate::node::{Node, Parts};
+use crate::occupancy;
 use crate::registry::Registry;
 use crate::rendezvous::{find_job, must_be_dialled};
 use crate::residual::leftovers;
@@ -124,9 +126,11 @@ impl Ring {
                     }
                 }
             };
-            Ok::<_, Error>(Node::start(parts, view, inbound_links))
+            tokio::spawn(occupancy::hold(config));
+            let saves = Saves::new(&view);
+            Ok::<_, Error>((Node::start(parts, view, inbound_links), saves))
         };
-        let node = {
+        let (node, saves) = {
             let mut start = std::pin::pin!(start);
             // A signal's handler runs outside the runtime, since it may close another.
             loop {
@@ -143,7 +147,7 @@ impl Ring {
             last_result: Mutex::new(None),
             runtime,
             is_cancelled,
-            saves: Mutex::default(),
+            saves: Mutex::new(saves),
         })
     }
 
@@ -213,10 +217,12 @@ async fn open(
     }
 
     let (name, host, rack) = (config.name.clone(), config.host.clone(), config.rack.clone());
+    let hostname = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+    let machine = machine(&hostname, address.ip(), [config.listen, config.advertise]);
     let identity = Identity {
         job: config.job.clone(),
         secret: config.secret.clone(),
-        me: Peer { name, host, rack, address, incarnation: Incarnation(random()) },
+        me: Peer { name, host, machine, rack, address, incarnation: Incarnation(random()) },
         source: config.listen.map(|listen| listen.ip()).filter(|ip| !ip.is_unspecified()),
         patience: Patience::new(config.dial_timeout()),
     };

@@ -3,18 +3,19 @@
 //! A launcher's later generation does not wait for the last run's lease, so that run may live on
 //! unaware. But it can harm only a folder that both runs share. So the worker that writes a run's
 //! saves tells the store where it does, and the next run's writer leaves an empty file there, a
-//! *mark*, unless it knows the last to have ended. See journal/two-rings.md.
+//! *mark*, unless it knows the last to have ended. If the store may have forgotten the last, the
+//! mark is for all earlier starts of the job. See journal/two-rings.md.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
-use ringsum_protocol::Incarnation;
-use ringsum_protocol::encoding::encode;
+use ringsum_protocol::encoding::{digest, encode};
+use ringsum_protocol::{Incarnation, Launch, View};
 use serde::{Deserialize, Serialize};
 
 use super::Ring;
+use crate::config::Config;
 use crate::net::has_ended_on;
 use crate::registry::Registry;
 use crate::replaced::{LONGEST_WAIT, ask, is_replaced};
@@ -25,7 +26,7 @@ use crate::{Error, requeues};
 struct Writer {
     run: u64,
     requeues: u64,
-    machine: IpAddr,
+    machine: u32,
     incarnation: u64,
     folder: Option<PathBuf>,
 }
@@ -39,9 +40,37 @@ pub struct Saves {
     /// The runs that ours has replaced, and whose writers may be alive.
     earlier: BTreeSet<u64>,
     marks: BTreeSet<PathBuf>,
+    start: Launch,
+    /// The launcher has started the job before, and the store may not know of that run.
+    follows_a_stranger: bool,
+    /// The mark for earlier starts, as we first found it in each folder. That one is a past launch's.
+    found: BTreeMap<PathBuf, Option<(Launch, u64)>>,
 }
 
 impl Saves {
+    pub fn new(first: &View) -> Self {
+        let is_later = first.launch.follows(Launch { id: first.launch.id, ..Launch::default() });
+        Self {
+            start: first.launch,
+            follows_a_stranger: first.restored && is_later,
+            ..Self::default()
+        }
+    }
+
+    fn enter(&mut self, folder: &Path, config: &Config, run: u64) {
+        let mark = mark_of_earlier_starts(folder, config);
+        self.found.entry(mark.clone()).or_insert_with(|| start_in(&mark));
+        if self.follows_a_stranger && self.marks.insert(mark.clone()) {
+            _ = fs::write(mark, encode(&(self.start, run)));
+        }
+    }
+
+    fn is_outdated(&self) -> bool {
+        self.found.iter().any(|(mark, &first)| {
+            start_in(mark).is_some_and(|start| Some(start) != first && start.0.follows(self.start))
+        })
+    }
+
     fn mark(&mut self, folder: &Path, run: u64) {
         // It fails if this machine lacks that folder, and we then share nothing there.
         _ = fs::File::create_new(mark_of(folder, run));
@@ -50,12 +79,22 @@ impl Saves {
 
     fn is_marked(&self, run: u64) -> bool {
         let folders = self.folder.iter().chain(self.told.iter().flatten());
-        folders.into_iter().any(|folder| mark_of(folder, run).exists())
+        folders.into_iter().any(|folder| mark_of(folder, run).exists()) || self.is_outdated()
     }
 }
 
 fn mark_of(folder: &Path, run: u64) -> PathBuf {
     folder.join(format!(".ringsum-replaced-{run:016x}"))
+}
+
+/// It holds the start and the run that left it. A requeue may rename the job, and move its store.
+fn mark_of_earlier_starts(folder: &Path, config: &Config) -> PathBuf {
+    let job = (config.launch.id == 0).then_some((&config.coordinator, &config.job));
+    mark_of(folder, digest(&(config.launch.id, job)))
+}
+
+fn start_in(mark: &Path) -> Option<(Launch, u64)> {
+    postcard::from_bytes(&fs::read(mark).ok()?).ok()
 }
 
 impl Ring {
@@ -87,11 +126,13 @@ impl Ring {
         if self.node.now() > self.node.state.lock().worker.consensus().replace_after() {
             // Their leases are over.
             saves.earlier.clear();
+            saves.follows_a_stranger = false;
             std::mem::take(&mut saves.marks).iter().for_each(|mark| _ = fs::remove_file(mark));
         }
         for run in saves.earlier.clone() {
             folder.as_ref().inspect(|folder| saves.mark(folder, run));
         }
+        folder.as_ref().inspect(|folder| saves.enter(folder, &self.node.config, self.run()));
         saves.folder = folder;
         let worker = &self.node.state.lock().worker;
         worker.failure().is_none_or(|failure| matches!(failure, Error::Closed))
@@ -109,7 +150,7 @@ impl Ring {
         let ours = Writer {
             run: self.run(),
             requeues: requeues::count_of(config.launch),
-            machine: me.address.ip(),
+            machine: me.machine,
             incarnation: me.incarnation.0,
             folder: folder.clone().filter(|folder| folder.to_str().is_some()),
         };

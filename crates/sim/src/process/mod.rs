@@ -184,9 +184,8 @@ impl Process {
                 self.next_tick = Duration::MAX;
                 env.hosts[self.host()].spent.iter_mut().for_each(|spent| spent.wake_ups += 1);
                 let sample = |peer: &Peer| env.sample_link(peer.incarnation, us);
-                let ours = self.me.address.ip();
                 let has_ended =
-                    |it: &Peer| it.address.ip() == ours && !env.is_alive(it.incarnation);
+                    |it: &Peer| it.machine == self.me.machine && !env.is_alive(it.incarnation);
                 self.worker.tick(|it, _| it.neighbours().map(sample).collect(), has_ended, now);
             }
             Input::Tick(_) => return,

@@ -146,6 +146,10 @@ impl World {
                 self.kill(host);
             }
             Deed::Start => self.env.agenda.after(Duration::ZERO, Event::Start(host)),
+            Deed::Double => {
+                self.count(Harm::Double);
+                self.double(host);
+            }
             Deed::Crash => self.inflict(Harm::Crash, host, now..now),
             Deed::CopyFiles => {
                 self.env.hosts[host].copy = Some(self.env.hosts[host].file.holdings());

@@ -134,6 +134,7 @@ impl World {
         Peer {
             name: format!("{name:?}"),
             host: String::new(),
+            machine: machine as u32,
             rack: format!("r{}", name.0 % self.env.scenario.racks),
             address: SocketAddr::from((Ipv4Addr::from(machine as u32), host as u16)),
             incarnation: self.env.new_incarnation(host),

@@ -99,12 +99,7 @@ impl World {
             Harm::Double => {
                 let hosts = BTreeSet::from_iter(self.some_hosts(victim).into_iter().take(RACK));
                 self.isolate(hosts.clone(), during, false);
-                for host in hosts {
-                    let name = self.env.hosts[host].name;
-                    self.env.checker.doubles(name);
-                    self.env.hosts[host].retired = true;
-                    self.hire(name);
-                }
+                hosts.into_iter().for_each(|host| self.double(host));
             }
             Harm::Pause if !env.hosts[victim].paused.contains(&during.start) => {
                 env.hosts[victim].paused = during;
@@ -240,6 +235,13 @@ impl World {
     pub(super) fn hang(&mut self, host: usize, until: Duration) {
         self.env.checker.losses.hung.insert(self.env.hosts[host].name);
         self.tell(host, Input::Order(Order::Hang(until)));
+    }
+
+    pub(super) fn double(&mut self, host: usize) {
+        let name = self.env.hosts[host].name;
+        self.env.checker.doubles(name);
+        self.env.hosts[host].retired = true;
+        self.hire(name);
     }
 
     fn hire(&mut self, name: Name) {

@@ -221,14 +221,15 @@ impl World {
         is_hopeless && living.iter().all(|member| member.blocked().is_some())
     }
 
-    /// Nor if most members are gone for good, and no worker has their names or machines: a firewall
+    /// Nor if most members are gone for good, and no worker is on their machines: a firewall
     /// would look the same. The rest must say that they refuse.
     fn lacks_a_majority(&self) -> bool {
         let view = self.known_view();
         let has_no_heir = |gone: &&Member| {
-            self.processes.values().map(|process| process.consensus().me()).all(|it| {
-                it.name != gone.worker.name && it.address.ip() != gone.worker.address.ip()
-            })
+            self.processes
+                .values()
+                .map(|process| process.consensus().me())
+                .all(|it| it.machine != gone.worker.machine)
         };
         let (members, lost) = (view.members.len(), view.members.iter().filter(has_no_heir).count());
         2 * lost > members

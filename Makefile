@@ -14,7 +14,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
 
 .PHONY: build demo test lint bench accuracy pretrained bench-codec wheel toolchain everything
 .PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
-.PHONY: replicas rehearsal bench-pytorch gpu speech overload differential oldest-frameworks
+.PHONY: replicas rehearsal bench-pytorch gpu speech overload crowd differential oldest-frameworks
 .PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
 .PHONY: job-promises agents slurm sick
 
@@ -203,6 +203,10 @@ oldest-frameworks: everything
 
 overload: build
 	$(PYTHON) -m benchmarks.overload
+
+crowd: build
+	scripts/install-debian $(LAB_PACKAGES)
+	$(PYTHON) -m benchmarks.crowd $(OPTIONS)
 
 # Needs root, 32 idle cores and 20 minutes. `make rehearsal OPTIONS="--workers 16 --minutes 5"` needs less.
 rehearsal: everything

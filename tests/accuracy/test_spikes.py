@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from ringsum.core.widths import TRAINING_TUNING
 from threaded_job import bits_of, crash, gradient, total
 
 SHAPES = {"weight": (96, 256), "tail": (3, 100), "bias": (5,)}
@@ -142,3 +143,23 @@ def test_a_worker_with_large_gradients_that_comes_and_goes_causes_no_flush(job, 
 
     sent = [bytes_of_step(part == "x") for part in "xxxxxx..xxx.x..x..xxxx...xxxx"][1:]
     assert max(sent) < 2 * min(sent)
+
+
+@pytest.mark.parametrize("away", [{"step_timeout": 1}, {"straggler_wait": 0.2}])
+def test_a_worker_that_was_away_brings_no_stale_residual_back(job, away):
+    rings = job.found(4, SHAPES, tuning=TRAINING_TUNING, min_workers=3, **away)
+
+    def largest_sum(rings, size):
+        def allreduce(ring):
+            values = gradient(SHAPES, ring.next_step, rings.index(ring))
+            return ring.allreduce({name: size * each for name, each in values.items()})
+
+        return np.abs(total([job.each(rings, allreduce)[0].sums])).max()
+
+    usual = largest_sum(rings, 1e6) / 1e6
+    assert max(largest_sum(rings[:3], 1) for _ in range(40)) < 100 * usual
+    assert len([*rings[3].catch_up()]) >= 40
+    for _ in range(5):
+        rings[0].request_flush()
+        assert largest_sum(rings, 1) < 100 * usual
+    assert [[(it.worker, it.step) for it in ring.write_offs] for ring in rings] == [[("*", 33)]] * 4

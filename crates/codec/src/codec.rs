@@ -115,6 +115,7 @@ impl Codec {
         self.fates.fill(Fate::Counts);
         self.divisor.iter_mut().for_each(|(_, sum)| _ = sum.take());
         self.delivers_all = delivers_all;
+        self.written_off().into_iter().for_each(|tensor| self.fates[tensor] = Fate::Discarded);
         self.largest.fill_with(OnceLock::new);
         let (flushes, is_plain) = (self.state.flushes(), delivers_all || self.state.is_draining());
         self.layout.set_flushes(flushes.map(|bits| is_plain.then_some(PLAIN_BITS).or(bits)));
@@ -123,6 +124,13 @@ impl Codec {
     /// Whether this attempt delivers the residuals even of members that have no gradient.
     pub fn delivers_all(&self) -> bool {
         self.delivers_all
+    }
+
+    /// The tensors whose stale residuals this attempt drops, on all members. The caller must say so.
+    pub fn written_off(&self) -> Vec<usize> {
+        let cannot_wait = self.delivers_all || self.state.is_draining();
+        let is_due = |&tensor: &usize| self.state.watch(tensor).is_written_off(cannot_wait);
+        (0..self.fates.len()).filter(is_due).collect()
     }
 
     /// Of our own residuals, by tensor. They are set after `begin`, for that attempt.

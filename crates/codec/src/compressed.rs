@@ -44,14 +44,11 @@ impl<const N: usize> Kernel for Sum<'_, N> {
             ..
         } = self.0;
         let bits = run.hop_bits(extra_bits);
-        let (feedback, share, limit) = match run.is_flush {
-            true => (Feedback::ALL, 1.0, f64::INFINITY),
-            false => (
-                Feedback::at_width(context.settings, bits),
-                context.share,
-                Backlog::limit(context.settings),
-            ),
+        let (feedback, share) = match run.is_flush {
+            true => (Feedback::ALL, 1.0),
+            false => (Feedback::at_width(context.settings, bits), context.share),
         };
+        let limit = context.backlog_limit(&run);
         let compressor = Compressor::new(context, bits);
         let mut weigher = Weigher::new(context.state.matrix(run.tensor), run);
         let mut ledger = Ledger::<V>::new();
@@ -101,7 +98,8 @@ impl<const N: usize> Kernel for Sum<'_, N> {
                 // A rare row's input is often tiny, and that is no fall.
                 let most = limit * input.fresh_energy.max(f64::from(largest()).powi(2));
                 if carried > most {
-                    share *= (most / carried).sqrt() as f32;
+                    // What a flush feeds back would pass for input, and so raise our parent's limit.
+                    share *= if run.is_flush { 0.0 } else { (most / carried) as f32 };
                     extras.marks.backlog = Backlog::of(carried).max(extras.marks.backlog);
                 }
             }

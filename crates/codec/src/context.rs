@@ -1,6 +1,6 @@
 //! All that a kernel reads besides its blocks. It is the same on every member.
 
-use crate::layout::Layout;
+use crate::layout::{Layout, Run};
 use crate::random::Key;
 use crate::rotation::Tables;
 use crate::settings::Settings;
@@ -21,4 +21,12 @@ pub struct Context<'a> {
     pub delivers_all: bool,
     /// Its children are the keys of the blocks, by their numbers.
     pub key: Key,
+}
+
+impl Context<'_> {
+    /// See [`SpikeWatch::backlog_limit`](crate::spikes::SpikeWatch::backlog_limit).
+    pub fn backlog_limit(&self, run: &Run) -> f64 {
+        let is_sparse = self.state.recent(run.tensor).is_sparse();
+        self.state.watch(run.tensor).backlog_limit(run.is_flush, is_sparse, self.settings)
+    }
 }

@@ -46,9 +46,9 @@ impl Load {
 
 /// The energy of a block's residual that was too large for its step, to the power of two below.
 ///
-/// However far a gradient falls, the share of a residual has at most 100 times the input's norm,
-/// and so at most 8 times that norm is fed back. The result then cannot show how much is left,
-/// so the message says it, and all members decide from that whether to flush.
+/// The share of a residual has a [limit](crate::spikes::SpikeWatch::backlog_limit), relative to the
+/// input. The further a residual is above that, the less of it is fed back. The result then cannot
+/// show how much is left, so the message says it, and all members decide from that what to do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Backlog(u16);
 
@@ -56,13 +56,6 @@ impl Backlog {
     pub const NONE: Self = Self(0);
     const BITS: usize = 11;
     const FRACTION_BITS: u32 = f64::MANTISSA_DIGITS - 1;
-
-    /// The most energy that a share may have, relative to the input's. Only a flush can deliver the
-    /// rest, so a job that has none has no limit.
-    pub fn limit(settings: &Settings) -> f64 {
-        let has_flushes = settings.flush_above.is_finite() && !settings.feedback_is_fixed();
-        if has_flushes { 1e4 } else { f64::INFINITY }
-    }
 
     pub fn of(energy: f64) -> Self {
         Self((energy.to_bits() >> Self::FRACTION_BITS) as u16)

@@ -35,6 +35,8 @@ pub struct Settings {
     pub early_steps: u64,
     /// A tensor is flushed when its residuals reach about this many times the noise of one step.
     pub flush_above: f32,
+    /// Residuals with this many times the norm of their tensor's sum wait, and are then written off.
+    pub stale_above: f32,
     /// Whether matrices are divided by row and column scales before they are rotated.
     pub row_column_scales: bool,
     /// How fast those scales follow the sums.
@@ -52,8 +54,8 @@ pub enum SettingsError {
     Bits(u8),
     #[error(
         "there is no codec setting {0:?}; there are scale, feedback, feedback_cap, shrink, \
-         release, early_steps, flush_above, row_column_scales, scales_rate, scales_floor and \
-         turns"
+         release, early_steps, flush_above, stale_above, row_column_scales, scales_rate, \
+         scales_floor and turns"
     )]
     UnknownKey(String),
     #[error("the codec setting {key} must be {expected}, not {value:?}")]
@@ -79,6 +81,10 @@ impl Settings {
             release: 0.02,
             early_steps: 100,
             flush_above: 7.0,
+            // At 16, no step takes back a large spike's error. Off since the sums then no longer
+            // add up to the gradients. Turn it on if an optimizer takes the sums, as all of
+            // `ringsum.torch` does. See journal/after-a-fall.md.
+            stale_above: f32::INFINITY,
             row_column_scales: true,
             scales_rate: 0.02,
             scales_floor: 0.001,
@@ -93,6 +99,10 @@ impl Settings {
     /// A `feedback` of 0 or 1 means just that, for every block: no cap, holdback or flush applies.
     pub(crate) fn feedback_is_fixed(&self) -> bool {
         self.feedback == 0.0 || self.feedback == 1.0
+    }
+
+    pub(crate) fn writes_off(&self) -> bool {
+        self.stale_above.is_finite()
     }
 
     /// A job's first gradients are large and alike, and would soon be badly out of date. So nothing
@@ -133,6 +143,7 @@ impl Settings {
             "release" => self.release = number(0.001, 0.2, "between 0.001 and 0.2")?,
             "early_steps" => self.early_steps = value.parse().or(Err(bad("a whole number")))?,
             "flush_above" => self.flush_above = multiple()?,
+            "stale_above" => self.stale_above = number(8.0, f32::INFINITY, "8 or more, or inf")?,
             "row_column_scales" => self.row_column_scales = switch()?,
             "scales_rate" => self.scales_rate = fraction()?,
             "scales_floor" => self.scales_floor = number(1e-4, 1.0, "between 0.0001 and 1")?,

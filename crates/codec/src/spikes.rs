@@ -7,6 +7,10 @@
 //! No member can see the others' residuals, but each step adds to them in proportion to its sum.
 //! So all members keep the same estimate of them, and flush when that is far above the gradient.
 //! A flush waits for a step in which its tensor has a gradient.
+//!
+//! A flush conserves, so its error is as large as the spike's was. An optimizer is better off
+//! without that. Under `stale_above`, residuals that far above the sums are *stale*: they wait for
+//! a gradient of their own size, and are written off if none comes. See journal/after-a-fall.md.
 
 use crate::feedback::{Feedback, Load};
 use crate::grid;
@@ -26,6 +30,10 @@ const USUAL_RISE: f64 = 2.0;
 /// How fast it may fall in steps that lack some member, whose gradient may be the largest. That is
 /// as fast as residuals fall at the least feedback, so such a fall never calls for a flush.
 const PARTIAL_FALL: f64 = 0.85;
+/// Stale residuals wait for so many steps, since a loss may have a large term in every 16th.
+const MOST_STALE_STEPS: u8 = 32;
+/// Marks the saved byte as a count of stale steps, where it is otherwise the width of a flush.
+const SAVED_AS_STALE: u8 = 128;
 
 /// A sum of energies, good to one part in 256, that does not depend on the order of its terms.
 /// Each term goes to an integer total with those of like exponent.
@@ -117,6 +125,8 @@ pub struct Seen {
     pub load: Load,
     /// Some member added no gradient.
     pub is_partial: bool,
+    /// See [`Recent::is_sparse`](crate::recent::Recent::is_sparse).
+    pub is_sparse: bool,
 }
 
 /// What all members know of one tensor's residuals.
@@ -130,6 +140,8 @@ pub struct SpikeWatch {
     usual: f64,
     /// Set if the next step is a flush.
     flush_bits: Option<u8>,
+    /// The sums in a row beside which the residuals have been stale. If any, no flush is due.
+    stale_steps: u8,
 }
 
 impl SpikeWatch {
@@ -137,14 +149,33 @@ impl SpikeWatch {
         self.flush_bits
     }
 
+    /// Whether the next step drops the residuals. They `cannot_wait` if it would deliver them all.
+    pub fn is_written_off(&self, cannot_wait: bool) -> bool {
+        self.stale_steps >= if cannot_wait { 1 } else { MOST_STALE_STEPS }
+    }
+
+    /// The most energy that a block's share of its residual may have, relative to its input's.
+    pub fn backlog_limit(&self, is_flush: bool, is_sparse: bool, settings: &Settings) -> f64 {
+        let is_cleared_later = settings.flush_above.is_finite() || settings.writes_off();
+        match is_flush {
+            _ if settings.feedback_is_fixed() => f64::INFINITY,
+            // Enough for what gradients of the input's own size have left.
+            _ if self.stale_steps > 0 => 4.0,
+            true => 4.0 * stale_energy(settings, is_sparse),
+            // The least fraction of this is 8 times the input's norm.
+            false if is_cleared_later => 1e4,
+            false => f64::INFINITY,
+        }
+    }
+
     /// Takes in a committed step of a tensor whose usual width is `bits`.
     pub fn follow(&mut self, seen: &Seen, bits: u8, settings: &Settings) {
         if bits == PLAIN_BITS || settings.feedback_is_fixed() {
             return *self = Self::default();
         }
-        let Seen { energies, flush_bits, has_waited, load, is_partial } = *seen;
+        let Seen { energies, flush_bits, has_waited, load, is_partial, is_sparse } = *seen;
         if energies.marks.is_discarded {
-            (self.residual, self.flush_bits) = (0.0, None);
+            (self.residual, self.flush_bits, self.stale_steps) = (0.0, None, 0);
         }
         if has_waited {
             return;
@@ -153,6 +184,7 @@ impl SpikeWatch {
         let cheap_share = grid::noise(CHEAP_FLUSH_BITS) / grid::noise(bits);
         // The gradient's energy. A rise is measured from before it, and a fall from after it.
         let mut gradient = self.latest;
+        let before = self.residual;
         self.flush_bits = None;
         let share = load.share();
         match flush_bits {
@@ -174,21 +206,44 @@ impl SpikeWatch {
             }
         }
 
-        // With few bits, what is fed back makes up much of a sum, and so hides much of a fall.
-        let above = f64::from(settings.flush_above);
         let weight = f64::from(load.residual_weight_after(settings));
-        let limit = square(above * weight) * (1.0 - grid::noise(bits));
+        let error_share = (ERRORS_IN_A_STEP * grid::noise(bits)).min(1.0);
+        let backlog = energies.marks.backlog.energy();
+        if settings.writes_off() && load.weight > 0.0 {
+            if flush_bits.is_some() {
+                gradient = (fresh + drowned) / square(load.weight.into());
+            } else if self.stale_steps > 0 {
+                gradient = self.latest;
+            }
+            let (residual, most) = (self.residual.max(before), stale_energy(settings, is_sparse));
+            // Once a flush has left a backlog, another would leave it too.
+            let is_stuck = self.stale_steps > 0 || flush_bits.is_some();
+            let most_backlog = if is_stuck { most.sqrt() } else { most };
+            if backlog > most_backlog * energies.peak
+                || error_share * residual > most * square(weight) * gradient
+            {
+                self.residual = residual.max(backlog / error_share);
+                return self.stale_steps = (self.stale_steps + 1).min(MOST_STALE_STEPS);
+            }
+        }
+        self.stale_steps = 0;
+
+        // With few bits, what is fed back makes up much of a sum, and so hides much of a fall.
+        let limit = square(f64::from(settings.flush_above) * weight) * (1.0 - grid::noise(bits));
         // A residual that came with a returning worker is not in the estimate.
         let is_drowned = drowned > fresh && limit.is_finite();
         // A backlog would have drowned the sum, if its least feedback outweighs every block.
-        let backlog = energies.marks.backlog.energy();
-        if square(Feedback::least_fraction(settings)) * backlog > energies.peak {
+        if !settings.writes_off()
+            && square(Feedback::least_fraction(settings)) * backlog > energies.peak
+        {
             self.flush_bits = Some(PLAIN_BITS);
         } else if is_drowned || self.residual > limit * gradient {
-            let flushed = (ERRORS_IN_A_STEP * grid::noise(bits)).min(1.0) * self.residual;
+            let flushed = error_share * self.residual;
             // What drowned the gradient may be only the least part of such a residual.
             let unseen = drowned / square(Feedback::least_fraction(settings) * f64::from(share));
             let is_cheap = cheap_share * flushed.max(unseen) < limit / 2.0 * self.usual;
+            // At 32 bits there would be no limit on a backlog.
+            let is_cheap = is_cheap || settings.writes_off();
             self.flush_bits = Some(if is_cheap { CHEAP_FLUSH_BITS } else { PLAIN_BITS });
         }
     }
@@ -202,18 +257,28 @@ impl SpikeWatch {
 
     pub fn write(&self, write: &mut impl FnMut(&[u8])) {
         write(bytemuck::bytes_of(&[self.residual, self.latest, self.usual]));
-        write(&[self.flush_bits.unwrap_or(0)]);
+        let stale = (self.stale_steps > 0).then_some(SAVED_AS_STALE + self.stale_steps);
+        write(&[self.flush_bits.or(stale).unwrap_or(0)]);
     }
 
     /// `bytes` must be long enough.
     pub fn read(bytes: &mut &[u8]) -> Result<Self, StateError> {
         let energies @ [residual, latest, usual]: [f64; 3] = take(bytes);
-        let flush_bits = Some(take::<u8>(bytes)).filter(|&bits| bits != 0);
+        let next: u8 = take(bytes);
+        let stale_steps = next.saturating_sub(SAVED_AS_STALE);
+        let flush_bits = Some(next).filter(|&bits| bits != 0 && stale_steps == 0);
         let is_possible = energies.iter().all(|energy| (0.0..f64::INFINITY).contains(energy))
-            && matches!(flush_bits, None | Some(CHEAP_FLUSH_BITS | PLAIN_BITS));
-        let watch = Self { residual, latest, usual, flush_bits };
+            && matches!(flush_bits, None | Some(CHEAP_FLUSH_BITS | PLAIN_BITS))
+            && stale_steps <= MOST_STALE_STEPS;
+        let watch = Self { residual, latest, usual, flush_bits, stale_steps };
         is_possible.then_some(watch).ok_or(StateError::Damaged)
     }
+}
+
+/// Residuals are stale above this many times a sum's energy. A sparse tensor's are far smaller as a
+/// rule, and would come back over many steps, row by row.
+fn stale_energy(settings: &Settings, is_sparse: bool) -> f64 {
+    square(f64::from(settings.stale_above) / if is_sparse { 16.0 } else { 1.0 })
 }
 
 fn square(value: f64) -> f64 {

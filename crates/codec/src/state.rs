@@ -76,6 +76,10 @@ impl SharedState {
         self.matrices[tensor].as_ref()
     }
 
+    pub fn watch(&self, tensor: usize) -> &SpikeWatch {
+        &self.watches[tensor]
+    }
+
     pub fn recent(&self, tensor: usize) -> Recent {
         self.recent[tensor]
     }
@@ -110,10 +114,11 @@ impl SharedState {
             let (energies, flush_bits) = (measures.energies(tensor), layout.flush_bits(tensor));
             let has_no_sum = measures.of(tensor).sum_energy == 0.0;
             let has_waited = has_no_sum && !delivers_all;
-            let seen = Seen { energies, flush_bits, has_waited, load, is_partial };
+            let is_sparse = self.recent[tensor].is_sparse();
+            let seen = Seen { energies, flush_bits, has_waited, load, is_partial, is_sparse };
             let spec = &layout.tensors()[tensor];
             let (recent, bits) = (&mut self.recent[tensor], layout.usual_bits(tensor));
-            match recent.is_sparse() {
+            match is_sparse && !settings.writes_off() {
                 true => *watch = SpikeWatch::default(),
                 false => watch.follow(&seen, bits, settings),
             }

@@ -23,6 +23,9 @@ RELATIVE_STEP_BITS = 3
 LION_TUNING = {"shrink": 0, "feedback": 0.2}
 """No holdback: Lion has no second moment to restore, and its long momentum minds the delay."""
 
+TRAINING_TUNING = {"stale_above": 16}
+"""For sums that an optimizer takes. A large spike's error is written off, and not taken back."""
+
 # A value's hops through 256 workers, there and back, by their bits beyond the result's.
 _HOPS = {0: 192 + 255, 1: 48, 2: 12, 4: 3}
 _HOPS_IF_NARROW = {-1: 128, 0: 96 + 255, 1: 16, 2: 12, 4: 3}

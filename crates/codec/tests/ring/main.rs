@@ -10,4 +10,5 @@ mod outliers;
 mod scales;
 mod simulation;
 mod spikes;
+mod stale;
 mod zeros;

@@ -526,7 +526,7 @@ impl<B: Backend> Worker<B> {
     }
 
     /// Logs and lists a loss that no view announces. `step` is the first after it.
-    fn write_off_at(&mut self, step: u64, worker: String, norm: f64, why: &str) {
+    pub fn write_off_at(&mut self, step: u64, worker: String, norm: f64, why: &str) {
         let ring = self.consensus.view().ring.number;
         self.watch.write_off(WriteOff { worker, norm, step, ring }, why, &mut self.outbox);
     }

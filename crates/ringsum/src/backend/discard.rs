@@ -43,7 +43,7 @@ impl Discard {
             let age = step.saturating_sub(counted);
             // We relayed the step that had the mark, and our caller had yet to see the one before.
             let was_unaware = age == since && last_fates.get(tensor) != Some(&Fate::Discarded);
-            if age > since || was_unaware {
+            if (age > since || was_unaware) && codec.fates()[tensor] == Fate::Counts {
                 codec.fates_mut()[tensor] = Fate::Void;
             }
             drops_more |= was_unaware;

@@ -59,6 +59,8 @@ pub struct Sums {
     pub waiting_share: f64,
     /// The tensors that no member added.
     pub absent: Vec<usize>,
+    /// The tensors whose stale residuals the step dropped.
+    pub written_off: Vec<usize>,
     /// Kept if we were late, and in a job with a divisor, whose caller may need it decoded again.
     pub result: Option<Arc<StepResult>>,
 }
@@ -363,7 +365,8 @@ impl Backend for Workspace {
         summary.residual_energy += unread;
         let waiting = measures.iter().fold(unread, |total, it| total + it.waiting_energy);
         let waiting_share = if waiting == 0.0 { 0.0 } else { waiting / summary.residual_energy };
-        (Sums { measures, waiting_share, absent: self.codec.absent(), result: None }, summary)
+        let (absent, written_off) = (self.codec.absent(), self.codec.written_off());
+        (Sums { measures, waiting_share, absent, written_off, result: None }, summary)
     }
 
     fn commit(&mut self, at: Position, sums: &mut Sums, result: &[Frame], is_partial: bool) {
@@ -384,9 +387,9 @@ impl Backend for Workspace {
         // SAFETY: `&mut self` excludes any job.
         let measures =
             unsafe { decode_all(&self.codec, step, frames, &self.outputs, self.threads) };
-        let absent = self.codec.absent();
+        let (absent, written_off) = (self.codec.absent(), self.codec.written_off());
         self.codec.commit(is_partial);
-        Sums { measures, waiting_share: 0.0, absent, result }
+        Sums { measures, waiting_share: 0.0, absent, written_off, result }
     }
 
     fn is_flush(&self, at: Position) -> bool {

@@ -102,10 +102,22 @@ impl Ring {
         Ok(self.call(Goal::NextMissed, caller)?.map(|outcome| self.step_of(outcome)))
     }
 
+    fn announce_stale(&self, step: u64, tensors: &[usize]) {
+        let Some(&first) = tensors.first() else { return };
+        let (name, count) = (&self.layout().tensors()[first].name, tensors.len());
+        let why = format!(
+            "a spike or a fall has left it far above the gradient in {count} of the tensors, such \
+             as {name}, where it would spoil a step. The others keep theirs"
+        );
+        let everyone = WriteOff::EVERYONE.to_owned();
+        self.node.update(|state, _| state.worker.write_off_at(step, everyone, f64::NAN, &why));
+    }
+
     fn step_of(&self, outcome: Outcome<Workspace>) -> Step {
         let Outcome { at, round, notes, sums, summary, attempts, .. } = outcome;
         *self.last_result.lock() = sums.as_ref().and_then(|sums| sums.result.clone());
         let absent = sums.as_ref().map(|sums| sums.absent.clone()).unwrap_or_default();
+        sums.iter().for_each(|sums| self.announce_stale(at.step, &sums.written_off));
         let report = sums.map(|sums| Report::new(sums, summary, at.step, attempts));
         let model_step = self.node.state.lock().worker.numbering().of(at.step);
         Step { number: at.step, model_step, round, notes, flushed: at.is_flush(), absent, report }

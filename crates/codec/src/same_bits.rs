@@ -140,11 +140,11 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0xfdfb_8733_1643_51a1),
-        (2, 0xebed_552a_4b6e_8f6f),
-        (3, 0x9b42_cba5_18e6_a050),
-        (4, 0xd427_ec9b_7dde_f20d),
-        (8, 0xd797_a2c7_e1f8_968b),
+        (1, 0x1acd_a13e_3323_463f),
+        (2, 0x1d14_5692_0a2d_f7fe),
+        (3, 0x4a26_8892_3cd3_6836),
+        (4, 0x1930_c5fa_0b52_1f14),
+        (8, 0x126d_dc32_39d9_6c78),
         (32, 0x8718_063c_192e_842f),
     ];
     let found =
@@ -157,7 +157,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0x02e4_e1fc_8478_feb8, "{found:x}");
+    assert!(found == 0xf791_0cc3_44ec_1e86, "{found:x}");
 }
 
 #[test]

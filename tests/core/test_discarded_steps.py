@@ -64,6 +64,7 @@ def test_only_the_named_tensors_are_discarded(job):
     owed = [ring.residuals()["b"] for ring in rings]
     job.each(rings, lambda ring: ring.begin().finish())
     assert np.array_equal(owed, [ring.residuals()["b"] for ring in rings])
+    assert is_clean(job.each(rings, train)[0], "a")
     step = job.each(rings, train)[0]
     assert is_clean(step, "a") and not is_clean(step, "b")
 

@@ -15,7 +15,7 @@ steps must have errors that add up to `-E`. A codec can therefore do only one of
 | **Write it off.** | A job with no fault would lose residuals that it never asked to lose. A script that wants this calls `discard`. |
 | **Take it back at once.** | That step is noise, of about the spike's own size. Clipping catches it as it did the spike. |
 
-We keep the last. Two ways to move the limit were thought through and not built:
+`ringsum.join` keeps the last. Jobs that train now [write it off](#writing-it-off). Two ways to move the limit were thought through and not built:
 
 - *A first step in float32* costs a real job 8 s once. But a job of 100 steps would get 14x and not 16x, and a spike in its first two steps is the same case again.
 - *Letting the usual size rise only 4-fold a step* would protect a 1e6-fold spike for about 12 steps and not 4. Every true rise of that size would pay 17 times the bytes for as long.
@@ -57,6 +57,42 @@ a backlog again. Four members, 256 by 256 Gaussian values at 16x, with new rando
 | 50% | 6.5, 970, 6.5, 540, 5.8, 360, 5.3, 250, and still 40 in the 18th step |
 
 Each step conserves. The codec was left as it is, and the old one was not run on these inputs.
+
+## Writing it off
+
+The spoilt step stayed among the README's wrong results. Conservation and a bounded error cannot both hold, so we asked who needs which. A caller of `join` is promised that sums and residuals add up to
+its gradients, and ringsum does not know what it does with them. An optimizer has clipped or normalized the spike's step, and gains nothing from having its error taken back. So `ringsum.torch`
+sets `stale_above=16`, and `join` does not. The rule asks nothing about where a residual came from:
+
+1. Every step has a limit on the residual that a block feeds back, relative to that block's own input. Flushes now have one too, so they are never at 32 bits.
+2. If the result shows residuals of over 16 times the sum's norm, the tensor is *stale*. The limit is then twice the input's norm, so a gradient of the residual's own size still carries it off.
+3. After 32 stale steps in a row, all members drop that tensor's residuals, as `discard` would. Absent workers learn of it in the same way. A requested flush drops them at once.
+
+Beyond the limit, a block now feeds back the less the larger its residual is, where it fed back 8 times its input. That holds for `join` too, whose first step after a large fall is now clean.
+
+The worst error's norm over the true sum's, in the 45 steps after a spike. Each cell is the worst of 60 cases: 1, 2, 4 and 8 bits, 4 or 16 members, the spike on one or on all,
+in the first step or later, and for 1 to 30 steps. A usual step has up to 1.3. Before, the figure was about the spike's size.
+
+| the spike | dense | 50% zeros | 98% zeros | dense, and decaying |
+|---|--:|--:|--:|--:|
+| 30 times | 28 | 28 | 16 | 28 |
+| 150 times | 11 | 13 | 3.7 | 52 |
+| 1e4 times | 6.3 | 6.5 | 5.7 | 21 |
+| 1e6 times | 16, at 8 bits | 1.2 | 3.7 | 44 |
+| 1e19 times | 1.3 | 1.2 | 0.6 | 1.3 |
+
+**So a mild fall still has its noisy flush**, of up to 60 times in this sweep, and so does the end of a spike that decays. A requested flush in the very first step after a fall still delivers everything,
+since nobody knows of the fall yet.
+
+| also considered | against |
+|---|---|
+| Write off at once, with no wait | A gradient that is tiny in every other step would lose its residual as often. On paper. |
+| Feed back nothing while stale | The same gradient would never feed back in its large steps. On paper. |
+| No flushes: drain a mild residual slowly | All of its 16 sums' worth of noise would be applied, where clipping cuts a flush to one. On paper. |
+| Let it wait in place for good, and feed back only its low bits | A checkpoint's flush would deliver it, weeks later. On paper. |
+| Taper a flush's limit, as an ordinary step's | Built. What a child fed back passed for its parent's input, and the error reached 125 times, and once 2e14. |
+| One threshold for sparse tensors too | Built. Their rows come back one by one, which gave up to 45 noisy steps. |
+| One threshold for a backlog that a flush has left | Built. Flushes that delivered nothing then came in every other step, 12 times. The table is from before this was fixed. |
 
 ## Packed outliers
 

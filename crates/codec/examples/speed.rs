@@ -2,10 +2,12 @@
 //!
 //! ```text
 //! cargo run --release -p ringsum-codec --example speed -- [values=1.2e9] [threads=1] [bits=2] \
-//!     [columns=4096] [children=1] [owned=0] [dtype=bfloat16] [any key of Settings::tune=...]
+//!     [columns=4096] [children=1] [owned=0] [zero_rows=0] [dtype=bfloat16] [steps=5] \
+//!     [any key of Settings::tune=...]
 //! ```
 //!
 //! `owned` is the share of chunks that have a holdback: one over the number of workers.
+//! `zero_rows` is the share of rows that have no gradient, as in an embedding table.
 //! At full size this needs 16 GB of memory.
 
 use std::error::Error;
@@ -24,7 +26,6 @@ use ringsum_codec::{
 const TENSOR_LEN: usize = 4 << 20;
 const CHUNK_BLOCKS: usize = 1024;
 const WARM_UP_STEPS: u64 = 2;
-const TIMED_STEPS: u64 = 5;
 
 struct Options {
     values: usize,
@@ -32,6 +33,8 @@ struct Options {
     columns: usize,
     children: usize,
     owned: f64,
+    zero_rows: f64,
+    steps: u64,
     dtype: Dtype,
     settings: Settings,
 }
@@ -44,6 +47,8 @@ fn options() -> Result<Options, Box<dyn Error>> {
         columns: 4096,
         children: 1,
         owned: 0.0,
+        zero_rows: 0.0,
+        steps: 5,
         dtype: Dtype::Float32,
         settings,
     };
@@ -55,6 +60,8 @@ fn options() -> Result<Options, Box<dyn Error>> {
             "columns" => options.columns = value.parse()?,
             "children" => options.children = value.parse()?,
             "owned" => options.owned = value.parse()?,
+            "zero_rows" => options.zero_rows = value.parse()?,
+            "steps" => options.steps = value.parse()?,
             "dtype" if value == "bfloat16" => options.dtype = Dtype::Bfloat16,
             "bits" => options.settings.bits = Settings::new(value.parse()?)?.bits,
             _ => options.settings.tune(key, value)?,
@@ -184,15 +191,18 @@ fn seconds_on_threads(stripes: &mut [Stripe], work: impl Fn(&mut Stripe) + Sync)
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let Options { values, threads, columns, children, owned, dtype, settings } = options()?;
+    let Options { values, threads, columns, children, owned, zero_rows, steps, dtype, settings } = options()?;
     let spec = TensorSpec {
         name: "weight".into(),
-        shape: vec![TENSOR_LEN / columns, columns],
+        shape: vec![TENSOR_LEN.min(values).div_ceil(columns), columns],
         exact: false,
         bits: None,
     };
-    let noise = SmallRng::seed_from_u64(0).sample_iter(StandardNormal);
-    let gradient: Vec<f32> = noise.take(spec.value_count()).collect();
+    let random = &mut SmallRng::seed_from_u64(0);
+    let noise = random.sample_iter(StandardNormal);
+    let mut gradient: Vec<f32> = noise.take(spec.value_count()).collect();
+    let rows = gradient.chunks_mut(columns);
+    rows.filter(|_| random.random_bool(zero_rows)).for_each(|row| row.fill(0.0));
     let tensors = vec![spec; values.div_ceil(gradient.len())];
     // A bfloat16 is the upper half of a float32.
     let bytes =
@@ -208,7 +218,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut stripes: Vec<_> = (0..threads).map(stripe).collect();
 
     let mut times = [const { Vec::new() }; 4];
-    for step in 0..WARM_UP_STEPS + TIMED_STEPS {
+    for step in 0..WARM_UP_STEPS + steps {
         worker.codec.begin();
         let step_times = [
             seconds_on_threads(&mut stripes, |stripe| worker.copy(stripe)),
@@ -222,13 +232,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let [copy, encode, decode, commit] = times.map(|mut times| {
         times.sort_by(f64::total_cmp);
-        times[times.len() / 2]
+        times[times.len() / 2] * 1e9 / worker.codec.layout().buffer_len() as f64
     });
     println!(
-        "{}, {threads} threads, medians: memcpy {copy:.3} s, encode {encode:.3} s, \
-         decode {decode:.3} s, commit {commit:.4} s: {:.2}x a memcpy",
-        simd_level(),
-        (encode + decode + commit) / copy
+        "{}, {threads} threads, median ns a value: memcpy {copy:.3}, encode {encode:.3}, \
+         decode {decode:.3}, commit {commit:.3}",
+        simd_level()
     );
     Ok(())
 }

@@ -191,7 +191,8 @@ fn seconds_on_threads(stripes: &mut [Stripe], work: impl Fn(&mut Stripe) + Sync)
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let Options { values, threads, columns, children, owned, zero_rows, steps, dtype, settings } = options()?;
+    let Options { values, threads, columns, children, owned, zero_rows, steps, dtype, settings } =
+        options()?;
     let spec = TensorSpec {
         name: "weight".into(),
         shape: vec![TENSOR_LEN.min(values).div_ceil(columns), columns],

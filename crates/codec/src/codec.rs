@@ -158,21 +158,29 @@ impl Codec {
 
     /// Writes `job.message` and `job.staged`. A message that this accepts decodes to finite values.
     pub fn encode(&self, job: Encode<'_>) -> Result<Encoded, BadValue> {
-        self.encode_with(&self.measures, job)
+        self.encode_with(&self.measures, job, None)
     }
 
-    /// As [`Codec::encode`], in a copy of another codec, which has that `divisor` by now. The other
-    /// must [`Codec::absorb`] the findings.
+    /// As [`Codec::encode`], and checks the residual against its `checksum` in the same pass. `None`
+    /// if that fails, a value is bad, or a fate leaves part of the residual unread. The job may then
+    /// be done again.
+    pub fn encode_checking(&self, job: Encode<'_>, checksum: u64) -> Option<Encoded> {
+        self.encode_with(&self.measures, job, Some(checksum)).ok()
+    }
+
+    /// As [`Codec::encode_checking`], in a copy of another codec, which has that `divisor` by now.
+    /// The other must [`Codec::absorb`] the findings.
     pub fn encode_apart(
         &self,
         job: Encode<'_>,
+        checksum: u64,
         divisor: f32,
-    ) -> Result<(Encoded, Findings), BadValue> {
+    ) -> Option<(Encoded, Findings)> {
         self.divisor.iter().for_each(|(_, sum)| _ = sum.set(divisor));
         let tensors = self.layout.tensors_in(job.blocks.clone());
         let measures = Measures::new(tensors.clone());
-        let encoded = self.encode_with(&measures, job)?;
-        Ok((encoded, Findings::new(tensors, &measures, Vec::new())))
+        let encoded = self.encode_with(&measures, job, Some(checksum)).ok()?;
+        Some((encoded, Findings::new(tensors, &measures, Vec::new())))
     }
 
     /// The same for [`Codec::decode_into`], and any blocks but the divisor's.
@@ -197,7 +205,12 @@ impl Codec {
         with_standard_floats(|| findings.add_to(&self.measures, &mut self.tallies.sheet()));
     }
 
-    fn encode_with(&self, measures: &Measures, job: Encode<'_>) -> Result<Encoded, BadValue> {
+    fn encode_with(
+        &self,
+        measures: &Measures,
+        job: Encode<'_>,
+        checksum: Option<u64>,
+    ) -> Result<Encoded, BadValue> {
         let blocks = || job.blocks.clone();
         let tensors = self.layout.tensors_in(blocks());
         assert_eq!(job.gradients.len(), tensors.len());
@@ -209,7 +222,13 @@ impl Codec {
         assert_eq!(job.staged.len(), job.residual.len());
         let context = self.context(job.step);
         with_standard_floats(|| {
-            encode::encode(self.level, context, (measures, &self.fates, &self.largest), job)
+            encode::encode(
+                self.level,
+                context,
+                (measures, &self.fates, &self.largest),
+                job,
+                checksum,
+            )
         })
     }
 

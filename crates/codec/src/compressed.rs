@@ -86,7 +86,7 @@ impl<const N: usize> Kernel for Sum<'_, N> {
                 sum.0 = store(&load::<V, N>(own));
                 Input::sum(&mut sum.0, children, (&context, &run), index, coder, &mut scratch)
             };
-            let residual_energy = energy::<V, N>(residual);
+            let residual_energy = ledger.read(residual, number);
             // Loading the block again is cheaper than the copy that the compiler would keep.
             let residual = std::hint::black_box(residual);
 

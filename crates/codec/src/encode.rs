@@ -48,6 +48,20 @@ pub struct Encode<'a> {
     pub message: &'a mut [u8],
 }
 
+impl Encode<'_> {
+    /// The same job, which leaves this one to be done again.
+    pub fn reborrow(&mut self) -> Encode<'_> {
+        let holdback = self.holdback.as_mut();
+        Encode {
+            blocks: self.blocks.clone(),
+            staged: self.staged,
+            holdback: holdback.map(|Holdback { held, staged }| Holdback { held, staged }),
+            message: self.message,
+            ..*self
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Encoded {
     /// Of the staged residual.
@@ -81,6 +95,8 @@ pub enum Cause {
     NotFinite,
     /// The sum so far, with its quantization error, does not fit in float32.
     Overflow,
+    /// The residual lacks the checksum that it was said to have.
+    Damaged,
 }
 
 pub(crate) fn encode(
@@ -88,6 +104,7 @@ pub(crate) fn encode(
     context: Context<'_>,
     (measures, fates, largest): (&Measures, &[Fate], &[OnceLock<f32>]),
     mut job: Encode<'_>,
+    checksum: Option<u64>,
 ) -> Result<Encoded, BadValue> {
     let Context { layout, settings, .. } = context;
     let first_tensor = layout.tensors_in(job.blocks.clone()).start;
@@ -96,6 +113,8 @@ pub(crate) fn encode(
     let mut readers = Children::from_iter(job.children.iter().map(read));
     let (mut offset, mut encoded, mut all_extras) =
         (Offset::default(), Encoded::default(), Vec::new());
+    // They count only if the job succeeds, since one that fails may be done again.
+    let (mut measured, mut read_checksum) = (Children::new(), 0_u64);
 
     for (index, run) in layout.runs(job.blocks.clone()).enumerate() {
         let tensor = job.gradients[run.tensor - first_tensor];
@@ -157,11 +176,16 @@ pub(crate) fn encode(
             all_extras.resize_with(index, Extras::default);
             all_extras.push(extras);
         }
-        measures.add(run.tensor, outcome.measure);
+        measured.push((run.tensor, outcome.measure));
+        read_checksum = read_checksum.wrapping_add(outcome.read_checksum);
         encoded.checksum = encoded.checksum.wrapping_add(outcome.checksum);
         encoded.residual_energy += outcome.measure.residual_energy;
         offset = offset.after(run);
     }
+    if checksum.is_some_and(|checksum| checksum != read_checksum) {
+        return Err(BadValue { tensor: first_tensor, cause: Cause::Damaged });
+    }
+    measured.into_iter().for_each(|(tensor, measure)| measures.add(tensor, measure));
     let full = Message { extra_bits: job.extra_bits, bytes: job.message };
     let pack = || sparse::pack(layout, job.blocks.clone(), full, &all_extras);
     Ok(Encoded { sparse: (!all_extras.is_empty()).then(pack), ..encoded })

@@ -31,6 +31,8 @@ pub struct Outcome {
     pub measure: Measure,
     /// Of the staged residual.
     pub checksum: u64,
+    /// Of the residual that was read.
+    pub read_checksum: u64,
     /// A plain message has some value other than zero.
     pub has_sent: bool,
 }

@@ -77,6 +77,9 @@ impl Kernel for Sum<'_> {
                 input = add(input, &read(&child.bytes[bytes()]));
             }
             let residual = read::<V, LANES>(&bytemuck::cast_slice(residual)[bytes()]);
+            let number = run.first_block + index;
+            let found = checksum::of_block::<V>(&store(&residual)[..staged.len() / LANES], number);
+            outcome.read_checksum = outcome.read_checksum.wrapping_add(found);
             let (mut sum, mut kept) = (add(input, &residual), zeros::<V, LANES>());
             let sum_energy = energy::<V, LANES>(&store(&sum));
             if !sum_energy.is_finite() {
@@ -87,7 +90,7 @@ impl Kernel for Sum<'_> {
                     let lanes = input[i].zero_lanes();
                     (kept[i], sum[i]) = (sum[i].clear_lanes(!lanes), sum[i].clear_lanes(lanes));
                 }
-                let (kept, number) = (store(&kept), run.first_block + index);
+                let kept = store(&kept);
                 let checksum = checksum::of_block::<V>(&kept[..staged.len() / LANES], number);
                 outcome.checksum = outcome.checksum.wrapping_add(checksum);
                 outcome.measure.residual_energy += energy::<V, LANES>(&kept);

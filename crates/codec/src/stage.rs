@@ -4,7 +4,7 @@ use crate::block::BlockCodec;
 use crate::checksum::{self, Checksum};
 use crate::hop::Outcome;
 use crate::simd::{Vector, inlined};
-use crate::vectors::{Values, add, energy, load, store, stream, sub, with_lines};
+use crate::vectors::{Dot, Values, add, energy, load, store, stream, sub, with_lines};
 
 /// `staged = residual + (input - sent)`, for one block.
 pub struct Stage<'a, const N: usize> {
@@ -26,6 +26,20 @@ impl<V: Vector> Ledger<V> {
     #[inline(always)]
     pub fn new() -> Self {
         Self { outcome: Outcome::default(), errors: V::splat(0.0), residuals: V::splat(0.0) }
+    }
+
+    /// Takes the checksum of the residual that block `number` begins with, and gives its energy.
+    #[inline(always)]
+    pub fn read<const N: usize>(&mut self, residual: &Values<N>, number: usize) -> f64 {
+        let (mut checksum, mut squares) = (Checksum::new(), Dot::new());
+        for i in 0..N {
+            let vector = V::load(&residual[i]);
+            checksum.add(vector);
+            squares.add_now(vector, vector);
+        }
+        let total = &mut self.outcome.read_checksum;
+        *total = total.wrapping_add(checksum.finish(number));
+        squares.energy_of(std::hint::black_box(residual))
     }
 
     /// Decodes what was `sent`, whose header has this `scale`, in the same pass.

@@ -139,6 +139,12 @@ impl<V: Vector> Dot<V> {
         self.0 = [self.0[1], a.mul_add(b, self.0[0])];
     }
 
+    /// As [`Dot::add`], in a loop whose other work would have the compiler put this off.
+    #[inline(always)]
+    pub fn add_now(&mut self, a: V, b: V) {
+        self.0 = [self.0[1], a.mul_add(b, self.0[0]).pin()];
+    }
+
     #[inline(always)]
     pub fn total(&self) -> f32 {
         self.0[0].add(self.0[1]).sum()

@@ -31,6 +31,6 @@ impl Kernel for Wait<'_> {
             outcome.measure.residual_energy += energy::<V, LANES>(block);
         }
         outcome.measure.waiting_energy = outcome.measure.residual_energy;
-        Some(outcome)
+        Some(Outcome { read_checksum: outcome.checksum, ..outcome })
     }
 }

@@ -181,6 +181,13 @@ impl Workspace {
 
     fn encode_here(&self, mut job: Encode<'_>) -> Result<ringsum_codec::Encoded, BadValue> {
         let values = self.codec.layout().values(job.blocks.clone());
+        if self.overflows < MOST_OVERFLOWS
+            && let Some((residual, checksum)) = self.residual.unchecked_values(values.clone())
+            && let first_try = (Encode { residual, ..job.reborrow() })
+            && let Some(encoded) = self.codec.encode_checking(first_try, checksum)
+        {
+            return Ok(encoded);
+        }
         let mut residual = self.residual.checked_values(&self.codec, values);
         if self.overflows >= MOST_OVERFLOWS && residual.iter().any(|value| value.abs() > HUGE) {
             self.residual.note_dropped(

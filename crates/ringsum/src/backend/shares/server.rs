@@ -124,9 +124,6 @@ impl Server {
         let write = |span: &Span| bytemuck::cast_slice_mut(unsafe { &mut *self.bytes(span) });
 
         let residual = bytemuck::cast_slice(read(residual));
-        if codec.checksum_of(job.blocks.clone(), residual) != *checksum {
-            return None;
-        }
         let gradients = job.gradients.iter().map(|gradient| {
             gradient.as_ref().map(|&(ref span, dtype, factor)| Source {
                 dtype,
@@ -152,7 +149,7 @@ impl Server {
             extra_bits: job.extra_bits,
             message,
         };
-        codec.encode_apart(encode, job.divisor).ok()
+        codec.encode_apart(encode, *checksum, job.divisor)
     }
 
     fn decode(&self, job: DecodeJob) -> Findings {

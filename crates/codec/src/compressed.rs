@@ -3,7 +3,7 @@
 use crate::block::{BlockCodec, Compressor, Outgoing};
 use crate::feedback::{Backlog, Feedback};
 use crate::header::{Content, Header};
-use crate::holdback::{Holdback, Pacing};
+use crate::holdback::{self, Holdback, Pacing};
 use crate::hop::{Hop, Outcome};
 use crate::input::Input;
 use crate::mask::Mask;
@@ -13,7 +13,7 @@ use crate::simd::{Kernel, LANES, PREFETCH_BLOCKS, Vector, inlined, rarely};
 use crate::stage::{Ledger, Stage};
 use crate::vectors::{
     Aligned, ORDINARY_ENERGY, Values, blocks, blocks_mut, energy, load, prefetch_ahead, store,
-    stream, zeros,
+    zeros,
 };
 use crate::weights::Weigher;
 
@@ -90,8 +90,21 @@ impl<const N: usize> Kernel for Sum<'_, N> {
             // Loading the block again is cheaper than the copy that the compiler would keep.
             let residual = std::hint::black_box(residual);
 
+            let stage = Stage { input: input.values, residual, staged, number };
+            // The sum may be zero on all members, and must then stay so. The residual waits.
+            if input.energy == 0.0 {
+                gradient.prefetch::<N>(index + PREFETCH_BLOCKS);
+                message.fill(0);
+                extras.masks.push(index, Mask::first(run.block_len));
+                ledger.stage_waiting(stage, residual_energy);
+                if let Some((held, staged, _)) = &mut holdback {
+                    holdback::wait::<V, N>(&held[index], &mut staged[index]);
+                }
+                continue;
+            }
+
             let mut share = share;
-            if residual_energy > limit * input.fresh_energy && input.energy > 0.0 {
+            if residual_energy > limit * input.fresh_energy {
                 rarely();
                 let live = live_energy::<V, N>(input.values, residual, run.block_len);
                 let carried = f64::from(share * share) * live;
@@ -106,26 +119,12 @@ impl<const N: usize> Kernel for Sum<'_, N> {
 
             let (mut sent, mut fed) = ((input.values, input.energy), (residual, residual_energy));
             if let Some((held, staged, Aligned(parts))) = &mut holdback {
-                let share = if input.energy == 0.0 { 0.0 } else { share };
                 let holdback = (&held[index], &mut staged[index]);
                 [sent, fed] = V::call(inlined!(move || {
                     pacing.apply::<V, N>(share, input, residual, holdback, parts)
                 }));
             }
 
-            let stage = Stage { input: input.values, residual, staged, number };
-            // The sum may be zero on all members, and must then stay so. The residual waits.
-            if input.energy == 0.0 {
-                gradient.prefetch::<N>(index + PREFETCH_BLOCKS);
-                message.fill(0);
-                extras.masks.push(index, Mask::first(run.block_len));
-                ledger.count_waiting(residual_energy);
-                match residual_energy {
-                    0.0 => stream(&zeros::<V, N>(), stage.staged),
-                    _ => ledger.stage_extreme(stage, &zeros()),
-                }
-                continue;
-            }
             let mask = Mask::of::<V, N>(input.values, run.block_len);
             if let Some(mask) = &mask {
                 rarely();

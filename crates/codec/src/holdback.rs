@@ -116,3 +116,15 @@ impl Pacing {
         (self.release * fullness * fullness).min(fastest).max(self.release)
     }
 }
+
+/// Stages the holdback of a block whose input is all zeros.
+#[inline(always)]
+pub fn wait<V: Vector, const N: usize>(held: &Values<N>, staged: &mut Values<N>) {
+    with_lines(
+        staged,
+        inlined!(|staged| for i in 0..N {
+            V::load(&held[i]).stream(&mut staged[i]);
+        }),
+    );
+    prefetch_ahead(held);
+}

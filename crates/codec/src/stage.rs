@@ -77,7 +77,26 @@ impl<V: Vector> Ledger<V> {
         self.outcome.checksum = self.outcome.checksum.wrapping_add(checksum.finish(number));
     }
 
-    /// For a block whose scale or energy float32 cannot hold, or that has sent nothing.
+    /// For a block whose input is all zeros, and whose residual has this `energy`.
+    #[inline(always)]
+    pub fn stage_waiting<const N: usize>(&mut self, stage: Stage<'_, N>, energy: f64) {
+        let Stage { input, residual, staged, number } = stage;
+        let Outcome { measure, checksum: total, .. } = &mut self.outcome;
+        let (mut checksum, keep) = (Checksum::new(), if energy == 0.0 { 0 } else { u32::MAX });
+        with_lines(
+            staged,
+            inlined!(|staged| for i in 0..N {
+                let kept = V::load(&input[i]).add(V::load(&residual[i])).and(V::splat_bits(keep));
+                kept.stream(&mut staged[i]);
+                checksum.add(kept);
+            }),
+        );
+        *total = total.wrapping_add(checksum.finish(number));
+        measure.residual_energy += energy;
+        measure.waiting_energy += energy;
+    }
+
+    /// For a block that has zeros, or whose scale or energy float32 cannot hold.
     #[inline(always)]
     pub fn stage_extreme<const N: usize>(&mut self, stage: Stage<'_, N>, sent: &[V; N]) {
         let Outcome { measure, checksum, .. } = &mut self.outcome;

@@ -158,7 +158,7 @@ impl<V: Vector> Dot<V> {
             return energy;
         }
         rarely();
-        V::call(inlined!(|| energy_extreme(values)))
+        V::call(inlined!(|| if are_zeros::<V>(values) { 0.0 } else { energy_extreme(values) }))
     }
 }
 
@@ -170,6 +170,15 @@ pub fn energy<V: Vector, const N: usize>(values: &Values<N>) -> f64 {
         squares.add(V::load(&values[i]), V::load(&values[i]));
     }
     squares.energy_of(values)
+}
+
+#[inline(always)]
+fn are_zeros<V: Vector>(values: &[[f32; LANES]]) -> bool {
+    let mut bits = V::splat(0.0);
+    for vector in values {
+        bits = bits.or(V::load(vector));
+    }
+    bits.zero_lanes() == u16::MAX
 }
 
 /// In as many running sums as there are lanes, which the compiler can make vectors of.

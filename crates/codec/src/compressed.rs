@@ -12,8 +12,7 @@ use crate::message;
 use crate::simd::{Kernel, LANES, PREFETCH_BLOCKS, Vector, inlined, rarely};
 use crate::stage::{Ledger, Stage};
 use crate::vectors::{
-    Aligned, ORDINARY_ENERGY, Values, blocks, blocks_mut, energy, load, prefetch_ahead, store,
-    zeros,
+    Aligned, ORDINARY_ENERGY, Values, blocks, blocks_mut, energy, prefetch_ahead, zeros,
 };
 use crate::weights::Weigher;
 
@@ -52,7 +51,7 @@ impl<const N: usize> Kernel for Sum<'_, N> {
         let compressor = Compressor::new(context, bits);
         let mut weigher = Weigher::new(context.state.matrix(run.tensor), run);
         let mut ledger = Ledger::<V>::new();
-        let (mut scratch, mut sum) = (zeros::<V, N>(), Aligned([[0.0; LANES]; N]));
+        let (mut scratch, mut sums) = (zeros::<V, N>(), Aligned([[[0.0; LANES]; N]; 2]));
         let (mut converted, mut live) =
             (Aligned([[0.0; LANES]; N]), Aligned([[[0.0; LANES]; N]; 2]));
 
@@ -83,8 +82,8 @@ impl<const N: usize> Kernel for Sum<'_, N> {
             let input = if children.is_empty() {
                 Input { values: own, energy: own_energy, fresh_energy: own_energy }
             } else {
-                sum.0 = store(&load::<V, N>(own));
-                Input::sum(&mut sum.0, children, (&context, &run), index, coder, &mut scratch)
+                let sums = sums.0.each_mut();
+                Input::sum(own, sums, children, (&context, &run), index, coder, &mut scratch)
             };
             let residual_energy = ledger.read(residual, number);
             // Loading the block again is cheaper than the copy that the compiler would keep.

@@ -20,18 +20,19 @@ pub struct Input<'a, const N: usize> {
 }
 
 impl<'a, const N: usize> Input<'a, N> {
-    /// Adds the fresh children to `values`, and then the stale ones. A child's old residual
+    /// Adds the fresh children to our `own` values, and then the stale ones. A child's old residual
     /// must not pass for a large input, or its parent would hold back its own.
     #[inline(always)]
     pub fn sum<V: Vector>(
-        values: &'a mut Values<N>,
+        own: &'a Values<N>,
+        [mut last, mut next]: [&'a mut Values<N>; 2],
         children: &[Part<'_>],
         (context, run): (&Context<'_>, &Run),
         index: usize,
         coder: BlockCodec<'_, N>,
         scratch: &mut [V; N],
     ) -> Self {
-        let mut fresh_energy = None;
+        let (mut fresh_energy, mut is_own) = (None, true);
         loop {
             let mut any_left = false;
             for Part { extra_bits, bytes, extras } in children {
@@ -40,45 +41,33 @@ impl<'a, const N: usize> Input<'a, N> {
                 let stale = Header::read(bytes).content() != Content::Fresh;
                 if stale != fresh_energy.is_some() {
                     any_left |= stale;
-                } else if let Some(mask) = extras.masks.get(index) {
+                    continue;
+                }
+                let (header, from) = (Header::read(bytes), if is_own { own } else { &*last });
+                if let Some(mask) = extras.masks.get(index) {
                     rarely();
                     let masked = Masked { context, run, index, mask, bits };
                     let child = masked.values(coder.weights, bytes);
-                    *values = store(&add(load::<V, N>(values), &child));
+                    *next = store(&add(load::<V, N>(from), &child));
+                } else if let Some(scale) = header.ordinary_scale() {
+                    let add = inlined!(|i: usize, shape: V, signs| {
+                        let sum = shape.mul(V::splat(scale)).mul_add(signs, V::load(&from[i]));
+                        next[i] = sum.to_array();
+                    });
+                    coder.expand(bytes, bits, scratch, add);
+                } else if header.is_zero() {
+                    continue;
                 } else {
-                    add_child(values, bytes, bits, coder, scratch);
+                    rarely();
+                    *next = store(&add(load::<V, N>(from), &coder.values(bytes, bits)));
                 }
+                (last, next, is_own) = (next, last, false);
             }
-            let energy = energy::<V, N>(values);
+            let energy = energy::<V, N>(if is_own { own } else { last });
             let fresh_energy = *fresh_energy.get_or_insert(energy);
             if !any_left {
-                return Self { values, energy, fresh_energy };
+                return Self { values: if is_own { own } else { last }, energy, fresh_energy };
             }
         }
-    }
-}
-
-#[inline(always)]
-fn add_child<V: Vector, const N: usize>(
-    values: &mut Values<N>,
-    bytes: &[u8],
-    bits: u8,
-    coder: BlockCodec<'_, N>,
-    scratch: &mut [V; N],
-) {
-    let header = Header::read(bytes);
-    if let Some(scale) = header.ordinary_scale() {
-        coder.expand(
-            bytes,
-            bits,
-            scratch,
-            inlined!(|i, shape, signs| {
-                values[i] =
-                    shape.mul(V::splat(scale)).mul_add(signs, V::load(&values[i])).to_array();
-            }),
-        );
-    } else if !header.is_zero() {
-        rarely();
-        *values = store(&add(load::<V, N>(values), &coder.values(bytes, bits)));
     }
 }

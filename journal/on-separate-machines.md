@@ -5,3 +5,36 @@ One machine holds at most four workers of 1.2e9 values, shares one kernel and on
 1. Does a full-size `Job` start from one command, save, lose a machine's power, take a spare, and resume after all lose power?
 2. An earlier run of 34 full-size workers moved 0.7 Gbit/s each in a step, while a joiner fetched at 2.9. Was that the network, or ringsum?
 3. At 256 and 1,000 machines, with the scaled job, what are the slowest 1% of steps, and the goodput through sick machines?
+
+The machines were virtual. Their traffic went through tunnels that use their own cores, and their memory was backed only when it was first touched. So rates are low, and they vary between runs.
+
+## A full-size Job
+
+`benchmarks.machines.full_size` ran at 33371fbe on nine machines of 8 EPYC cores and 32 GiB, as `ringsum run --hosts 8`, with the embedded coordinator on a tenth and SeaweedFS as S3 on another.
+The model had 1.2e9 values in bfloat16 under AdamW, so its state was 7.2 GB. In float32 it would not have fitted. A step took 3 to 5 s, and a worker held 21 to 25 GB.
+The storage never lost power, and took about 0.1 GB/s.
+
+| event | what followed |
+|---|---|
+| the command | Step 1 ended 53 s after the last script had built its model. |
+| a save | Its step was no slower than others. It was confirmed after 75 s. |
+| a writer lost power, silently, inside that save | That step took 8.3 s, and the save was still confirmed. The next save was due before that, and training waited 17 s for it. |
+| all workers and the coordinator lost power, and `/dev/shm` was emptied | The same command resumed from step 28, the last confirmed, after 285 s. Passing the state round needs 122 s of that on this network. |
+| another worker lost power, silently | That step took 12.7 s. The spare had its place after 12 s, had built its model after 35, and counted after 123. The others lost about 6 s to the copy. |
+| the end | All eight finished step 94. |
+
+The check found the same sampled weights on all workers in all 107 steps, and each batch once in each of 7 epochs.
+
+Two things went wrong. In the first launch's closing flush, while a spare was taking its copy, a healthy worker was silent for over 3 s and was evicted. The likely cause is its first touch of the flush's 6 GB, but that
+was not shown. And that spare's log gave the eviction the ring's round, 95, where the others gave the model's step, 41.
+
+## The network, not ringsum
+
+`ringsum bench --values 1.2e9 --backend ringsum --backend tcp`, on eight of those machines, five steps each:
+
+| | median s | worst | core-seconds a worker |
+|---|--:|--:|--:|
+| ringsum | 3.31 | 5.44 | 6.04 |
+| bare TCP round a ring, the same bytes | 3.47 | 4.32 | 0.35 |
+
+That is 1.1 Gbit/s for both. A joiner fetches faster since it alone is moving data.

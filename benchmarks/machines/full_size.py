@@ -1,7 +1,7 @@
-"""A `Job` of the reference job's size that needs no accelerator, for trying a real fleet.
+"""A `Job` of the reference job's size, with its checkpoints.
 
-    ringsum run --hosts 8 -- python -m benchmarks.full_size s3://bucket/exp > $(hostname).log
-    python -m benchmarks.full_size --check *.log
+    ringsum run --hosts 8 -- python -m benchmarks.machines.full_size s3://bucket/exp > HOST.log
+    python -m benchmarks.machines.full_size --check *.log
 
 Cut power, drain hosts and resume as you like. Each worker prints a line for each step that it
 applies, and the check compares those of all workers and launches.

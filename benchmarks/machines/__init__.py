@@ -1,0 +1,1 @@
+"""Jobs that need no accelerator and check their own answers, for trying a real fleet."""

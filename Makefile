@@ -13,7 +13,7 @@ SPEECH_PACKAGES += $(SPEECH_PACKAGES:-wav=)
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
 
 .PHONY: build demo test lint bench accuracy pretrained bench-codec wheel toolchain everything
-.PHONY: simulate planted-bugs fuzz uneven faults recovery transfer returns
+.PHONY: peers simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload crowd differential oldest-frameworks
 .PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
 .PHONY: job-promises agents slurm sick
@@ -58,6 +58,12 @@ bench-job: everything
 bench-pytorch: everything
 	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES)
 	$(PYTHON) -m benchmarks.pytorch
+
+# Job against Gloo's float16 hook, PowerSGD and torchft, with and without faults. Needs root.
+peers: everything
+	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES)
+	$(PYTHON) -m pip install -q torchft==0.2.0 'opentelemetry-sdk<1.46'
+	RUST_LOG=error $(PYTHON) -m benchmarks.peers $(OPTIONS)
 
 # On S3, `make test` kills at every fifth write of a save. This kills at each, in about 10 minutes.
 checkpoint-faults: everything

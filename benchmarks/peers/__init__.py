@@ -1,0 +1,1 @@
+"""`Job` against its peers on one job, with and without faults."""

@@ -13,7 +13,7 @@ SPEECH_PACKAGES += $(SPEECH_PACKAGES:-wav=)
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
 
 .PHONY: build demo test lint bench accuracy pretrained bench-codec wheel toolchain everything
-.PHONY: peers simulate planted-bugs fuzz uneven faults recovery transfer returns
+.PHONY: rust-lint rust-tests peers simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload crowd differential oldest-frameworks
 .PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
 .PHONY: job-promises agents slurm sick
@@ -27,15 +27,20 @@ demo: toolchain
 	$(PYTHON) examples/demo.py
 
 # Thousands of processes import the package, and some may not write bytecode.
-test: everything
-	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES) $(FLEET_PACKAGES) chromium
+test: everything rust-tests
 	cargo test --workspace
 	$(PYTHON) -m compileall -q python
 	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -ra
 
-lint: everything
+rust-tests: toolchain
+	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES) $(FLEET_PACKAGES) chromium
+	cargo test --workspace --no-run
+
+rust-lint: toolchain
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings
+
+lint: everything rust-lint
 	.venv/bin/ruff check
 	.venv/bin/ruff format --check
 	$(PYTHON) -m mypy

@@ -57,7 +57,7 @@ impl Codec {
         seed: u64,
     ) -> Self {
         let layout = Layout::new(tensors, settings.bits);
-        let dimensions = Dimensions::of_tensors(&layout, &settings);
+        let dimensions = Dimensions::of_tensors(&layout, &settings, true);
         with_standard_floats(|| Self {
             tables: Tables::new(Key(seed).child(0), settings.turns),
             state: SharedState::new(&dimensions, settings.scales_floor),
@@ -310,9 +310,18 @@ impl Codec {
         self.state.saved.clone()
     }
 
-    /// Changes nothing if it fails.
+    /// Changes nothing if it fails. A state whose scales know of no stacks goes on that way.
     pub fn load_state(&mut self, bytes: &[u8]) -> Result<(), StateError> {
-        self.state = with_standard_floats(|| self.state.loaded(bytes))?;
+        let Self { layout, settings, state, tallies, .. } = self;
+        let mut recast = |stacks| {
+            let dimensions = Dimensions::of_tensors(layout, settings, stacks);
+            let state = SharedState::new(&dimensions, settings.scales_floor).loaded(bytes).ok()?;
+            *tallies = Tallies::new(&dimensions);
+            Some(state)
+        };
+        *state = with_standard_floats(|| {
+            state.loaded(bytes).or_else(|error| recast(false).or_else(|| recast(true)).ok_or(error))
+        })?;
         self.layout.set_flushes(self.state.flushes());
         Ok(())
     }
@@ -346,5 +355,24 @@ impl Codec {
             self.key.child(step),
         );
         Context { layout, settings, tables, state, share, weight, delivers_all, key }
+    }
+}
+
+#[test]
+fn a_state_from_before_stacks_loads_whole_and_goes_on() {
+    let settings = Settings::new(2).unwrap();
+    let mut codec = Codec::new(vec![TensorSpec::new("", [8, 64, 100])], settings.clone(), 0);
+    let flat = Dimensions::of_tensors(&codec.layout, &settings, false);
+    let (old, new) = (SharedState::new(&flat, settings.scales_floor).saved, codec.save_state());
+    assert!(old.len() > 4 * new.len());
+    for state in [old, new] {
+        codec.load_state(&state).unwrap();
+        assert_eq!(codec.save_state(), state);
+        let (blocks, len) = (0..codec.layout.block_count(), codec.layout.buffer_len());
+        let result = vec![0x3e; codec.layout.result_len(blocks.clone())];
+        codec.begin();
+        codec.decode(0, blocks, &result, &mut vec![0.0; len]);
+        codec.commit(false);
+        assert!(codec.save_state() != state && codec.save_state().len() == state.len());
     }
 }

@@ -1,31 +1,56 @@
 //! Sees a tensor as a matrix, its first dimension by all the others, and cuts blocks into rows.
+//!
+//! A *stack* of matrices, as of experts, is one tall matrix, in which each has columns of its own.
 
 use std::ops::Range;
 
-use crate::layout::{BLOCK_LEN, Layout, Run};
+use crate::layout::{BLOCK_LEN, Layout, Run, TensorSpec};
 use crate::settings::Settings;
 
 /// Shorter rows or columns say too little about their own size.
 const LEAST_SIDE: usize = 8;
+/// Smaller last dimensions are those of a convolution's kernel.
+const LEAST_STACKED_SIDE: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Dimensions {
     pub rows: usize,
     pub columns: usize,
+    /// The rows of each matrix of a stack, and otherwise all.
+    pub height: usize,
 }
 
 impl Dimensions {
     /// Of each tensor that has row and column scales. Its width plays no part, so that a saved
-    /// state loads into a job with other widths.
-    pub fn of_tensors(layout: &Layout, settings: &Settings) -> Vec<Option<Self>> {
-        let dimensions = |tensor: usize| {
-            let (&rows, rest) = layout.tensors()[tensor].shape.split_first()?;
-            let columns = rest.iter().product();
-            let is_gradient = !layout.tensors()[tensor].exact;
-            (settings.row_column_scales && is_gradient && rows.min(columns) >= LEAST_SIDE)
-                .then_some(Self { rows, columns })
+    /// state loads into a job with other widths. The first release saw no `stacks`.
+    pub fn of_tensors(layout: &Layout, settings: &Settings, stacks: bool) -> Vec<Option<Self>> {
+        let dimensions = |tensor: &TensorSpec| {
+            let (&rows, rest) = tensor.shape.split_first()?;
+            let flat = Self { rows, columns: rest.iter().product(), height: rows };
+            let is_smaller = |stack: &Self| stacks && 2 * stack.scales() < flat.scales();
+            let best = Self::of_stack(&tensor.shape).filter(is_smaller).unwrap_or(flat);
+            let has_scales = settings.row_column_scales && !tensor.exact;
+            (has_scales && best.rows.min(best.columns) >= LEAST_SIDE).then_some(best)
         };
-        (0..layout.tensors().len()).map(dimensions).collect()
+        layout.tensors().iter().map(dimensions).collect()
+    }
+
+    fn of_stack(shape: &[usize]) -> Option<Self> {
+        let (rest, &[height, columns]) = shape.split_last_chunk()?;
+        let rows = height * rest.iter().product::<usize>();
+        (rows > height && height.min(columns) >= LEAST_STACKED_SIDE).then_some(Self {
+            rows,
+            columns,
+            height,
+        })
+    }
+
+    fn scales(self) -> usize {
+        self.scaled_rows() + self.scaled_columns()
+    }
+
+    pub fn scaled_columns(self) -> usize {
+        self.rows / self.height * self.columns
     }
 
     /// Where no block spans two rows, each block's own scale does the work of its row's.
@@ -37,13 +62,20 @@ impl Dimensions {
     #[inline(always)]
     pub fn segments(self, run: &Run) -> Segments {
         let (row, column) = (run.start / self.columns, run.start % self.columns);
-        Segments { row, column, columns: self.columns, values: 0..run.block_len }
+        Segments {
+            row,
+            column,
+            columns: self.columns,
+            height: self.height,
+            values: 0..run.block_len,
+        }
     }
 }
 
 /// The part of a block that lies in one row.
 pub struct Segment {
     pub row: usize,
+    /// Among those of all the stack's matrices.
     pub column: usize,
     /// Its place in the block.
     pub values: Range<usize>,
@@ -54,6 +86,7 @@ pub struct Segments {
     row: usize,
     column: usize,
     columns: usize,
+    height: usize,
     values: Range<usize>,
 }
 
@@ -87,8 +120,9 @@ impl Iterator for Segments {
             return None;
         }
         let end = self.values.end.min(self.values.start + self.columns - self.column);
-        let segment =
-            Segment { row: self.row, column: self.column, values: self.values.start..end };
+        let matrix = if self.row < self.height { 0 } else { self.row / self.height };
+        let column = matrix * self.columns + self.column;
+        let segment = Segment { row: self.row, column, values: self.values.start..end };
         (self.row, self.column, self.values.start) = (self.row + 1, 0, end);
         Some(segment)
     }

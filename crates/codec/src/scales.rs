@@ -84,8 +84,10 @@ pub struct Matrix {
 
 impl Matrix {
     pub fn new(dimensions: Dimensions, floor: f32) -> Self {
-        let (rows, columns) =
-            (Side::new(dimensions.scaled_rows(), 0.0), Side::new(dimensions.columns, floor));
+        let (rows, columns) = (
+            Side::new(dimensions.scaled_rows(), 0.0),
+            Side::new(dimensions.scaled_columns(), floor),
+        );
         Self { dimensions, peak_energy: 0.0, steps: 0, rows, columns, least_row: floor.sqrt() }
     }
 

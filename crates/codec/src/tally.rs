@@ -75,7 +75,7 @@ pub struct TallyPart {
 
 impl MatrixTally {
     fn new(dimensions: Dimensions) -> Self {
-        let Dimensions { rows, columns } = dimensions;
+        let (rows, columns) = (dimensions.height, dimensions.scaled_columns());
         Self {
             peak_energy: 0.0,
             rows: vec![0; dimensions.scaled_rows()],

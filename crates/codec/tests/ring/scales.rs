@@ -36,6 +36,24 @@ fn small_rows_and_columns_get_noise_of_their_own_size() {
 }
 
 #[test]
+fn each_matrix_of_a_stack_has_scales_of_its_own() {
+    for columns in [100, 256] {
+        let (values, settings) = (128 * columns, || tuned(2, &[]));
+        let size = |place: usize| [1.0, 0.1][(place / values + place) % 2];
+        let mut stack = Ring::new(Tree::flat(1, 2), vec![tensor(&[8, 128, columns])], settings());
+        let mut errors = Vec::new();
+        for _ in 0..150 {
+            let gradients = stack.gradients(|_, place| size(place));
+            errors = stack.errors(&gradients);
+        }
+        let error: f32 = (0..8 * values).map(|place| (errors[place] / size(place)).powi(2)).sum();
+        assert!(error < 0.25 * (8 * values) as f32, "{error} at {columns} columns");
+        let apart = Ring::new(Tree::flat(1, 2), vec![tensor(&[128, columns]); 8], settings());
+        assert!(stack.codec.save_state().len() <= apart.codec.save_state().len());
+    }
+}
+
+#[test]
 fn a_spike_or_a_new_loss_scale_does_not_upset_them() {
     let mut ring = ring(64, "on");
     relative_error_after(&mut ring, 64, &[1.0; 200]);

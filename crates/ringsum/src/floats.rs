@@ -2,8 +2,11 @@
 
 use std::fs::File;
 use std::io;
+use std::num::NonZero;
 use std::ops::Range;
 use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread;
 
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
@@ -12,6 +15,9 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, mun
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Asking for them interrupts every core, which a buffer that fits the TLB anyway is not worth.
 const COLLAPSE_FROM_BYTES: usize = 32 << 20;
+/// While memory is being touched, no thread of the process can map any. So it is done in pieces.
+const TOUCH_BYTES: usize = 16 << 20;
+const MOST_TOUCHING_THREADS: usize = 16;
 const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 
 /// An empty file with no name, which the size of `/dev/shm` does not limit.
@@ -31,7 +37,7 @@ pub struct Floats {
 
 impl Floats {
     pub(crate) fn zeroed(len: usize) -> io::Result<Self> {
-        Self::on_demand(len).inspect(|floats| floats.advise(Advice::LinuxPopulateWrite))
+        Self::on_demand(len).inspect(|floats| floats.touch(libc::MADV_POPULATE_WRITE))
     }
 
     /// Zeros that take their memory a huge page at a time, as they are written.
@@ -78,24 +84,45 @@ impl Floats {
     }
 
     fn fill(&self, file: &File) -> io::Result<()> {
-        let (start, bytes) = (self.as_ptr().cast(), 4 * self.len.max(1));
         let allocate = |at: usize, bytes: usize| {
             fallocate(file, FallocateFlags::empty(), at as u64, bytes as u64)
         };
         // Shared memory has huge pages only where it asks to have small ones merged. That is
         // quick if each huge page is to be made from just one. A refusal only costs speed.
+        let bytes = 4 * self.len.max(1);
         if bytes >= COLLAPSE_FROM_BYTES {
             (0..bytes)
                 .step_by(HUGE_PAGE_BYTES)
                 .chain([bytes - 1])
                 .try_for_each(|at| allocate(at, 1))?;
-            // SAFETY: the range is our own, and this advice changes none of its contents.
-            unsafe { libc::madvise(start, bytes, libc::MADV_COLLAPSE) };
+            self.touch(libc::MADV_COLLAPSE);
         }
         // A full disk must be an error now, and not a bus error in the middle of a step.
         allocate(0, bytes)?;
-        self.advise(Advice::LinuxPopulateWrite);
+        self.touch(libc::MADV_POPULATE_WRITE);
         Ok(())
+    }
+
+    /// Gives `advice` that takes memory. A fresh virtual machine gets each page from its host, at
+    /// about a third of a gigabyte a second for each thread that asks.
+    fn touch(&self, advice: libc::c_int) {
+        let (bytes, next) = (4 * self.len, AtomicUsize::new(0));
+        let work = || {
+            while let at = next.fetch_add(TOUCH_BYTES, Relaxed)
+                && at < bytes
+            {
+                let start = self.as_ptr().wrapping_byte_add(at).cast();
+                // SAFETY: the range is our own, and this advice changes none of its contents.
+                unsafe { libc::madvise(start, TOUCH_BYTES.min(bytes - at), advice) };
+            }
+        };
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        thread::scope(|scope| {
+            for _ in 1..cores.min(bytes / TOUCH_BYTES).min(MOST_TOUCHING_THREADS) {
+                _ = thread::Builder::new().spawn_scoped(scope, work);
+            }
+            work();
+        });
     }
 
     fn reserve(len: usize) -> io::Result<Self> {

@@ -13,9 +13,9 @@ use crate::frame::Frame;
 use crate::residual::{Holdings, Settlement};
 use crate::view::{Attempt, Position};
 
-/// Jobs share it for reading, on any threads, and each writes only its own chunk. So whoever asks
-/// to write first waits for the jobs of the last attempt.
-pub trait Backend {
+/// The codec. Jobs share it for reading, on any threads, and each writes only its own chunk. So
+/// whoever asks to write first waits for the jobs of the last attempt.
+pub trait Backend: Keeper {
     /// One tensor, in the caller's own memory.
     type Gradient: Clone;
     /// Where one chunk's sums are to go.
@@ -43,9 +43,6 @@ pub trait Backend {
     ) -> Result<Encoded, BadValue>;
     /// Without a room, only the codec sees the sums.
     fn decode(&self, step: u64, chunk: &Chunk, result: &[u8], room: Option<Self::Room>);
-    /// Every piece of the residual is staged. Once this returns, it must outlive the process, since
-    /// `attempt` may then commit without our knowledge.
-    fn seal(&self, attempt: Attempt, flushed: bool, checksum: u64);
     /// Every chunk is decoded. The summary is of this member's values alone.
     fn measure(&self, step: u64) -> (Self::Sums, Summary);
     /// Swaps the staged residual in, and moves the codec on. Unless the `sums` were delivered, they
@@ -58,40 +55,17 @@ pub trait Backend {
     fn is_flush(&self, at: Position) -> bool;
     /// Covers all the state that decoding depends on, and the epoch.
     fn state_digest(&self) -> u64;
-    /// As in [`Position::epoch`], but counting a load that has yet to commit.
-    fn epoch(&self) -> u64;
-    fn set_epoch(&mut self, epoch: u64);
     /// What a later run can go on from.
     fn save_codec(&self, step: u64) -> Vec<u8>;
     /// Makes `step` go on from a saved state.
     fn load_codec(&mut self, step: u64, state: &[u8]) -> Result<(), String>;
 
-    fn holdings(&self) -> Holdings;
-    /// The norm of the last residual known to have counted in a run other than this, or zero.
-    fn leftover(&mut self, run: u64) -> f64;
-    /// Reads the files again, if all that we have is a copy of an earlier life's.
-    fn reread(&mut self) {}
-    /// A member also takes its files over from any earlier life.
-    fn settle(&mut self, settlement: Settlement, is_member: bool) -> Result<(), String>;
-    /// `None` if a step staged the residual.
-    fn residual_norm(&self) -> Option<f64>;
     /// A round has been refused since its sum overflowed. Until the next step, the residual may be to blame.
     fn note_overflow(&mut self) {}
     /// Whether every tensor that could leave a residual is absent from the result just decoded.
     fn has_only_exact_sums(&self) -> bool {
         false
     }
-    /// Whether the attempt under way has so far left out any of the residual.
-    fn is_dropping(&self) -> bool {
-        false
-    }
-    /// The last ring in which a step has counted that dropped a damaged part of the residual. It is
-    /// kept with the residual, and so outlives the process.
-    fn loss(&self) -> Option<u32> {
-        None
-    }
-    /// A view has announced that loss.
-    fn forget_loss(&mut self) {}
 
     /// The codec's state and the epoch, for another worker of this run.
     fn save_state(&self, step: u64) -> Vec<u8> {
@@ -104,6 +78,36 @@ pub trait Backend {
         self.set_epoch(u64::from_le_bytes(*epoch));
         Ok(())
     }
+}
+
+/// The residual's versions: which there are, which counts, and what of them has been lost.
+pub trait Keeper {
+    /// Every piece of the residual is staged. Once this returns, it must outlive the process, since
+    /// `attempt` may then commit without our knowledge.
+    fn seal(&self, attempt: Attempt, flushed: bool, checksum: u64);
+    /// As in [`Position::epoch`], but counting a load that has yet to commit.
+    fn epoch(&self) -> u64;
+    fn set_epoch(&mut self, epoch: u64);
+    fn holdings(&self) -> Holdings;
+    /// The norm of the last residual known to have counted in a run other than this, or zero.
+    fn leftover(&mut self, run: u64) -> f64;
+    /// Reads the files again, if all that we have is a copy of an earlier life's.
+    fn reread(&mut self) {}
+    /// A member also takes its files over from any earlier life.
+    fn settle(&mut self, settlement: Settlement, is_member: bool) -> Result<(), String>;
+    /// `None` if a step staged the residual.
+    fn residual_norm(&self) -> Option<f64>;
+    /// Whether the attempt under way has so far left out any of the residual.
+    fn is_dropping(&self) -> bool {
+        false
+    }
+    /// The last ring in which a step has counted that dropped a damaged part of the residual. It is
+    /// kept with the residual, and so outlives the process.
+    fn loss(&self) -> Option<u32> {
+        None
+    }
+    /// A view has announced that loss.
+    fn forget_loss(&mut self) {}
 }
 
 /// What a backend has for the caller of one step.

@@ -69,7 +69,7 @@ mod view_change;
 mod work;
 mod worker;
 
-pub use backend::{Backend, BadValue, Encoded, Sums};
+pub use backend::{Backend, BadValue, Encoded, Keeper, Sums};
 pub use blocked::Blocked;
 pub use catch_up::{
     Action, CallError, CallId, CatchUp, Failure, Local, Offer, Query, Reply, RingState,

@@ -10,7 +10,7 @@ use crate::tokens::Token;
 pub struct Residual {
     pub stamp: Stamp,
     pub tokens: Rc<[Token]>,
-    /// As in [`Backend::loss`](ringsum_protocol::Backend::loss).
+    /// As in [`Keeper::loss`](ringsum_protocol::Keeper::loss).
     pub loss: Option<u32>,
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ringsum_engine::{Chunk, Routing, Shape};
 use ringsum_plan::{Plan, Schedule, Site};
 use ringsum_protocol::{
-    Attempt, Backend, BadValue, Encoded, Frame, Holdings, Position, Settlement, Summary,
+    Attempt, Backend, BadValue, Encoded, Frame, Holdings, Keeper, Position, Settlement, Summary,
 };
 
 use crate::checker::promise;
@@ -179,6 +179,65 @@ impl Toy {
     }
 }
 
+impl Keeper for Toy {
+    fn seal(&self, attempt: Attempt, flushed: bool, _: u64) {
+        let ours = self.contribution.take();
+        self.staged_loss.set(ours.drops_residual);
+        let tokens = ours.residual_after[..].into();
+        self.change_file(|file| file.seal(attempt, flushed, tokens, ours.drops_residual));
+        self.effects.borrow_mut().push(Effect::Sealed(attempt, ours));
+    }
+
+    fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    fn set_epoch(&mut self, epoch: u64) {
+        self.epoch = epoch;
+    }
+
+    fn holdings(&self) -> Holdings {
+        self.copy.unwrap_or_else(|| self.file.borrow().holdings())
+    }
+
+    fn leftover(&mut self, _: u64) -> f64 {
+        0.0
+    }
+
+    fn reread(&mut self) {
+        self.copy = None;
+    }
+
+    fn settle(&mut self, settlement: Settlement, _: bool) -> Result<(), String> {
+        if settlement != Settlement::Wait {
+            self.copy = None;
+            let version = |toy: &Self| toy.file.borrow().current().map(|it| it.stamp.version);
+            let before = version(self);
+            self.change_file(|file| file.settle(settlement));
+            if matches!(settlement, Settlement::Use(_)) && version(self) != before {
+                self.adopt_staged();
+            }
+        }
+        Ok(())
+    }
+
+    fn residual_norm(&self) -> Option<f64> {
+        None
+    }
+
+    fn is_dropping(&self) -> bool {
+        self.contribution.borrow().drops_residual
+    }
+
+    fn loss(&self) -> Option<u32> {
+        self.file.borrow().current()?.loss
+    }
+
+    fn forget_loss(&mut self) {
+        self.change_file(ResidualFile::forget_loss);
+    }
+}
+
 impl Backend for Toy {
     type Gradient = Gradient;
     type Room = ();
@@ -251,14 +310,6 @@ impl Backend for Toy {
 
     fn decode(&self, _: u64, _: &Chunk, _: &[u8], _: Option<()>) {}
 
-    fn seal(&self, attempt: Attempt, flushed: bool, _: u64) {
-        let ours = self.contribution.take();
-        self.staged_loss.set(ours.drops_residual);
-        let tokens = ours.residual_after[..].into();
-        self.change_file(|file| file.seal(attempt, flushed, tokens, ours.drops_residual));
-        self.effects.borrow_mut().push(Effect::Sealed(attempt, ours));
-    }
-
     fn measure(&self, _: u64) -> (Sums, Summary) {
         self.diverges.set(self.will_diverge.take());
         self.has_diverged.set(self.diverges.get());
@@ -288,14 +339,6 @@ impl Backend for Toy {
         mix(self.state ^ mix(self.epoch)) ^ u64::from(self.diverges.take())
     }
 
-    fn epoch(&self) -> u64 {
-        self.epoch
-    }
-
-    fn set_epoch(&mut self, epoch: u64) {
-        self.epoch = epoch;
-    }
-
     fn save_codec(&self, _: u64) -> Vec<u8> {
         self.state.to_le_bytes().into()
     }
@@ -305,48 +348,7 @@ impl Backend for Toy {
         Ok(())
     }
 
-    fn holdings(&self) -> Holdings {
-        self.copy.unwrap_or_else(|| self.file.borrow().holdings())
-    }
-
-    fn reread(&mut self) {
-        self.copy = None;
-    }
-
-    fn leftover(&mut self, _: u64) -> f64 {
-        0.0
-    }
-
-    fn settle(&mut self, settlement: Settlement, _: bool) -> Result<(), String> {
-        if settlement != Settlement::Wait {
-            self.copy = None;
-            let version = |toy: &Self| toy.file.borrow().current().map(|it| it.stamp.version);
-            let before = version(self);
-            self.change_file(|file| file.settle(settlement));
-            if matches!(settlement, Settlement::Use(_)) && version(self) != before {
-                self.adopt_staged();
-            }
-        }
-        Ok(())
-    }
-
     fn note_overflow(&mut self) {
         self.damage = self.damage.map(|overflows| overflows.saturating_sub(1));
-    }
-
-    fn is_dropping(&self) -> bool {
-        self.contribution.borrow().drops_residual
-    }
-
-    fn loss(&self) -> Option<u32> {
-        self.file.borrow().current()?.loss
-    }
-
-    fn forget_loss(&mut self) {
-        self.change_file(ResidualFile::forget_loss);
-    }
-
-    fn residual_norm(&self) -> Option<f64> {
-        None
     }
 }

@@ -4,6 +4,7 @@ mod body;
 mod deferred;
 mod discard;
 mod holdbacks;
+mod keeper;
 mod outputs;
 mod result;
 mod shares;

@@ -12,9 +12,7 @@ use ringsum_codec::{Cause, Codec, Encode, Fate, Layout, Measure, Message, Sink, 
 use ringsum_engine::{Chunk, Few, Routing, Shape};
 use ringsum_plan::{Plan, Schedule, Site};
 use ringsum_protocol::encoding::{digest, encode};
-use ringsum_protocol::{
-    Attempt, Backend, BadValue, Encoded, Frame, Holdings, Position, Settlement, Summary,
-};
+use ringsum_protocol::{Backend, BadValue, Encoded, Frame, Keeper, Position, Summary};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::deferred::DeferredCodec;
@@ -116,7 +114,7 @@ pub struct Workspace {
     pub step_offset: u64,
     pub residual: Residual,
     pub outputs: Arc<Outputs>,
-    holdbacks: Holdbacks,
+    pub(super) holdbacks: Holdbacks,
     narrow_first_hops: bool,
     /// The attempt under way decodes to the outputs.
     delivers: bool,
@@ -359,11 +357,6 @@ impl Backend for Workspace {
         }
     }
 
-    fn seal(&self, attempt: Attempt, flushed: bool, checksum: u64) {
-        self.residual.seal_staged(attempt, flushed, checksum);
-        failpoint::reach("staged", attempt.step);
-    }
-
     fn measure(&self, step: u64) -> (Sums, Summary) {
         failpoint::reach("ready", step);
         let measures = self.codec.measures();
@@ -408,15 +401,6 @@ impl Backend for Workspace {
         digest(&(self.codec.state_digest(), self.step_offset, self.residual.epoch))
     }
 
-    fn epoch(&self) -> u64 {
-        self.residual.epoch
-    }
-
-    fn set_epoch(&mut self, epoch: u64) {
-        self.residual.epoch = epoch;
-        self.holdbacks.forget();
-    }
-
     fn save_codec(&self, step: u64) -> Vec<u8> {
         [&self.codec_step(step).to_le_bytes()[..], &self.codec.save_state()].concat()
     }
@@ -444,37 +428,6 @@ impl Backend for Workspace {
         Ok(())
     }
 
-    fn holdings(&self) -> Holdings {
-        self.residual.holdings()
-    }
-
-    fn leftover(&mut self, run: u64) -> f64 {
-        self.residual.leftover(|old| old.run != run)
-    }
-
-    fn reread(&mut self) {
-        self.residual.reread(&self.codec);
-    }
-
-    fn settle(&mut self, settlement: Settlement, is_member: bool) -> Result<(), String> {
-        if is_member {
-            self.residual.publish().map_err(|error| error.to_string())?;
-        }
-        let stamp = self.residual.stamp();
-        self.residual.settle(settlement);
-        if is_member {
-            self.residual.gather();
-        }
-        if self.residual.stamp() != stamp {
-            self.holdbacks.forget();
-        }
-        Ok(())
-    }
-
-    fn residual_norm(&self) -> Option<f64> {
-        self.residual.norm()
-    }
-
     fn note_overflow(&mut self) {
         self.overflows = self.overflows.saturating_add(1);
     }
@@ -484,17 +437,5 @@ impl Backend for Workspace {
         self.codec.layout().tensors().iter().enumerate().all(|(index, tensor)| {
             tensor.exact || tensor.value_count() == 0 || absent.binary_search(&index).is_ok()
         })
-    }
-
-    fn is_dropping(&self) -> bool {
-        self.residual.is_dropping()
-    }
-
-    fn loss(&self) -> Option<u32> {
-        self.residual.loss()
-    }
-
-    fn forget_loss(&mut self) {
-        self.residual.forget_loss();
     }
 }

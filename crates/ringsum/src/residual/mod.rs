@@ -113,7 +113,7 @@ impl Residual {
         self.current = None;
     }
 
-    /// See [`Backend::reread`](ringsum_protocol::Backend::reread).
+    /// See [`Keeper::reread`](ringsum_protocol::Keeper::reread).
     pub fn reread(&mut self, codec: &Codec) {
         let mut is_new = false;
         for (slot, suffix) in self.slots.iter_mut().zip(["0", "1"]) {
@@ -314,7 +314,7 @@ impl Residual {
         self.slots[self.spare()].follows_loss()
     }
 
-    /// See [`Backend::loss`](ringsum_protocol::Backend::loss).
+    /// See [`Keeper::loss`](ringsum_protocol::Keeper::loss).
     pub fn loss(&self) -> Option<u32> {
         self.slots[self.current?].loss()
     }

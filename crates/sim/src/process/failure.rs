@@ -1,6 +1,6 @@
 //! A worker may end itself only for a cause that the schedule has really given it.
 
-use ringsum_protocol::{Backend, Error};
+use ringsum_protocol::{Error, Keeper};
 
 use super::Process;
 use crate::checker::promise;

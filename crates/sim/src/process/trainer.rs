@@ -11,7 +11,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use ringsum_protocol::transfer::{self, Chunk, Outline};
 use ringsum_protocol::{
-    Backend, Call, Checkpoint, Error, Goal, NON_FINITE_LIMIT, Performed, Position, Task, Turn,
+    Backend, Call, Checkpoint, Error, Goal, Keeper, NON_FINITE_LIMIT, Performed, Position, Task,
+    Turn,
 };
 
 use super::Process;

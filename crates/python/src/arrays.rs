@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use numpy::ndarray::ArrayView1;
 use numpy::npyffi::{_PyArray_GET_ITEM_DATA, NPY_ARRAY_WRITEABLE};
-use numpy::{PyArrayDescr, PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
+use numpy::{PyArray1, PyArrayDescr, PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::prelude::*;
 use ringsum::{Gradient, Readable, Writable};
 use ringsum_codec::{Dtype, Source};
@@ -60,6 +61,21 @@ impl Readable for Scaled {
         // the step, and `ringsum.ring` copies any that the step itself would write to.
         Source { dtype: self.0.dtype, bytes: unsafe { &*self.0.bytes() }, factor: self.1 }
     }
+}
+
+/// The bytes of a tensor, at a fifth of the cost of `Tensor.numpy`.
+///
+/// # Safety
+/// They must stay where they are for as long as `owner` lives.
+#[pyfunction]
+pub unsafe fn bytes_at(
+    address: usize,
+    len: usize,
+    owner: Bound<'_, PyAny>,
+) -> Bound<'_, PyArray1<u8>> {
+    let start = if len == 0 { std::ptr::dangling::<u32>().cast() } else { address as *const u8 };
+    // SAFETY: as the caller promises.
+    unsafe { PyArray1::borrow_from_array(&ArrayView1::from_shape_ptr(len, start), owner) }
 }
 
 /// The addresses of an array that is of no subclass, contiguous and aligned.

@@ -32,6 +32,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(config::own_secret, module)?)?;
     module.add("SHORTEST_SECRET", ringsum_secure::SHORTEST_SECRET)?;
     module.add_function(wrap_pyfunction!(simd_level, module)?)?;
+    module.add_function(wrap_pyfunction!(arrays::bytes_at, module)?)?;
     module.add_function(wrap_pyfunction!(bus::bus_copy, module)?)?;
     module.add_function(wrap_pyfunction!(bus::bus_poison, module)?)?;
     module.add_function(wrap_pyfunction!(digest::digest, module)?)?;

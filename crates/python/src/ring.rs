@@ -130,9 +130,16 @@ impl Ring {
         self.callbacks.block(py, |caller| self.ring.begin(caller))
     }
 
-    fn add(&self, tensor: usize, gradient: Bound<'_, PyUntypedArray>, factor: f32) -> PyResult<()> {
-        let (tensor, gradient) = self.borrow(tensor, gradient, factor)?;
-        self.ring.add(tensor, gradient);
+    /// In quick succession, so that the network's thread wakes once.
+    fn add_all(
+        &self,
+        tensors: Vec<usize>,
+        gradients: Vec<Bound<'_, PyUntypedArray>>,
+        factor: f32,
+    ) -> PyResult<()> {
+        let borrow = |(tensor, gradient)| self.borrow(tensor, gradient, factor);
+        let borrowed: PyResult<Vec<_>> = tensors.into_iter().zip(gradients).map(borrow).collect();
+        borrowed?.into_iter().for_each(|(tensor, gradient)| self.ring.add(tensor, gradient));
         Ok(())
     }
 

@@ -1,5 +1,7 @@
 """A step whose tensors are handed in one by one."""
 
+from collections.abc import Mapping
+
 from ringsum.core.errors import Error
 from ringsum.core.rounds import Rounds
 from ringsum.core.step import Array, Step
@@ -10,7 +12,8 @@ class Pending:
 
     def __init__(self, rounds: Rounds, note: bytes | None = None) -> None:
         self._rounds, self._handle, self._tensors = rounds, rounds.handle, rounds.tensors
-        self._added: dict[str, tuple[Array, float]] = {}
+        self._added: list[tuple[list[int], list[Array], float]] = []
+        self._names: set[str] = set()
         self._refusal: tuple[str, str] | None = None
         self._note = note
         self._is_empty, self._abstains = True, False
@@ -26,16 +29,24 @@ class Pending:
         It counts `factor` times. If it cannot be summed, every member raises `BadInput`.
         """
         self._check_open()
-        if name in self._added:
+        if name in self._names:
             self.refuse(name, "was added twice")
         elif self._abstains:
             self.refuse(str(name), "was added after abstain()")
         elif reason := self._tensors.fault(name, gradient, streamed=True):
             self.refuse(str(name), reason)
         else:
-            readable = self._tensors.readable(gradient)
-            self._handle.core.add(self._tensors.index[name], readable, factor)
-            self._added[name], self._is_empty = (readable, factor), False
+            self.add_sound({name: self._tensors.readable(gradient)}, factor)
+
+    def add_sound(self, gradients: Mapping[str, Array], factor: float) -> None:
+        """For `ringsum.torch`, whose arrays need none of the checks of `add`, and may be flat."""
+        self._check_open()
+        added = [*map(self._tensors.index.__getitem__, gradients)], [*gradients.values()], factor
+        self._handle.core.add_all(*added)
+        # No call, after which Ctrl-C could part them.
+        self._added += [added]
+        self._names |= {*gradients}
+        self._is_empty = False
 
     def abstain(self) -> None:
         """Says that this worker has no gradient, so that it is not among the step's `members`.
@@ -81,11 +92,11 @@ class Pending:
             self._rounds.begin()
             if self._refusal:
                 core.refuse(*self._refusal)
-            for name, (gradient, factor) in self._added.items():
-                core.add(self._tensors.index[name], gradient, factor)
+            for added in self._added:
+                core.add_all(*added)
         self._is_withdrawn = True
         core.finish(self._note)
-        self._added = {}
+        self._added = []
 
     def _check_open(self) -> None:
         if self._handle.pending is not self._token:

@@ -95,7 +95,7 @@ class Exchange:
         """A hook finds its caches cold, so it mostly just leaves its gradient here."""
         self._values = sum(slot.values for slot in self._slots.values())
         self._values_added, self._bucket_ends = 0, 0
-        self._handed_in: dict[str, tuple[Array, float]] = {}
+        self._handed_in: list[tuple[Mapping[str, Array], float]] = []
         self._into: dict[str, Tensor] = {}
         self._loss_scale: float | None = None
         """By which the averages are being multiplied. None while the bridge is closed."""
@@ -184,7 +184,7 @@ class Exchange:
 
     def withdraw(self) -> None:
         """From now on this worker abstains from this step."""
-        self._weight, self._lacking, self._handed_in = None, dict(self._slots), {}
+        self._weight, self._lacking, self._handed_in = None, dict(self._slots), []
         self._bucket, self._values_added, self._bucket_ends = [], 0, 0
 
     @contextmanager
@@ -237,8 +237,8 @@ class Exchange:
             pending, self._pending = self._pending, None
             if pending is None or self._weight is None:
                 pending = self._begin_attempt()
-                for name, (values, factor) in self._handed_in.items():
-                    pending.add(name, values, factor)
+                for arrays, factor in self._handed_in:
+                    pending.add_sound(arrays, factor)
             if self._weight is None:
                 pending.abstain()
             else:
@@ -389,11 +389,9 @@ class Exchange:
         return pending
 
     def _hand_in(self, factor: float, arrays: Mapping[str, Array]) -> None:
-        """All at once, so that the ring's thread is woken once."""
         assert self._pending is not None
-        for name, values in arrays.items():
-            self._handed_in[name] = values, factor
-            self._pending.add(name, values, factor)
+        self._handed_in.append((arrays, factor))
+        self._pending.add_sound(arrays, factor)
 
     def _persist(self, call: Callable[[], T]) -> T:
         """A training loop has no way to try again, so we do, while workers may yet come back."""

@@ -2,7 +2,6 @@
 
 import math
 import mmap
-import weakref
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
@@ -13,14 +12,18 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from ringsum import _core
 from ringsum.core.outputs import BFLOAT16
 from ringsum.torch import private
+from ringsum.torch.errors import Unsupported
 
 NUMPY_DTYPES: dict[torch.dtype, np.dtype[Any]] = {
     torch.float32: np.dtype(np.float32),
     torch.float16: np.dtype(np.float16),
     torch.bfloat16: BFLOAT16,
 }
+_MOST_COPIED_BYTES = 1 << 13
+"""To copy so many costs less than to guard them."""
 
 
 def allocate(shape: Sequence[int], dtype: torch.dtype, *, inherited: bool = True) -> Tensor:
@@ -53,20 +56,24 @@ def as_array(tensor: Tensor) -> NDArray[Any]:
 
 
 def lend(gradient: Tensor) -> NDArray[Any]:
-    """`as_array`, for a tensor that the script can reach while the ring reads it.
+    """A tensor's values in a flat array, which the ring may read while the script has the tensor.
 
     `share_memory()` and a queue's `put()` free a tensor's memory, whoever holds the tensor. So the
-    array also holds a copy-on-write clone, which costs nothing unless the script writes meanwhile.
+    array holds a copy-on-write clone, which costs nothing unless the script writes meanwhile.
     """
-    if gradient.untyped_storage().nbytes() != gradient.nbytes:
-        # Autograd has yet to write to the rest of that memory, and would copy all of it.
-        return as_array(gradient.detach().clone())
-    array = as_array(gradient)
-    if gradient.untyped_storage().data_ptr() not in _pages:
-        if (owner := private.co_owner(gradient)) is None:
-            return as_array(gradient.detach().clone())
-        weakref.finalize(array, lambda _: None, owner).atexit = False
-    return array
+    gradient = gradient.contiguous()
+    gradient = gradient.resolve_neg() if gradient.is_neg() else gradient
+    address, size, dtype = gradient.data_ptr(), gradient.nbytes, NUMPY_DTYPES[gradient.dtype]
+    if not gradient.is_cpu or (size and not address):
+        raise Unsupported(f"a gradient is a {type(gradient).__name__} with no memory on the host")
+    if size <= _MOST_COPIED_BYTES:
+        return _core.bytes_at(address, size, gradient).view(dtype).copy()
+    # Autograd has yet to write to the rest of a larger memory, and would copy all of it.
+    is_whole = gradient.untyped_storage().nbytes() == size
+    owner = (_pages.get(address) or private.co_owner(gradient)) if is_whole else None
+    if owner is None:
+        return as_array(gradient.detach().clone()).reshape(-1)
+    return _core.bytes_at(address, size, (owner, gradient)).view(dtype)
 
 
 def as_resizable_array(tensor: Tensor) -> NDArray[Any]:

@@ -144,7 +144,7 @@ def user_counter(tensor: Tensor) -> Callable[[], int]:
 def co_owner(tensor: Tensor) -> Tensor | None:
     """Keeps the tensor's present memory alive, even if it moves out. None if nothing can."""
     try:
-        return torch._lazy_clone(tensor.detach())
+        return torch._lazy_clone(tensor.detach() if tensor.requires_grad else tensor)
     except RuntimeError:
         return None
 

@@ -2,7 +2,6 @@
 
 import copy
 import threading
-import time
 import weakref
 
 import pytest
@@ -12,7 +11,6 @@ from launching import DEVICES, NEEDS_GPU, SIMULATED, assert_identical
 from ringsum.core.outputs import Outputs
 from ringsum.torch import DataParallel
 from ringsum.torch.bridges import device, simulated
-from ringsum.torch.bridges.host import HostBridge
 from ringsum.torch.bridges.simulated import SimulatedDevice
 from support import until
 from threaded_job import crash
@@ -124,15 +122,8 @@ def test_weighted_averages_are_rounded_once_and_in_place_at_the_commit(
     assert set_to_none or all(len(used) <= 2 for used in memory)
 
 
-def test_buckets_that_lag_behind_the_backward_pass_count_in_their_own_step_only(
-    job, wrap, decodes_again, monkeypatch
-):
-    models, soon, late = wrap(Given(layers=100, width=8), 2, bits=32), HostBridge.soon, []
-    monkeypatch.setattr(
-        HostBridge,
-        "soon",
-        lambda self, work: soon(self, lambda: (time.sleep(0.05), late.append(work()))),
-    )
+def test_buckets_of_a_backward_pass_that_raised_count_in_no_later_step(job, wrap, decodes_again):
+    models = wrap(Given(layers=100, width=8), 2, bits=32)
 
     def train(rank):
         model = models[rank]
@@ -142,7 +133,7 @@ def test_buckets_that_lag_behind_the_backward_pass_count_in_their_own_step_only(
         assert_identical([backward(model, gradients(model, rank)), average(model, range(2))])
 
     job.each(range(2), train)
-    assert late and not decodes_again
+    assert not decodes_again
 
 
 @pytest.mark.parametrize("place", DEVICES)

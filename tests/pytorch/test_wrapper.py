@@ -107,16 +107,16 @@ def test_a_changing_loss_scale_changes_no_bit_of_the_residuals_or_weights(wrap):
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 def test_gradients_are_handed_in_during_backward_and_not_copied(wrap, monkeypatch, dtype):
     model, _ = wrap(network().to(dtype))
-    layers, handed_in, add = model.module, [], ringsum.Pending.add
+    layers, handed_in, add = model.module, [], ringsum.Pending.add_sound
 
-    def watch(pending, name, values, *factor):
-        if name.endswith(":2.weight"):
+    def watch(pending, arrays, factor):
+        for values in (arrays[name] for name in arrays if name.endswith(":2.weight")):
             # `data_ptr()` asks for memory to write to, and so would itself make the copy.
             is_in_place = values.ctypes.data == torch._C._data_address(layers[2].weight.grad)
             handed_in.append((is_in_place, layers[0].weight.grad is None))
-        add(pending, name, values, *factor)
+        add(pending, arrays, factor)
 
-    monkeypatch.setattr(ringsum.Pending, "add", watch)
+    monkeypatch.setattr(ringsum.Pending, "add_sound", watch)
     model.weigh(3)
     model(batch().to(dtype)).sum().backward()
     assert handed_in == [(True, True)]

@@ -3,6 +3,7 @@
 mod arrays;
 mod bus;
 mod caller;
+mod collector;
 mod config;
 mod coordinator;
 mod desk;
@@ -41,6 +42,8 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(shares::memory_file, module)?)?;
     module.add_function(wrap_pyfunction!(signals::uninterrupted, module)?)?;
     module.add_class::<shares::Shares>()?;
+    module.add_class::<collector::Bucket>()?;
+    module.add_class::<collector::Collector>()?;
     module.add_class::<config::Config>()?;
     module.add_class::<config::Log>()?;
     module.add_class::<coordinator::Coordinator>()?;

@@ -1,7 +1,7 @@
 """An `Exchange` for a replica, whose first process runs a real one on the sums of them all."""
 
 import pickle
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, cast
 
 import numpy as np
@@ -95,6 +95,13 @@ class ReplicaExchange:
         if into is not None:
             self._into[parameter] = into
         self._gradients.add(parameter, gradient)
+
+    def add_all(self, *columns: Sequence[Any]) -> None:
+        for row in zip(*columns, strict=True):
+            self.add(*row)
+
+    def bucket(self, running: object) -> None:
+        """The processes have buckets of their own, on which they agree."""
 
     def finish(
         self, metadata: Callable[[], Metadata] = dict, note: Callable[[], bytes] = bytes

@@ -10,7 +10,7 @@ It serves a ring in lockstep as well as one that goes on without some workers.
 
 import logging
 import time
-from collections.abc import Callable, Container, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import cached_property, partial
 from typing import Any, NamedTuple, TypeVar
@@ -19,6 +19,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
+from ringsum import _core
 from ringsum.core.errors import BadInput, Error, OutcomeUnknown, StaleGradient, StepAborted
 from ringsum.core.handle import is_already_here
 from ringsum.core.joining import join
@@ -44,8 +45,6 @@ _LEAST_LOSS_SCALE = 1e-30
 _BUCKET_SHARE = 1 / 8
 """Of the values handed in so far, or of those to come if they are fewer. So buckets are small at
 first, which starts the links, and at the end, which is exposed."""
-_FEW = 4
-"""Up to this many tensors cost no more to send than a thread costs to wake."""
 
 T = TypeVar("T")
 Outcome = Step | BadInput
@@ -91,8 +90,9 @@ class Exchange:
         self._slots = {id(p): _Slot(p, name, p.numel()) for p, name in self._names.items()}
         """By `id`, since hashing a tensor is a call into Python."""
         self._lacking = dict(self._slots)
-        self._bucket: list[tuple[_Slot, Tensor, Event]] = []
-        """A hook finds its caches cold, so it mostly just leaves its gradient here."""
+        self._bucket: dict[str, Tensor] = {}
+        self._computed: list[Event] = []
+        self._by_name = {name: parameter for parameter, name in self._names.items()}
         self._values = sum(slot.values for slot in self._slots.values())
         self._values_added, self._bucket_ends = 0, 0
         self._handed_in: list[tuple[Mapping[str, Array], float]] = []
@@ -185,7 +185,7 @@ class Exchange:
     def withdraw(self) -> None:
         """From now on this worker abstains from this step."""
         self._weight, self._lacking, self._handed_in = None, dict(self._slots), []
-        self._bucket, self._values_added, self._bucket_ends = [], 0, 0
+        self._bucket, self._computed, self._values_added, self._bucket_ends = {}, [], 0, 0
 
     @contextmanager
     def handing_in(self) -> Iterator[None]:
@@ -193,11 +193,19 @@ class Exchange:
         self._hooks.refresh()
         self._is_handing_in = True
         try:
+            self._hooks.collect(self.bucket(tuple))
             yield
+            self._hooks.send_the_rest()
         finally:
             self._is_handing_in = False
+            self._hooks.collect(None)
         for parameter in self.lacking():
             self.add(parameter, parameter.grad)
+
+    def bucket(self, running: Callable[[], object]) -> _core.Bucket | None:
+        """For `GradientHooks.collect`. It does what `add` does, until `running` gives None."""
+        mark = None if isinstance(self.bridge, HostBridge) else self._mark
+        return _core.Bucket(running, mark, self._add_collected)
 
     def lacking(self) -> list[Tensor]:
         """The parameters that have no gradient in this step yet."""
@@ -207,23 +215,18 @@ class Exchange:
         """The average will go `into` that tensor, if one is given."""
         if into is not None:
             self._into[self._names[parameter]] = into
-        if gradient is None or not self._weight:
-            return
-        if (slot := self._lacking.pop(id(parameter), None)) is None:
-            raise Unsupported(
-                f"parameter {self._names[parameter]} got two gradients in one backward pass; give "
-                "checkpoint() use_reentrant=False"
-            )
-        if self._row_counts and (counts := self._row_counts.get(parameter)):
-            rows = np.zeros(len(parameter) + 1, np.float32)
-            rows[private.rows_of(gradient).cpu().numpy() if gradient.is_sparse else -1] = 1
-            self._hand_in(1.0, {counts: rows})
-        if gradient.is_sparse:
-            gradient = gradient.detach().to_dense()
-        self._bucket.append((slot, gradient, self.bridge.mark()))
-        self._values_added += slot.values
-        if self._values_added >= self._bucket_ends:
-            self._send_bucket()
+        if gradient is not None and self._weight:
+            self._add([parameter], [gradient], [self.bridge.mark()])
+
+    def add_all(
+        self,
+        parameters: Sequence[Tensor],
+        gradients: Sequence[Tensor | None],
+        into: Sequence[Tensor],
+    ) -> None:
+        """`add`, for gradients that the current stream has computed."""
+        self._into.update(zip([self._slots[id(p)].name for p in parameters], into, strict=True))
+        self._add(parameters, gradients, [self.bridge.mark()])
 
     def finish(
         self, metadata: Callable[[], Metadata] = dict, note: Callable[[], bytes] = bytes
@@ -325,21 +328,51 @@ class Exchange:
         if self._is_handing_in and self._hooks.is_final(parameter):
             self.add(parameter, parameter.grad)
 
+    @torch.compiler.disable
+    def _mark(self) -> Event:
+        return self.bridge.mark()
+
+    @torch.compiler.disable
+    def _add_collected(self, *lists: list[Any]) -> int:
+        return self._add(*lists)
+
+    def _add(
+        self,
+        parameters: Sequence[Tensor],
+        gradients: Sequence[Tensor | None],
+        computed: Sequence[Event],
+    ) -> int:
+        """Returns how many more values would fill a bucket."""
+        if not self._weight:
+            return self._values
+        self._computed += computed
+        for parameter, gradient in zip(parameters, gradients, strict=True):
+            if gradient is None:
+                continue
+            if (slot := self._lacking.pop(id(parameter), None)) is None:
+                raise Unsupported(
+                    f"parameter {self._names[parameter]} got two gradients in one backward pass; "
+                    "give checkpoint() use_reentrant=False"
+                )
+            if self._row_counts and (counts := self._row_counts.get(parameter)):
+                rows = np.zeros(len(parameter) + 1, np.float32)
+                rows[private.rows_of(gradient).cpu().numpy() if gradient.is_sparse else -1] = 1
+                self._hand_in(1.0, {counts: rows})
+            dense = gradient.detach().to_dense() if gradient.is_sparse else gradient
+            self._bucket[slot.name] = dense
+            self._values_added += slot.values
+        if self._values_added >= self._bucket_ends:
+            self._send_bucket()
+        return self._bucket_ends - self._values_added
+
     def _send_bucket(self) -> None:
-        bucket, self._bucket = self._bucket, []
+        bucket, computed, self._bucket, self._computed = self._bucket, self._computed, {}, []
         to_nearest_end = min(self._values_added, self._values - self._values_added)
         self._bucket_ends = self._values_added + int(_BUCKET_SHARE * to_nearest_end)
-        if len(bucket) > _FEW:
-            self.bridge.soon(partial(self._send, bucket))
-        elif bucket:
-            self._send(bucket)
-
-    def _send(self, bucket: list[tuple[_Slot, Tensor, Event]]) -> None:
-        for (parameter, name, _), _, _ in bucket:
-            self._expect(parameter, name)
-        gradients = {slot.name: gradient for slot, gradient, _ in bucket}
-        computed = [event for _, _, event in bucket]
-        self.bridge.send(gradients, computed, partial(self._hand_in, self._factor))
+        for name in bucket:
+            self._expect(self._by_name[name], name)
+        if bucket:
+            self.bridge.send(bucket, computed, partial(self._hand_in, self._factor))
 
     def _write_off(self, step: Step, unused: list[str]) -> None:
         """A flush delivers every residual, but an unused parameter has no `.grad` to take it."""

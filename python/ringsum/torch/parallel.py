@@ -21,7 +21,7 @@ from ringsum.core.errors import BadInput
 from ringsum.core.saving import PathLike, Saved
 from ringsum.core.step import Array, Step
 from ringsum.torch import checkpoint, fingerprint, private
-from ringsum.torch.autograd import GradientHooks
+from ringsum.torch.autograd import GradientHooks, ignoring
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.discards import Discards
 from ringsum.torch.errors import Diverged, Unsupported
@@ -364,6 +364,7 @@ class DataParallel(nn.Module):
                 raise Unsupported(NO_COMPILED_AUTOGRAD)
             self._pass = None
             self._forward_syncs, self._is_called = self.require_backward_grad_sync, True
+            self._gradient_hooks.collect(None)
             self._gradient_hooks.refresh()
             if self._replica.is_checked:
                 self._buffer_sync.note_forward()
@@ -382,6 +383,9 @@ class DataParallel(nn.Module):
             if is_summing:
                 self._begin()
             self._pass = private.Pass(self._finish if is_summing else self._finish_accumulating)
+            is_sent = is_summing and not self._is_repeat
+            bucket = self._exchange.bucket if is_sent else ignoring
+            self._gradient_hooks.collect(bucket(self._pass.running))
         # If a hook of the script's has yet to run, the gradient waits for the end of the pass.
         if is_summing and not self._is_repeat and self._gradient_hooks.is_final(parameter):
             self._exchange.add(parameter, parameter.grad)
@@ -407,6 +411,7 @@ class DataParallel(nn.Module):
     @torch.compiler.disable
     def _finish(self) -> None:
         self._pass, outcome = None, self.ring.last_outcome
+        self._gradient_hooks.send_the_rest()
         for parameter in () if self._is_repeat else self._exchange.lacking():
             self._exchange.add(parameter, parameter.grad)  # As from a pass inside no_sync().
         ours = self._fingerprint()

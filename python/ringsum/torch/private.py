@@ -20,6 +20,7 @@ from ringsum.torch.errors import Unsupported
 
 ASKED_BY_SCALERS = "_step_supports_amp_scaling"
 """`GradScaler.step` asks an optimizer for this attribute before anything else."""
+HOOKS_AFTER_ACCUMULATING = "_post_accumulate_grad_hooks"
 
 # The last part's sum is exposed, and each cut costs the compiler some fusion.
 _GRAPH_PARTS = 32
@@ -36,12 +37,12 @@ class Pass:
 
     def __init__(self, callback: Callable[[], None]) -> None:
         at_end = partial(callback)
-        self._at_end = weakref.ref(at_end)
+        self.running = weakref.ref(at_end)
+        """Gives None once it is over, since autograd lets go of the callback if it raises."""
         call_at_end(at_end)
 
     def is_current(self) -> bool:
-        """Autograd lets go of the callback if the pass raises."""
-        return self._at_end() is not None
+        return self.running() is not None
 
 
 def call_at_end(callback: Callable[[], None]) -> None:

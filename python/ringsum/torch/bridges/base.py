@@ -57,10 +57,6 @@ class Bridge(ABC):
     def send(self, bucket: Mapping[str, Tensor], after: Sequence[Event], arrive: Arrival) -> None:
         """Has `arrive` called with the gradients in host memory, at the latest during `flush`."""
 
-    def soon(self, work: Callable[[], None]) -> None:
-        """Does work that calls `expect` and `send`, at the latest during `flush`."""
-        work()
-
     def flush(self) -> None:
         self._executor.flush()
 

@@ -1,7 +1,7 @@
 """The bridge for a model on the CPU."""
 
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -50,11 +50,7 @@ class HostBridge(Bridge):
         self._outputs.write_to(name, as_array(average))
 
     def send(self, bucket: Mapping[str, Tensor], after: Sequence[Event], arrive: Arrival) -> None:
-        arrive({name: self._as_array(name, each.contiguous()) for name, each in bucket.items()})
-
-    def soon(self, work: Callable[[], None]) -> None:
-        """The backward pass computes without the GIL."""
-        self._executor.put(work)
+        arrive({name: self._as_array(name, each) for name, each in bucket.items()})
 
     def close(self) -> tuple[dict[str, Tensor], bool]:
         averages, self._averages = self._averages, {}
@@ -66,7 +62,7 @@ class HostBridge(Bridge):
 
     def _as_array(self, name: str, gradient: Tensor) -> NDArray[Any]:
         """A caller that provides the memory for an average owns that of its gradient too."""
-        return lend(gradient) if name in self._buffers else as_array(gradient)
+        return lend(gradient) if name in self._buffers else as_array(gradient.contiguous())
 
 
 class _Buffer:

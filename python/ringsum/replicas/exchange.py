@@ -138,7 +138,7 @@ class ReplicaExchange:
         return torch.full_like(parameter, torch.inf)
 
     def set_gradients(self, gradients: Mapping[Tensor, Tensor]) -> None:
-        private.set_gradients({p: gradients.get(p) for p in self._parameters}, lambda _: 0)
+        private.set_gradients(self._parameters, gradients, lambda _: 0)
 
     def culprit(self, refusal: BadInput) -> Tensor | None:
         return self._by_name.get(refusal.tensor.partition(":")[2])

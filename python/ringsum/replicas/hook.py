@@ -51,6 +51,6 @@ class HookState(hook.HookState):
         """As `ringsum.replicas.DataParallel.save`."""
         return super().save(whole(state, self._processes), path, **options)
 
-    def _result(self, index: int, buffer: Tensor) -> Tensor:
+    def _result(self, buffer: Tensor) -> Tensor:
         """The ring reads the replica's sum, so a bucket can take its own averages."""
         return buffer

@@ -310,7 +310,7 @@ class Exchange:
 
     def set_gradients(self, gradients: Mapping[Tensor, Tensor]) -> None:
         """Every other parameter's `.grad` becomes None."""
-        private.set_gradients({p: gradients.get(p) for p in self._names}, self.bridge.own_users)
+        private.set_gradients(self._names, gradients, self.bridge.own_users)
 
     def overflowed(self, parameter: Tensor) -> Tensor:
         """A gradient that makes a GradScaler skip its step."""

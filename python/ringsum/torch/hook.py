@@ -4,7 +4,7 @@ import logging
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 import torch.distributed as dist
@@ -18,13 +18,13 @@ from ringsum.core.collectives import Collectives
 from ringsum.core.saving import PathLike, Saved
 from ringsum.core.step import Step
 from ringsum.torch import private
-from ringsum.torch.autograd import GradientHooks
+from ringsum.torch.autograd import GradientHooks, ignoring
 from ringsum.torch.checkpoint import RingsumState, digest
 from ringsum.torch.discards import Discards
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.exchange import Exchange, ring_names
 from ringsum.torch.memory import allocate
-from ringsum.torch.optimizers import as_list, before_any_update, parameters_of
+from ringsum.torch.optimizers import as_list, before_any_update, holds_any, parameters_of
 from ringsum.torch.placing import placed
 from ringsum.torch.private import GradBucket
 from ringsum.torch.scaling import Scaling, Untold
@@ -34,6 +34,16 @@ from ringsum.torch.widths import for_optimizers, warn_of_harm, widths_of
 from ringsum.torch.writing import writer_of
 
 logger = logging.getLogger("ringsum")
+
+
+class _Views(NamedTuple):
+    """Of one of DDP's buckets. They last until DDP rebuilds it."""
+
+    buffer: Tensor
+    parameters: list[Tensor]
+    gradients: list[Tensor]
+    result: Tensor
+    averages: list[Tensor]
 
 
 class HookState:
@@ -71,8 +81,7 @@ class HookState:
         self._scaling = Scaling(scaler, "write HookState(model, scaler=scaler)")
         self._loss_scale = 1.0
         self._widths = widths_of(parameters, settings, self.ring.bits)
-        self._results: dict[int, Tensor] = {}
-        """By bucket: the memory for its averages, where they cannot overwrite its gradients."""
+        self._views: dict[int, _Views] = {}
         self._buckets: list[tuple[Tensor, Tensor, Future[Tensor]]] = []
         """Each one's first parameter, its averages, and DDP's wait for it."""
         self._discards = Discards(self.ring, ring_names(parameters))
@@ -83,8 +92,9 @@ class HookState:
             self._discards.is_update_due,
             partial(digest, [*parameters.values()]),
         )
-        gradients = GradientHooks(parameters.values(), WeakHook(self._discards.note_gradient))
-        self._hooks: list[Any] = [gradients, self._discards, self._scaling, self.ringsum_state.hook]
+        self._gradient_hooks = GradientHooks(parameters.values(), WeakHook(self._on_gradient))
+        self._hooks: list[Any] = [self._gradient_hooks, self._discards, self._scaling]
+        self._hooks.append(self.ringsum_state.hook)
         for each in optimizers:
             self._watch(each)
         if not optimizers:
@@ -155,40 +165,50 @@ class HookState:
             warn_of_harm(optimizer, self._widths)
             self._watch(optimizer)
 
+    @torch.compiler.disable
+    def _on_gradient(self, parameter: Tensor) -> None:
+        """Only the first after a step matters."""
+        self._discards.note_gradient(parameter)
+        self._gradient_hooks.collect(ignoring(tuple))
+
     def _add(self, bucket: GradBucket) -> Future[Tensor]:
         if bucket.index() == 0:
             self._buckets, self._loss_scale = [], self._scaling.loss_scale()
             self.ringsum_state.check_weights()
             self._discards.request_flush()
             self._exchange.begin(private.weight_in_join(self._model()), self._loss_scale)
-        buffer, parameters = bucket.buffer(), bucket.parameters()
-        if buffer.is_sparse:  # It has the bucket to itself.
-            result = buffer
+        if (buffer := bucket.buffer()).is_sparse:  # It has the bucket to itself.
+            parameters, result = bucket.parameters(), buffer
             self._exchange.add(parameters[0], buffer)
         else:
-            result = self._result(bucket.index(), buffer)
-            shift = result.storage_offset() - buffer.storage_offset()
-            for parameter, gradient in zip(parameters, bucket.gradients(), strict=True):
-                place = gradient.shape, gradient.stride(), gradient.storage_offset() + shift
-                # DDP gives us zeros for an unused parameter, and drops a sum that nobody used.
-                is_unused = self._allows_unused and not _holds_any(gradient)
-                own = None if is_unused else gradient
-                self._exchange.add(parameter, own, result.as_strided(*place))
+            _, parameters, gradients, result, averages = self._views_of(bucket, buffer)
+            # DDP gives us zeros for an unused parameter, and drops a sum that nobody used.
+            used = [None if self._allows_unused and not holds_any([g]) else g for g in gradients]
+            self._exchange.add_all(parameters, used, averages)
         future: Future[Tensor] = Future(devices=[buffer.device] if buffer.is_cuda else None)
         self._buckets.append((parameters[0], result, future))
         # A step commits whole or not at all, so no bucket is done before the last.
         if bucket.is_last():
+            self._views = {at: each for at, each in self._views.items() if at <= bucket.index()}
             self._finish()
         return future
 
-    def _result(self, index: int, buffer: Tensor) -> Tensor:
+    def _views_of(self, bucket: GradBucket, buffer: Tensor) -> _Views:
+        """They keep their buffer, so a new one has another address."""
+        views = self._views.get(bucket.index())
+        if not (views and buffer.numel() and views.buffer.data_ptr() == buffer.data_ptr()):
+            gradients, result = bucket.gradients(), self._result(buffer)
+            shift = result.storage_offset() - buffer.storage_offset()
+            places = ((g.shape, g.stride(), g.storage_offset() + shift) for g in gradients)
+            averages = [result.as_strided(*place) for place in places]
+            views = _Views(buffer, bucket.parameters(), gradients, result, averages)
+            self._views[bucket.index()] = views
+        return views
+
+    def _result(self, buffer: Tensor) -> Tensor:
         """DDP takes a bucket's averages from whatever tensor we give it."""
-        if self._exchange.bridge.overwrites_gradients:
-            return buffer
-        result = self._results.get(index)
-        if result is None or (result.shape, result.dtype) != (buffer.shape, buffer.dtype):
-            result = self._results[index] = allocate(buffer.shape, buffer.dtype)
-        return result
+        is_free = self._exchange.bridge.overwrites_gradients
+        return buffer if is_free else allocate(buffer.shape, buffer.dtype)
 
     @torch.no_grad()
     def _finish(self) -> None:
@@ -208,12 +228,8 @@ class HookState:
                     self._exchange.overflowed(first) if is_sparse else buffer.fill_(torch.inf)
                 )
         self._discards.note_step(self.last_step, averages)
+        self._gradient_hooks.collect(None)
         self.after_step(self.last_step)
-
-
-def _holds_any(gradient: Tensor) -> bool:
-    """Its first row is usually enough."""
-    return bool((gradient.dim() > 1 and gradient[:1].any()) or gradient.any())
 
 
 def _check(model: DistributedDataParallel, settings: Mapping[str, Any]) -> None:

@@ -11,6 +11,7 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from ringsum.torch import private
 
+_FEW_VALUES = 1 << 16
 _listeners: list["weakref.WeakMethod[Callable[[Optimizer], None]]"] = []
 
 
@@ -32,9 +33,16 @@ def has_gradient(parameters: Iterable[Tensor]) -> bool:
 
 
 def holds_any(gradients: Iterable[Tensor]) -> bool:
-    """Whether some value is not zero. The smallest come first, since one is usually enough."""
-    shards = sorted(map(private.local, gradients), key=Tensor.numel)
-    return any(bool(each.to_dense().any()) for each in shards)
+    """Whether some value is not zero. A small tensor, or one row of a large one, usually shows it."""
+    large = []
+    for shard in map(private.local, gradients):
+        if shard.numel() > _FEW_VALUES:
+            large.append(shard)
+            if shard.is_sparse or shard.dim() == 1:
+                continue
+        if (shard[0] if shard.numel() > _FEW_VALUES else shard.to_dense()).any():
+            return True
+    return any(bool(each.to_dense().any()) for each in sorted(large, key=Tensor.numel))
 
 
 def before_any_update(method: Callable[[Optimizer], None]) -> None:

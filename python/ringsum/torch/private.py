@@ -60,22 +60,24 @@ def call_at_end(callback: Callable[[], None]) -> None:
 
 
 def set_gradients(
-    gradients: Mapping[Tensor, Tensor | None], own_users: Callable[[Tensor], int]
+    parameters: Iterable[Tensor], gradients: Mapping[Tensor, Tensor], own_users: Callable[[Tensor], int]
 ) -> None:
     """Keeps each `.grad` the same tensor, and in the same memory if the script has a view of that.
 
     `own_users` says how many of the tensors in a gradient's memory are ringsum's.
     """
-    shared = []
-    for parameter, gradient in gradients.items():
-        if (old := parameter.grad) is gradient:
+    shared, count = [], torch._C._storage_Use_Count
+    for parameter in parameters:
+        if (old := parameter.grad) is (gradient := gradients.get(parameter)):
             continue
         if gradient is None or gradient.is_sparse or not _is_own_memory(old):
             parameter.grad = gradient
-        elif (
+            continue
+        storage = old.untyped_storage()
+        if (
             old._is_view()
-            or ((users := count_users(old)) > 1 and users > 1 + own_users(old))
-            or (old.is_cpu and old.is_shared())  # Another process may have a view of it.
+            or ((users := count(storage._cdata) - 1) > 1 and users > 1 + own_users(old))
+            or (old.is_cpu and storage.is_shared())  # Another process may have a view of it.
         ):
             shared.append((old, gradient))
         else:

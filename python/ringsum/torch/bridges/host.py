@@ -29,6 +29,7 @@ class HostBridge(Bridge):
         self._buffers: dict[str, list[_Buffer]] = defaultdict(list)
         self._by_address: WeakValueDictionary[int, _Buffer] = WeakValueDictionary()
         self._averages: dict[str, Tensor] = {}
+        self._sources, self._targets = _Arrays(), _Arrays()
 
     def open(self, multiplier: float) -> None:
         self._outputs.open(multiplier)
@@ -47,7 +48,7 @@ class HostBridge(Bridge):
 
     def expect_in(self, name: str, average: Tensor) -> None:
         self._averages[name] = average
-        self._outputs.write_to(name, as_array(average))
+        self._outputs.write_to(name, self._targets.of(name, average))
 
     def send(self, bucket: Mapping[str, Tensor], after: Sequence[Event], arrive: Arrival) -> None:
         arrive({name: self._as_array(name, each) for name, each in bucket.items()})
@@ -62,7 +63,18 @@ class HostBridge(Bridge):
 
     def _as_array(self, name: str, gradient: Tensor) -> NDArray[Any]:
         """A caller that provides the memory for an average owns that of its gradient too."""
-        return lend(gradient) if name in self._buffers else as_array(gradient.contiguous())
+        return lend(gradient) if name in self._buffers else self._sources.of(name, gradient)
+
+
+class _Arrays(dict[str, tuple[Tensor, int, NDArray[Any]]]):
+    """Of a caller's own tensors, which are mostly the same ones in each step."""
+
+    def of(self, name: str, tensor: Tensor) -> NDArray[Any]:
+        known = self.get(name)
+        if not (known and known[0] is tensor and known[1] == tensor.data_ptr()):
+            tensor = tensor.contiguous()
+            known = self[name] = tensor, tensor.data_ptr(), as_array(tensor)
+        return known[2]
 
 
 class _Buffer:

@@ -22,7 +22,7 @@ NUMPY_DTYPES: dict[torch.dtype, np.dtype[Any]] = {
     torch.float16: np.dtype(np.float16),
     torch.bfloat16: BFLOAT16,
 }
-_MOST_COPIED_BYTES = 1 << 13
+_MOST_COPIED_BYTES = 1 << 12
 """To copy so many costs less than to guard them."""
 
 

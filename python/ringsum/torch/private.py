@@ -60,7 +60,9 @@ def call_at_end(callback: Callable[[], None]) -> None:
 
 
 def set_gradients(
-    parameters: Iterable[Tensor], gradients: Mapping[Tensor, Tensor], own_users: Callable[[Tensor], int]
+    parameters: Iterable[Tensor],
+    gradients: Mapping[Tensor, Tensor],
+    own_users: Callable[[Tensor], int],
 ) -> None:
     """Keeps each `.grad` the same tensor, and in the same memory if the script has a view of that.
 

@@ -1,6 +1,6 @@
 """A step of very many small tensors, by each way in: python -m benchmarks.pytorch.tensors
 
-Two workers train it with SGD on loopback. The averages are checked by the weights that they lead to.
+Two workers train it with SGD on loopback. They must end with the same loss.
 """
 
 import json

@@ -32,7 +32,7 @@ class GradientHooks:
         return private.is_last_hook(parameter, self._hook)
 
     def collect(self, bucket: _core.Bucket | None) -> None:
-        """For the rest of its pass, gradients that no other hook awaits go there, and call nobody."""
+        """For the rest of its pass, gradients that no other hook awaits go there instead."""
         self._hook.bucket = bucket
 
     def send_the_rest(self) -> None:

@@ -33,15 +33,16 @@ def has_gradient(parameters: Iterable[Tensor]) -> bool:
 
 
 def holds_any(gradients: Iterable[Tensor]) -> bool:
-    """Whether some value is not zero. A small tensor, or one row of a large one, usually shows it."""
+    """Whether some value is not zero. A small tensor, or a large one's first row, usually tells."""
     large = []
     for shard in map(private.local, gradients):
-        if shard.numel() > _FEW_VALUES:
-            large.append(shard)
-            if shard.is_sparse or shard.dim() == 1:
-                continue
-        if (shard[0] if shard.numel() > _FEW_VALUES else shard.to_dense()).any():
+        if shard.numel() <= _FEW_VALUES:
+            if shard.to_dense().any():
+                return True
+        elif shard.dim() > 1 and not shard.is_sparse and shard[0].any():
             return True
+        else:
+            large.append(shard)
     return any(bool(each.to_dense().any()) for each in sorted(large, key=Tensor.numel))
 
 

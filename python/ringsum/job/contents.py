@@ -51,6 +51,7 @@ class Contents:
             self.is_whole = False
         self._sum()
         self.digest, self.bits = self._exact.hexdigest(), self._floats.hexdigest()
+        del self._exact, self._floats  # Or data could not be pickled, as for `mp.spawn`.
 
     def _dataset(self, value: Any) -> Any:
         """A subclass of a container may read its items from anywhere."""

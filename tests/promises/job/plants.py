@@ -113,7 +113,7 @@ PLANTS = {
     "keeps_too_few": {f"{SAVES}.saving.thinned": lambda f, kept, *_: kept[-1:]},
     "saves_another_rate": {f"{JOB}.state.State.tensors": save_another_rate},
     "resumes_an_older_one": {f"{SAVES}.log.Entry.newest": resume_from_an_older_one},
-    "hangs_after_a_copy": {f"{JOB}.log.Log.note_gap": lambda *_: time.sleep(1e6)},
+    "hangs_after_a_copy": {f"{JOB}.log.Log.take_over": lambda *_: time.sleep(1e6)},
     "ends_with_other_weights": {f"{JOB}.rounds.Rounds.run": end_with_other_weights},
     "pauses_without_a_save": {f"{JOB}.rounds.Rounds._follow_requests": pause_without_a_save},
     "ignores_the_lease": {f"{SAVES}.folder.Folder.check_free": lambda *_: None},

@@ -166,6 +166,10 @@ impl Ring {
         _ = std::mem::replace(&mut *self.unclaimed.lock(), outcome);
     }
 
+    fn hand_in(&self, py: Python<'_>, note: Option<&[u8]>) {
+        py.detach(|| self.ring.hand_in(note));
+    }
+
     #[pyo3(signature = (note=None))]
     fn finish(&self, py: Python<'_>, note: Option<&[u8]>) -> PyResult<()> {
         self.submit(py, |caller| self.ring.finish(note, caller))

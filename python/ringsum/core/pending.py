@@ -86,6 +86,12 @@ class Pending:
             self._token, self._submit, is_empty=self._is_empty, abstains=self._abstains
         )
 
+    def _hand_in(self) -> None:
+        """Lets the step commit while the caller does other work. Only `finish` may follow."""
+        with self._handle.call(self._token):
+            if self._handle.core.unclaimed is None:
+                self._handle.core.hand_in(self._note)
+
     def _submit(self) -> None:
         core = self._handle.core
         if self._is_withdrawn:

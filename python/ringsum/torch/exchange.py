@@ -81,6 +81,7 @@ class Exchange:
             and layer.weight in self._names
         }
         self._pending: Pending | None = None
+        self._submitted: Pending | None = None
         self._last_refusal = "none"
         self._is_handing_in = False
         self._written_off = -1
@@ -228,6 +229,15 @@ class Exchange:
         self._into.update(zip([self._slots[id(p)].name for p in parameters], into, strict=True))
         self._add(parameters, gradients, [self.bridge.mark()])
 
+    def submit(self, metadata: Callable[[], Metadata], note: Callable[[], bytes]) -> None:
+        """Lets the step commit before `finish`. Until then `.grad` is free for other work."""
+        if self._pending is not None and self._weight is not None:
+            self._send_the_rest()
+            self.bridge.let_go()
+            self._complete(self._pending, metadata, note)
+            self._pending._hand_in()
+            self._submitted = self._pending
+
     def finish(
         self, metadata: Callable[[], Metadata] = dict, note: Callable[[], bytes] = bytes
     ) -> Outcome:
@@ -238,28 +248,18 @@ class Exchange:
 
         def attempt() -> Outcome:
             pending, self._pending = self._pending, None
+            if pending is not None and pending is self._submitted:
+                return pending.finish()
             if pending is None or self._weight is None:
                 pending = self._begin_attempt()
                 for arrays, factor in self._handed_in:
                     pending.add_sound(arrays, factor)
-            if self._weight is None:
-                pending.abstain()
-            else:
-                for name, values in metadata().items():
-                    pending.add(name, values)
-            if data := note():
-                pending.note(data)
+            self._complete(pending, metadata, note)
             return pending.finish()
 
         try:
-            self._send_bucket()
-            # In a round with no gradient, room for the averages would only be filled with zeros.
-            for parameter, name, _ in self._lacking.values() if self._weight else ():
-                if parameter.requires_grad:
-                    self._expect(parameter, name)
-                else:
-                    self._outputs.ignore(name)
-            self.bridge.flush()
+            if self._pending is None or self._pending is not self._submitted:
+                self._send_the_rest()
             return self._persist(attempt)
         except BadInput as refusal:
             self._last_refusal = str(refusal)
@@ -364,6 +364,27 @@ class Exchange:
         if self._values_added >= self._bucket_ends:
             self._send_bucket()
         return self._bucket_ends - self._values_added
+
+    def _complete(
+        self, pending: Pending, metadata: Callable[[], Metadata], note: Callable[[], bytes]
+    ) -> None:
+        if self._weight is None:
+            pending.abstain()
+        else:
+            for name, values in metadata().items():
+                pending.add(name, values)
+        if data := note():
+            pending.note(data)
+
+    def _send_the_rest(self) -> None:
+        self._send_bucket()
+        # In a round with no gradient, room for the averages would only be filled with zeros.
+        for parameter, name, _ in self._lacking.values() if self._weight else ():
+            if parameter.requires_grad:
+                self._expect(parameter, name)
+            else:
+                self._outputs.ignore(name)
+        self.bridge.flush()
 
     def _send_bucket(self) -> None:
         bucket, computed, self._bucket, self._computed = self._bucket, self._computed, {}, []

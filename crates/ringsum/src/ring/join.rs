@@ -145,6 +145,7 @@ impl Ring {
         Ok(Self {
             node,
             last_result: Mutex::new(None),
+            finishing: Mutex::new(None),
             runtime,
             is_cancelled,
             saves: Mutex::new(saves),

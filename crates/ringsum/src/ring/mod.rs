@@ -50,6 +50,8 @@ pub struct Ring {
     node: Arc<Node>,
     /// Of the step that the caller was last given, for [`Ring::decode_again`].
     last_result: Mutex<Option<Arc<StepResult>>>,
+    /// Begun by [`Ring::hand_in`]. To the worker, its caller is merely slow to take a turn.
+    finishing: Mutex<Option<Call>>,
     runtime: Mutex<Option<Runtime>>,
     is_cancelled: AtomicBool,
     saves: Mutex<saves::Saves>,
@@ -221,14 +223,10 @@ impl Ring {
         caller: &mut dyn Caller,
     ) -> Result<Option<Outcome<Workspace>>, Error> {
         let (node, mut state) = (&self.node, self.node.state.lock());
-        let (now, mut polled) = (node.now(), Instant::now());
-        node.inbox.collect(&mut state, now);
+        let mut polled = Instant::now();
         let is_finish = matches!(goal, Goal::Finish);
-        if is_finish {
-            digest_gradient(&mut state);
-        }
-        let mut call = Call::start(goal, &mut state.worker, node.now());
-        node.follow_up(&mut state);
+        let begun = self.finishing.lock().take_if(|_| is_finish);
+        let mut call = begun.unwrap_or_else(|| self.start_call(goal, &mut state));
         let result = loop {
             if let Err(cancelled) = self.check_cancelled() {
                 break Err(cancelled);

@@ -1,11 +1,13 @@
 //! One round, as the caller sees it: handing in tensors, and being given the next round's outcome.
 
 use bytes::Bytes;
-use ringsum_protocol::{Goal, Notes, Outcome, Round, WriteOff};
+use parking_lot::MutexGuard;
+use ringsum_protocol::{Call, Goal, Notes, Outcome, Round, WriteOff};
 
-use super::{Caller, Ring};
+use super::{Caller, Ring, digest_gradient};
 use crate::Error;
 use crate::backend::{Gradient, Workspace};
+use crate::node::State;
 use crate::report::Report;
 use crate::timeline::Activity;
 
@@ -34,6 +36,7 @@ impl Ring {
         gradients.iter().for_each(|(tensor, gradient)| self.admit(*tensor, gradient));
         self.node.update(|state, now| {
             self.node.inbox.collect(state, now);
+            self.give_up_finishing(state);
             state.worker.begin(now)?;
             *self.last_result.lock() = None;
             for (tensor, gradient) in gradients {
@@ -85,6 +88,33 @@ impl Ring {
     /// Makes this round a refusal on every member. `reason` follows "tensor T of worker W".
     pub fn refuse(&self, tensor: String, reason: String) {
         self.node.state.lock().worker.refuse(tensor, reason);
+    }
+
+    /// Lets the round go on as [`Ring::finish`] would, without waiting. That call must follow.
+    pub fn hand_in(&self, note: Option<&[u8]>) {
+        let mut state = self.node.state.lock();
+        if let Some(note) = note {
+            state.worker.note(Bytes::copy_from_slice(note));
+        }
+        let call = self.start_call(Goal::Finish, &mut state);
+        *self.finishing.lock() = Some(call);
+    }
+
+    pub(super) fn start_call(&self, goal: Goal, state: &mut MutexGuard<'_, State>) -> Call {
+        self.node.inbox.collect(state, self.node.now());
+        self.give_up_finishing(state);
+        if matches!(goal, Goal::Finish) {
+            digest_gradient(state);
+        }
+        let call = Call::start(goal, &mut state.worker, self.node.now());
+        self.node.follow_up(state);
+        call
+    }
+
+    fn give_up_finishing(&self, state: &mut State) {
+        if let Some(call) = self.finishing.lock().take() {
+            call.end(&mut state.worker, None, self.node.now());
+        }
     }
 
     /// Waits for the next round's outcome. All members are given the `note` with that round.

@@ -60,6 +60,9 @@ class Bridge(ABC):
     def flush(self) -> None:
         self._executor.flush()
 
+    def let_go(self) -> None:  # noqa: B027
+        """After `flush`. From now on it neither reads nor sets any parameter's `.grad`."""
+
     @abstractmethod
     def close(self) -> tuple[dict[str, Tensor], bool]:
         """The tensors that the ring wrote to, and whether they hold the whole of its last step."""

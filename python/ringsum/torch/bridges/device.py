@@ -131,6 +131,10 @@ class DeviceBridge(Bridge):
             self._uploader.averages[name].after.append(downloaded)
         self._executor.put(partial(_await, copies, downloaded, partial(arrive, arrays)))
 
+    def let_go(self) -> None:
+        assert self._uploader is not None
+        self._uploader.place_latest()
+
     def close(self) -> tuple[dict[str, Tensor], bool]:
         is_whole = self._outputs.close()
         if self._uploader is None:
@@ -172,9 +176,12 @@ class _Uploader:
         # Autograd lets go of a gradient only once its hook has returned. The latest is placed now,
         # and not when its pieces come, since by then a device may have the whole backward pass
         # queued, and an upload would wait for all of it.
+        self.place_latest()
+        self.averages[name] = self._latest = average
+
+    def place_latest(self) -> None:
         if self._latest is not None and self._latest.has_gradient():
             self._place(self._latest)
-        self.averages[name] = self._latest = average
 
     def _run(self, batches: Iterator[list[Piece]]) -> None:
         try:

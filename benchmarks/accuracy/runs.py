@@ -45,7 +45,7 @@ class Run:
     interrupted_by: str = ""
     """Ten "flushes", or ten "resumes"."""
     carried: float = 0.0
-    """The share of each batch that is computed on the step before's weights, as by `carry`."""
+    """The share of each batch that counts in the next step, as under `Job`'s `carry`."""
 
     def in_float32(self) -> "Run":
         """An exact sum does not depend on the number of workers, so this takes the cheapest."""

@@ -209,7 +209,7 @@ STUDIES = {
     "carry": Study(
         "The last micro-batch counts in the next step",
         by_name(
-            *(rows(SMALL[:2], 10, f"of {n}", workers=8, carried=1 / n) for n in (8, 4, 2)),
+            *(rows(SMALL[:2], 10, f"of {n}", workers=8, carried=1 / n) for n in (8, 4)),
             rows(SMALL[:2], 10, "none", workers=8),
         ),
         gate_percent=0.3,

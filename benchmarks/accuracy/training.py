@@ -69,24 +69,38 @@ class DataParallel:
         self.shapes, self.summer, self.pool, self.late = shapes, summer, pool, late
         self.network = network
         self.weights = model.views(values, shapes)
-        self._values, self._before, self._carried = values, values.copy(), carried
+        self._carried, self._differences = carried, np.zeros(summer.gradients.shape, np.float32)
         self.optimizers = optimizers.for_tensors(optimizer, self.weights)
 
     def step(self, batch: Batch, rate: float) -> None:
         rows = self.summer.gradients
-        passes = min(len(rows), len(batch[0]) // self.network.SHARD)
-        gradients = [model.views(part, self.shapes) for part in np.split(rows, passes)]
-        inputs, targets = (np.split(part, passes) for part in batch)
-        stale = round(self._carried * passes)
-        weights = [model.views(self._before, self.shapes)] * stale + [self.weights] * passes
-        list(self.pool.map(self.network.loss, weights, inputs, targets, gradients))
-        self._before[:] = self._values
-        batches = self.late.skip(batch[1], rows) if self.late else len(rows)
-        mean = model.views(clipped(self.summer.sum() / batches), self.shapes)
+        if self._carried:
+            total = self._sum_and_carry(batch, rows)
+        else:
+            self._compute(batch, rows)
+            batches = self.late.skip(batch[1], rows) if self.late else len(rows)
+            total = self.summer.sum() / batches
+        mean = model.views(clipped(total), self.shapes)
         list(self.pool.map(lambda name: self.optimizers[name].step(mean[name], rate), mean))
 
     def compression(self) -> float:
         return self.summer.compression()
+
+    def _compute(self, batch: Batch, rows: np.ndarray, passes: int = 0) -> None:
+        passes = passes or min(len(rows), len(batch[0]) // self.network.SHARD)
+        gradients = [model.views(part, self.shapes) for part in np.split(rows, passes)]
+        inputs, targets = (np.split(part, passes) for part in batch)
+        list(self.pool.map(self.network.loss, [self.weights] * passes, inputs, targets, gradients))
+
+    def _sum_and_carry(self, batch: Batch, rows: np.ndarray) -> np.ndarray:
+        """As a `Job` with `carry=True` does."""
+        last = round(self._carried * len(batch[0]))
+        self._compute((batch[0][last:], batch[1][last:]), rows, 8)
+        rows += self._carried / (1 - self._carried) * self._differences
+        mean = self.summer.sum() / len(rows)
+        self._compute((batch[0][:last], batch[1][:last]), self._differences, 2)
+        self._differences -= mean
+        return mean
 
 
 def train(

@@ -4,6 +4,7 @@ import json
 import os
 import time
 from collections import Counter
+from copy import deepcopy
 from pathlib import Path
 
 import pytest
@@ -25,6 +26,7 @@ class Script:
 
     device = "cpu"
     steps, epochs, micro_batches = None, 3, 2
+    carry = False
     options = {}
     faults = ()
     """Each is a worker, a place in the script, the first step at which it is due, and a signal."""
@@ -98,7 +100,7 @@ class Script:
         losses, updates = zip(*turns, strict=True)
         if self.steps is None and self.epochs is None:
             self.job.every(lambda: time.sleep(0.02), steps=1)
-        ends = {"steps": self.steps, "epochs": self.epochs}
+        ends = {"steps": self.steps, "epochs": self.epochs, "carry": self.carry}
         self.job.run(losses, self.data(), update=updates, micro_batches=self.micro_batches, **ends)
         torch.save(self.outcome(), f"{self.name}.pt")
 
@@ -111,7 +113,8 @@ class Script:
             return loss(items)
 
         def recorded_update():
-            self.record("update", turn=turn, members=self.job.members, epoch=self.job.epoch)
+            counted = {"members": self.job.members, "carried": self.job.carried}
+            self.record("update", turn=turn, epoch=self.job.epoch, **counted)
             self.at(f"update{turn or ''}")
             update()
 
@@ -171,29 +174,41 @@ def replay(crew, after_step=lambda script: None):
     """One process and no ring: what docs/job.md says that those steps compute."""
     script = variant(crew.script, is_replay=True)()
     script.job = job = _PlainJob()
+    kept = means = None
     for event in history(crew):
         job.step, job.epoch, job.sums = event["step"], event["epoch"], {}
-        loss, update = script.turns()[event["turn"]]
+        _, update = script.turns()[event["turn"]]
         saved = script.model.state_dict().keys() & dict(script.model.named_buffers()).keys()
         before = {name: script.model.get_buffer(name).clone() for name in saved}
         moved = dict.fromkeys(before, 0.0)
         script.model.zero_grad()
         weight = 0.0
+        earlier, kept = kept, script.carry and deepcopy(script, {id(job): job})
         for batch, items in event["batches"]:
+            own = earlier if list(batch) in event["carried"] else script
+            job.step = event["step"] - (own is earlier)
+            first = {name: own.model.get_buffer(name).clone() for name in saved}
             seed_everything(0, "train", *batch)
-            result = loss(torch.tensor(items))
-            total, own = result if isinstance(result, tuple) else (result, 1)
+            result = own.turns()[event["turn"]][0](torch.tensor(items))
+            total, its_weight = result if isinstance(result, tuple) else (result, 1)
             total.backward()
-            weight += own
-            for name, value in before.items():
-                moved[name] += script.model.get_buffer(name).double() / len(event["batches"])
-                script.model.get_buffer(name).data.copy_(value)
+            if own is script:
+                weight += its_weight
+            else:
+                _add_differences(own.model, script.model, its_weight, means)
+            for name, value in first.items():
+                now = own.model.get_buffer(name).double()
+                now = now if own is script else now - value + before[name]
+                moved[name] += now / len(event["batches"])
+                own.model.get_buffer(name).data.copy_(value)
+        job.step = event["step"]
         for name, mean in moved.items():
             buffer = script.model.get_buffer(name)
             buffer.data.copy_(mean if buffer.is_floating_point() else mean.round())
         for parameter in script.model.parameters():
             if parameter.grad is not None:
                 parameter.grad /= weight
+        means = [deepcopy(each.grad) for each in script.model.parameters()]
         seed_everything(0, "update", job.step, event["turn"])
         update()
         if vars(job).pop("is_discarded", False):
@@ -201,6 +216,13 @@ def replay(crew, after_step=lambda script: None):
         job.step += 1
         after_step(script)
     return script
+
+
+def _add_differences(earlier, model, weight, means):
+    for old, new, mean in zip(earlier.parameters(), model.parameters(), means, strict=True):
+        if old.grad is not None:
+            difference, old.grad = old.grad - (0 if mean is None else weight * mean), None
+            new.grad = difference if new.grad is None else new.grad + difference
 
 
 def check_against_plain_pytorch(crew, tolerance=2e-5, of_weights=None):

@@ -1,6 +1,7 @@
 """`Ring`, the calls that a worker makes on its job."""
 
 import logging
+import math
 import operator
 import time
 from collections.abc import Iterable, Iterator, Mapping, Set
@@ -52,6 +53,8 @@ class Ring:
         self.name = settings.name
         self.min_workers = settings.min_workers
         """With fewer members, no step commits."""
+        self.waits_for_all = settings.straggler_wait == math.inf
+        """No worker's speed changes what a step sums."""
         self.bits = settings.bits
         self.tensor_bits = {name: own_bits.get(name, self.bits) for name in shapes}
         """The width of each tensor's sum, whether it was given or chosen."""

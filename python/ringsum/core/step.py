@@ -58,6 +58,11 @@ class Report:
         return self._relative(_RESIDUAL)
 
     @property
+    def norm(self) -> float:
+        """Of all the sums, but for the exact tensors'."""
+        return math.sqrt(self._raw.totals[_SUM])
+
+    @property
     def last_in(self) -> tuple[str, float] | None:
         """The member that handed in its gradient last, and how many seconds after the first."""
         if self._raw.summary is None or not self._raw.members:

@@ -17,6 +17,8 @@ class Course:
     scaled_at: int = 0
     refusals: int = 0
     """Since the last round without trouble. While there are any, each gradient is examined."""
+    carries: bool = False
+    """The last round made an update, and the batches that were computed beside it may count."""
     agenda: list[str] = field(default_factory=list)
     """The tasks that are due before the next step."""
     stopped_under: list[int | None] | None = None

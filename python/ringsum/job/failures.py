@@ -12,7 +12,7 @@ workers have been lost just as they came to it. journal/job-bad-batches.md has t
 import logging
 import time
 import traceback
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
@@ -88,6 +88,11 @@ class Failures:
     def suspects(self, data: str) -> dict[int, str]:
         """The units that await a second opinion, and the worker that gave the first."""
         return {key[2]: name for key, name in self._suspects.items() if key[0] == data}
+
+    def doubts(self, catalogue: Catalogue, batches: Iterable[BatchId]) -> bool:
+        """Whether any of them has failed, or was next when a worker was lost."""
+        keys = [(catalogue.name, *batch) for batch in batches]
+        return any(key in self._suspects or key in self._victims for key in keys)
 
     def report(self, worker: str, catalogue: Catalogue, failed: BatchFailed) -> list[Any]:
         """What this worker's note says of a failure."""

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import nullcontext
 from typing import Any
 
+import numpy as np
 from torch import Tensor, nn
 from torch.optim import LBFGS, Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
@@ -14,6 +15,7 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 from ringsum.checkpoints import Checkpoints
 from ringsum.checkpoints.identity import accepted_names
 from ringsum.core.options import Options
+from ringsum.job.carry import LEAST_BATCHES
 from ringsum.job.data import BatchId, Catalogue, Data
 from ringsum.job.drill import Drill
 from ringsum.job.errors import JobError, exiting_if_broken, whole, whole_or_none
@@ -194,6 +196,10 @@ class Job:
         epochs: int | None = None,
         update: Callable[[], object] | Sequence[Callable[[], object]] | None = None,
         micro_batches: int = 1,
+        # Hides the sum behind a whole micro-batch more. Off since it changes what a step computes,
+        # and holds a second gradient. Turn it on when `wait_seconds` is a large part of a step.
+        # See journal/hiding-the-sum.md.
+        carry: bool = False,
     ) -> None:
         """Trains until `steps`, `epochs` or `job.stop()`, from the newest checkpoint if any.
 
@@ -203,6 +209,7 @@ class Job:
             loss: Returns a batch's loss, or the sum of its losses and their weight.
             update: Finds the step's mean gradient in `.grad`. By default it steps the optimizer.
             micro_batches: How many batches each worker has in a step.
+            carry: The last of them is computed while the sum travels, and counts in the next step.
 
         Raises:
             JobError: The script has raised, or broken a rule. Uncaught, it exits with code 70.
@@ -227,10 +234,13 @@ class Job:
             whole_or_none("steps", steps),
             whole_or_none("epochs", epochs),
             whole("micro_batches", micro_batches),
+            bool(carry),
             **self._settings,
             processes=replica.size if replica else 1,
             rank=replica.rank if replica else 0,
         )
+        if carry and (recipe.micro_batches < LEAST_BATCHES or len(recipe.turns) > 1):
+            raise JobError(f"carry=True needs one loss, and micro_batches={LEAST_BATCHES} or more")
         if not any(layer.training for layer in self._objects["model"].modules()):
             logger.warning("the model trains in eval() mode; call model.train() before job.run()")
         options = widths.for_optimizers(self._parameters, self._optimizers, self._options)
@@ -324,6 +334,13 @@ class Job:
         for seat, *batch in update.counted.tolist():
             members.setdefault(update.seats[seat], []).append(BatchId(*batch))
         return members
+
+    @property
+    def carried(self) -> list[BatchId]:
+        """Those of the batches that were computed in the step before, under `carry=True`."""
+        update = self._update("carried")
+        firsts = update.counted[np.searchsorted(update.counted[:, 0], np.sort(update.carriers))]
+        return [BatchId(*row) for row in firsts[:, 1:].tolist()]
 
     def discard(self) -> None:
         """Says that this step's gradient is not applied, so no later step has a trace of it."""

@@ -7,7 +7,7 @@ its last batch has counted, which is why each batch counts once. All hands are o
 round takes no loop over workers. Each process of a replica has a *seat*, and so a hand, of its own.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -70,6 +70,8 @@ class Ledger:
         self.epochs_dealt = 0.0
         """For the progress bar."""
         self._seat_of: dict[str, int] = {}
+        self.fewer: Mapping[str, int] = {}
+        """How many batches slow seats have drawn, in the round that is being applied."""
 
     def state_dict(self) -> dict[str, Any]:
         return {key: getattr(self, key) for key in (*_SAVED, "_seats_each")}
@@ -152,7 +154,7 @@ class Ledger:
         ]
 
     def draw(
-        self, name: str, step: int, turn: int, is_last: Callable[[BatchId], bool]
+        self, name: str, step: int, turn: int, is_last: Callable[[BatchId], bool], most: int = _NONE
     ) -> tuple[list[BatchId], Flags]:
         """A worker's batches, and all that `count` cannot derive: which draws ended a shard."""
         ended = np.zeros(self._draws, bool)
@@ -164,8 +166,17 @@ class Ledger:
             return ended[draw : draw + 1]
 
         seats = self.seats_of([name])
-        drawn = self._play(self.hands[seats], seats, step, turn, ends)
+        drawn = self._play(self.hands[seats], seats, step, turn, ends, most)
         return [BatchId(*batch) for batch in drawn[:, 1:].tolist()], ended
+
+    def following(self, name: str, step: int, ended: Flags, most: int) -> list[BatchId]:
+        """A worker's likely batches in the next step, if those that it has drawn count."""
+        hands = self.hands[seats := self.seats_of([name])]
+        self._play(hands, seats, step, 0, lambda draw, *_: ended[draw : draw + 1], most)
+        for source in range(self._shape[0]):
+            self._tidy(hands[:, source])
+        drawn = self._play(hands, seats, step + 1, 0, lambda *_: np.zeros(1, bool), _NONE)
+        return [BatchId(*batch) for batch in drawn[:, 1:].tolist()]
 
     # ---- Apply: the same on every worker
 
@@ -176,9 +187,9 @@ class Ledger:
 
         A seat's `checksums` are in the order of the batches that `draw` gave it.
         """
-        hands = self.hands[seats]
+        hands, most = self.hands[seats], self._most()[seats]
         drawn = self._play(
-            hands, seats, step, turn, lambda draw, rows, _: ended[rows, draw], checksums
+            hands, seats, step, turn, lambda draw, rows, _: ended[rows, draw], most, checksums
         )
         self.hands[seats] = hands
         self.to_skip = max(0, self.to_skip - len(drawn))
@@ -232,6 +243,7 @@ class Ledger:
         step: int,
         turn: int,
         ends: _Ends,
+        most: Integers | int,
         checksums: Integers | None = None,
     ) -> Integers:
         """Moves `hands` on by one turn of a step. Every turn of a step draws the same batches.
@@ -252,7 +264,7 @@ class Ledger:
                 lanes = tick % np.clip(ranks[:, -1], 1, self._lanes)
                 slots = (ranks > lanes[:, None]).argmax(axis=1)
             places = (everyone * self._shape[0] + sources) * self._shape[1] + slots
-            rows = np.flatnonzero(is_held.reshape(-1)[places])[:left]
+            rows = np.flatnonzero(is_held.reshape(-1)[places] & (draw < most))[:left]
             if not len(rows):
                 continue
             places, left = places[rows], left - len(rows)
@@ -275,6 +287,12 @@ class Ledger:
                 flat[places[is_due & is_last]] = _NONE
             drawn.append(batches.compress(is_due, axis=0))
         return np.concatenate(drawn)
+
+    def _most(self) -> Integers:
+        most = np.full(len(self.seats), self._draws)
+        for name in self.fewer.keys() & self._seat_of.keys():
+            most[self._seat_of[name]] = self.fewer[name]
+        return most
 
     def _sources(self, seats: Integers, tick: int) -> Integers:
         """Multiples of the golden ratio spread evenly, so that every step has the mix's shares."""
@@ -359,7 +377,7 @@ class Ledger:
     def _share_the_last(self, hands: Integers) -> None:
         """At the data's end, idle workers take what others are too busy or too late to play."""
         is_playable = hands[..., _EPOCH] <= self._playable_epoch
-        is_next = np.arange(self._shape[1]) < (self._draws if self._is_indexed else 1)
+        is_next = np.arange(self._shape[1]) < (self._most()[:, None] if self._is_indexed else 1)
         is_next = self.present[:, None] & is_next
         slots, seats = np.nonzero((is_next & ~is_playable).T)
         if not len(seats):

@@ -50,9 +50,9 @@ class Machine:
         modes = Modes(recipe.modules)
         self._buffers = Buffers(recipe.modules)
         self._failures = Failures(recipe.max_dropped, self.log)
-        self.training = parts.training(recipe, course, self._buffers, self._failures, self.log)
+        shared = recipe, course, modes, self._buffers, self._failures, self.log
+        self.training, self.tasks = parts.training(*shared), parts.tasks(*shared)
         self.ledger = self.training.ledger
-        self.tasks = parts.tasks(recipe, course, modes, self._buffers, self._failures, self.log)
         self.checks = Checks(recipe.objects, modes)
         self._hyperparameters = Hyperparameters(recipe.objects, modes)
         self._sample = Sample(recipe.catalogue.data, recipe.accept)
@@ -72,6 +72,7 @@ class Machine:
         self.state = parts.state(recipe.objects | {f"({k})": each for k, each in own.items()})
         self._checked: set[int | str] = set()
         """The turns and evaluations whose work has been checked against all weights."""
+        self._changed_ahead: str | None = None
         self._optimized = self._count_optimized()
         summed = set(recipe.parameters.values())
         self._named = dict(recipe.objects["model"].named_parameters())
@@ -105,6 +106,10 @@ class Machine:
             is_thorough=not is_held and kind not in self._checked,
         )
         self.log.report(note)
+        if self._changed_ahead:
+            note.details["changed"] = self._changed_ahead
+        if is_held or course.agenda:
+            self.training.carried = None
         if is_held:
             exchange.begin(None)
             return {}
@@ -128,9 +133,19 @@ class Machine:
             self._checked.add(kind)
         return exact
 
+    def work_ahead(self, loaders: Mapping[str, Loaders]) -> None:
+        """After a training round's note has left."""
+        self.training.work_ahead(loaders[self.recipe.catalogue.name])
+        self._changed_ahead = self.checks.changed_by_work()
+
+    def forget_work(self) -> None:
+        """A copy has replaced the state."""
+        self.training.carried = self._changed_ahead = None
+
     def apply(self, exchange: Exchange, outcome: Outcome, notes: Notes, *, counts: bool) -> None:
         """A committed round. Unless its work `counts`, it only tells who is in the ring."""
         course, ledger, crew = self.course, self.ledger, {*outcome.members, *outcome.skipped}
+        course.carries, ledger.fewer = False, notes.by_seat("draws")
         restarted = ledger.names_of(name for name in notes.details("new") if name in ledger.seats)
         lost = ledger.names_of(name for name in ledger.workers if name not in crew) + restarted
         for name in lost if counts and not course.agenda else ():
@@ -212,6 +227,7 @@ class Machine:
                 f"the model has gained or lost the parameter {min(renamed)}, so no restart could "
                 "load it. Prune or reparametrize it before you make the Job"
             )
+        self.course.carries = False  # A resume has no carried batch, and must do as we do.
         self._codec.update(ring.state_dict())
         return {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}
 

@@ -3,6 +3,7 @@
 1 byte    flags
 8         four digests of its state
 4         the round up to which it has written the log
+1 or more for each process: its time for a batch, and a bit: its first batch was carried
 0 or more for a stream, a bit for each micro-batch: it was the last of its shard
 0 or more for a stream, 4 bytes for each micro-batch: its shard's checksum so far
 rarely    4 bytes of length, and JSON: a failure, or scores
@@ -24,6 +25,9 @@ import numpy as np
 
 from ringsum.job.ledger import Flags, seat_of
 from ringsum.job.seeds import Integers, number_of
+
+CARRIED = 128
+_BY_SEAT = "failed", "draws"
 
 
 class Flag(enum.IntFlag):
@@ -49,6 +53,7 @@ class Note:
     details: dict[str, Any] = field(default_factory=dict)
     is_idle: bool = False
     """No batch was due from this process, so the rest of its replica may play without it."""
+    paces: list[int] = field(default_factory=lambda: [0])
 
 
 def joined(notes: Sequence[Note], draws: int, *, is_sharded: bool) -> Note:
@@ -62,7 +67,7 @@ def joined(notes: Sequence[Note], draws: int, *, is_sharded: bool) -> Note:
             if key in ("scores", "missing"):
                 details[key] = details.get(key, []) + value
             else:
-                details.setdefault(seat_of(key, rank) if key == "failed" else key, value)
+                details.setdefault(seat_of(key, rank) if key in _BY_SEAT else key, value)
     parts = list(zip(*(note.digests for note in notes), strict=True))
     alike = parts[:1] if is_sharded else parts
     if split := [at for at, part in enumerate(alike) if len(set(part)) > 1]:
@@ -75,6 +80,7 @@ def joined(notes: Sequence[Note], draws: int, *, is_sharded: bool) -> Note:
         np.concatenate([nothing if n.ended is None else n.ended for n in notes]).astype(bool),
         np.concatenate([nothing if n.checksums is None else n.checksums for n in notes]),
         details,
+        paces=[note.paces[0] for note in notes],
     )
 
 
@@ -83,13 +89,14 @@ class Format:
         self.draws, self.processes = draws, processes
         self._bits = bits = draws * processes
         fields = [("flags", "u1"), ("digests", "<u2", (4,)), ("logged", "<u4")]
+        fields += [("paces", "u1", (processes,))]
         fields += [("ended", "u1", (-(-bits // 8),)), ("checksums", "<u4", (bits,))]
         self.head = np.dtype(fields)
 
     def write(self, note: Note, of_checkpoints: bytes) -> bytes:
         head, details = np.zeros((), self.head), b""
         head["flags"] = note.flags | (Flag.HAS_DETAILS if note.details else 0)
-        head["digests"], head["logged"] = note.digests, note.logged
+        head["digests"], head["logged"], head["paces"] = note.digests, note.logged, note.paces
         if note.ended is not None:
             head["ended"] = np.packbits(note.ended[: self._bits])
         if note.checksums is not None:
@@ -137,12 +144,15 @@ class Notes:
         rows = self._heads["checksums"][self._has(Flag.PLAYED)].astype(np.int64)
         return rows.reshape(len(rows) * self._form.processes, self._form.draws)
 
-    def failures(self) -> dict[str, Any]:
-        """By seat."""
+    def paces(self) -> Integers:
+        """One for each seat that has played."""
+        return np.asarray(self._heads["paces"][self._has(Flag.PLAYED)].reshape(-1))
+
+    def by_seat(self, key: str) -> dict[str, Any]:
         return {
             seat_of(name, rank): report
             for rank in range(self._form.processes)
-            for name, report in self.details(seat_of("failed", rank)).items()
+            for name, report in self.details(seat_of(key, rank)).items()
         }
 
     def details(self, key: str) -> dict[str, Any]:

@@ -50,6 +50,7 @@ class Recipe:
     steps: int | None
     epochs: int | None
     micro_batches: int
+    carry: bool
     save_every: int | None
     loss_scale: float | None
     max_dropped: int
@@ -70,6 +71,7 @@ class Recipe:
         names = "steps", "epochs", "micro_batches", "save_every", "loss_scale", "max_dropped"
         data, scored = self.catalogue.data, (task.catalogue for task in self.tasks.values())
         return {name: getattr(self, name) for name in names} | {
+            "carry": self.carry,
             "tasks": [[name, t.steps, t.epochs, t.at_start] for name, t in self.tasks.items()],
             "num_workers": None if data.is_indexed else data.num_workers,
             **{f"the data of {each.name}": _digest(each) for each in scored if each},

@@ -147,11 +147,12 @@ class Rounds:
         return "saving" if self._is_held else "evaluating" if self._course.agenda else "training"
 
     def _work(self, exchange: Exchange) -> Outcome:
-        note, exact = Note(), {}
+        note, exact, may_carry = Note(), {}, False
         if self._checkpoints.is_ready:
             if self._is_new:
                 note.details["new"] = True
             is_held = self._is_held or self._is_new
+            may_carry = self._recipe.carry and not (is_held or self._course.agenda)
             with self._watchdog.working():
                 exact = self._machine.work(exchange, self._loaders, note, is_held=is_held)
             if not (exact or note.details or is_held):
@@ -165,6 +166,10 @@ class Rounds:
         if self._replica:
             note, exact = self._replica.exchange.settle(note, exact, self._checkpoints.is_ready)
         self._note = self._format.write(note, self._checkpoints.note())
+        if may_carry:
+            exchange.submit(lambda: exact, lambda: self._note)
+            with self._watchdog.working():
+                self._machine.work_ahead(self._loaders)
         return exchange.finish(lambda: exact, lambda: self._note)
 
     # ---- Apply: the same on every worker, whether it took part in the round or replays it
@@ -290,6 +295,7 @@ class Rounds:
 
     def loaded(self) -> None:
         self._checkpoints.loaded()
+        self._machine.forget_work()
         self._machine.log.take_over(self._owed)
 
 

@@ -6,7 +6,7 @@ of its gradient, every worker gives it the same place in the pages, and the work
 """
 
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -32,7 +32,7 @@ class Sums:
         self.sizes = {name: page.stop - page.start for name, page in self._pages.items()}
         self._kinds: dict[str, list[Any]] = {}
         """For each name: its shape, whether it is an integer, and whether it is on the CPU."""
-        self._added: dict[str, Tensor] = {}
+        self.added: dict[str, Tensor] = {}
 
     def state_dict(self) -> dict[str, Any]:
         return {"kinds": self._kinds}
@@ -42,8 +42,8 @@ class Sums:
 
     # ---- Work
 
-    def begin(self) -> None:
-        self._added = {}
+    def begin(self, added: Mapping[str, Tensor] = {}) -> None:
+        self.added = dict(added)
 
     def add(self, name: str, value: Any) -> None:
         try:
@@ -53,17 +53,14 @@ class Sums:
         if tensor is None or tensor.is_complex():
             raise JobError(f"job.add({name}=...) takes a real tensor or number, not {value!r:.80}")
         tensor = tensor.float() if tensor.is_floating_point() else tensor.long()
-        if name in self._added:
-            _check_shape(name, list(self._added[name].shape), list(tensor.shape))
-        self._added[name] = self._added.get(name, 0) + tensor
-
-    def added(self) -> Iterable[Tensor]:
-        return self._added.values()
+        if name in self.added:
+            _check_shape(name, list(self.added[name].shape), list(tensor.shape))
+        self.added[name] = self.added.get(name, 0) + tensor
 
     def unannounced(self) -> dict[str, list[Any]]:
         """The kinds of what was added, and has no place yet."""
         news = {}
-        for name, tensor in self._added.items():
+        for name, tensor in self.added.items():
             kind = [list(tensor.shape), not tensor.is_floating_point(), tensor.is_cpu]
             known = self._kinds.get(name)
             if known is None or known[0] != kind[0] or (known[1] and not kind[1]):
@@ -72,13 +69,13 @@ class Sums:
 
     def pages(self) -> dict[str, Tensor]:
         """What this worker hands in."""
-        if not self._added:
+        if not self.added:
             return {}
         used = self._used_pages()
         flat = torch.zeros(max(p.stop for p in used.values()), dtype=torch.float32, device="cpu")
         for name, place in self._places():
-            if name in self._added:
-                values = self._added[name].reshape(-1).cpu()
+            if name in self.added:
+                values = self.added[name].reshape(-1).cpu()
                 flat[place] = _digits(values) if self._kinds[name][1] else values
         return {name: flat[page] for name, page in used.items()}
 

@@ -169,7 +169,7 @@ class Tasks:
         for unit, totals in scores:
             self._results.setdefault(unit, totals)
         good = any(totals for _, totals in scores)
-        self._failures.judge(catalogue, notes.failures(), has_good_ones=good)
+        self._failures.judge(catalogue, notes.by_seat("failed"), has_good_ones=good)
 
     def run_those_ready(self) -> None:
         while agenda := self._course.agenda:

@@ -1,8 +1,9 @@
 """A training round: a worker's batches become its gradient, and the committed sum an update."""
 
 import math
-from collections.abc import Iterable, Mapping
-from contextlib import nullcontext
+import time
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -14,6 +15,7 @@ from torch import Tensor
 from ringsum.core.errors import BadInput
 from ringsum.core.step import Array, Step
 from ringsum.job.buffers import Buffers
+from ringsum.job.carry import LEAST_BATCHES, MOST_RISE, Carried
 from ringsum.job.course import Course
 from ringsum.job.data import BatchFailed, BatchId
 from ringsum.job.errors import JobError, blaming
@@ -21,9 +23,10 @@ from ringsum.job.failures import Failures, trying
 from ringsum.job.ledger import Ledger, seat_of
 from ringsum.job.loaders import Loaders, Read
 from ringsum.job.log import Log
-from ringsum.job.modes import frozen
-from ringsum.job.notes import Flag, Note, Notes
+from ringsum.job.modes import Modes, frozen
+from ringsum.job.notes import CARRIED, Flag, Note, Notes
 from ringsum.job.order import check_order
+from ringsum.job.pace import Pace
 from ringsum.job.recipe import Recipe
 from ringsum.job.seeds import Integers, seed_everything
 from ringsum.job.sums import Sums
@@ -39,6 +42,10 @@ class _Overflow(Exception):
     """A gradient is not finite at this loss scale, and is at a lower one."""
 
 
+class _Outweighed(Exception):
+    """A carried batch weighs far more than the fresh ones, by whose weight it would be divided."""
+
+
 @dataclass
 class Update:
     """What `update` may ask about its round."""
@@ -47,6 +54,8 @@ class Update:
     seats: list[str]
     counted: Integers
     """Each batch's seat, epoch, unit and position."""
+    carriers: Integers
+    """The seats whose first batch was carried."""
     sums: dict[str, Tensor]
     loss: float
     weight: float
@@ -55,7 +64,13 @@ class Update:
 
 class Training:
     def __init__(
-        self, recipe: Recipe, course: Course, buffers: Buffers, failures: Failures, log: Log
+        self,
+        recipe: Recipe,
+        course: Course,
+        modes: Modes,
+        buffers: Buffers,
+        failures: Failures,
+        log: Log,
     ) -> None:
         self._recipe, self._course, self._buffers = recipe, course, buffers
         self._failures, self._log, self._catalogue = failures, log, recipe.catalogue
@@ -67,13 +82,21 @@ class Training:
             recipe.processes,
         )
         self.sums = Sums(recipe.max_added, next(iter(recipe.parameters.values())).device)
-        self.sizes = {"(loss)": 1, **buffers.sizes, **self.sums.sizes}
+        self.sizes = {"(loss)": 2, **buffers.sizes, **self.sums.sizes}
         """Of the exact tensors that travel beside the gradient."""
         self.batch: BatchId | None = None
         """The one that the script's loss is working on."""
         self.update: Update | None = None
         """While the script's update runs."""
         self._all_parameters = [p for each in recipe.modules.values() for p in each.parameters()]
+        self._modes, self._pace = modes, Pace(recipe.micro_batches)
+        self._draws = recipe.micro_batches
+        self.carried: Carried | None = None
+        self._to_carry: Callable[[], list[BatchId]] = list
+        """Lists the next step's batches, if this round may compute the first of them."""
+        self._is_level = False
+        """The last round counted this worker, which could have carried a batch as the rest did."""
+        self._norm = math.inf
 
     # ---- Work
 
@@ -83,16 +106,31 @@ class Training:
         After any trouble this worker abstains, so its batches stay due, and its note says why.
         """
         name = seat_of(exchange.ring.name, self._recipe.rank)
+        began, course = time.monotonic(), self._course
+        if not course.turn:
+            is_behind = course.carries and not self._is_level
+            self._draws = max(1, self._pace.batches - is_behind)
+        if self._draws < self._recipe.micro_batches:
+            note.details["draws"] = self._draws
+        carried, self.carried, self._to_carry = self.carried, None, list
         try:
             batches = self._draw(name, loaders, note)
             note.is_idle = batches is None
             if batches is not None:
-                loss = self._compute(exchange, batches)
+                if self._recipe.carry and not self._all(self._counts(carried, batches)):
+                    carried = None
+                loss = self._compute(exchange, batches, carried)
                 if batches:
+                    seconds = (time.monotonic() - began) / (len(batches) - bool(carried))
+                    note.paces = [self._pace.mark(seconds) | CARRIED * bool(carried)]
                     repeat = partial(self._repeat, loaders, max(batches))
                     self._failures.note_own_success(self._catalogue.name, repeat)
                 if not (kinds := self.sums.unannounced()):
                     note.flags |= Flag.PLAYED
+                    if self._recipe.carry and self._may_carry(exchange, batches):
+                        assert note.ended is not None
+                        drawn = name, course.step, note.ended, self._draws
+                        self._to_carry = partial(self.ledger.following, *drawn)
                     exact = {"(loss)": loss, **self._buffers.changes, **self.sums.pages()}
                     return {key: each.reshape(-1).cpu().numpy() for key, each in exact.items()}
                 note.details["kinds"] = kinds
@@ -100,8 +138,47 @@ class Training:
             note.details["failed"] = self._failures.report(name, self._catalogue, failed)
         except _Overflow:
             note.details["overflow"] = True
+        except _Outweighed:
+            pass
         exchange.begin(None)
         return {}
+
+    def work_ahead(self, loaders: Loaders) -> None:
+        """While the sum travels. A batch that fails here does so again when it is due."""
+        batches, self._to_carry, read = self._to_carry(), list, None
+        if len(batches) >= LEAST_BATCHES and not self._failures.doubts(self._catalogue, batches):
+            with suppress(BatchFailed):
+                read = self._failures.read(self._catalogue.name, loaders, batches[0])
+        if not self._all(read is not None and read.pickled is not None) or not read:
+            return
+        self._begin_sums()
+        with suppress(BatchFailed):
+            scale = self._course.loss_scale
+            loss, weight = self._backward(batches[0], read, scale, 0.0, None)
+            summed: list[Tensor] = [*self._recipe.parameters.values()]
+            gradients = {each: each.grad for each in summed if each.grad is not None}
+            results = gradients, dict(self._buffers.changes), self.sums.added
+            self.carried = Carried(batches[0], self._terms(), loss, weight, scale, *results)
+        self._clear_gradients()
+
+    def _may_carry(self, exchange: Exchange, batches: Mapping[BatchId, Read]) -> bool:
+        """Not beside a doubted batch, which would be blamed if the carried one killed us."""
+        if not batches or self._course.refusals or self._pace.batches < LEAST_BATCHES:
+            return False
+        return not (exchange.ring.behind or self._failures.doubts(self._catalogue, batches))
+
+    def _counts(self, carried: Carried | None, batches: Mapping[BatchId, Read]) -> bool:
+        if not carried or not self._course.carries or self._course.refusals:
+            return False
+        is_next = len(batches) >= LEAST_BATCHES and next(iter(batches)) == carried.batch
+        return is_next and carried.updates == 1 and carried.terms == self._terms()
+
+    def _terms(self) -> object:
+        return self._course.loss_scale, self._modes.state_dict()
+
+    def _all(self, holds: bool) -> bool:
+        """On all the processes that must make the same passes."""
+        return holds
 
     def _draw(self, name: str, loaders: Loaders, note: Note) -> dict[BatchId, Read] | None:
         def read(batch: BatchId) -> Read:
@@ -112,7 +189,8 @@ class Training:
         seen: dict[BatchId, Read] = {}
         ledger, course = self.ledger, self._course
         loaders.hold(ledger.held(name), ledger.coming(name))
-        due, note.ended = ledger.draw(name, course.step, course.turn, lambda b: read(b).is_last)
+        when = name, course.step, course.turn
+        due, note.ended = ledger.draw(*when, lambda batch: read(batch).is_last, self._draws)
         if not due:
             return None
         known, note.checksums = ledger.checksums(name), np.zeros(len(note.ended), np.int64)
@@ -125,12 +203,21 @@ class Training:
             note.details["missing"] = missing
         return {batch: each for batch, each in reads.items() if each.pickled is not None}
 
-    def _compute(self, exchange: Exchange, batches: Mapping[BatchId, Read]) -> Tensor:
+    def _compute(
+        self, exchange: Exchange, batches: Mapping[BatchId, Read], carried: Carried | None
+    ) -> Tensor:
         """The last backward pass hides the exchange, unless gradients must first be examined."""
         scale, is_careful = self._course.loss_scale, self._course.refusals > 0
         losses, weight = {}, 0.0
         self._begin_sums()
         for at, (batch, read) in enumerate(batches.items(), 1):
+            if carried and batch == carried.batch:
+                losses[batch] = carried.loss
+                self._buffers.changes.update(carried.changes)
+                self.sums.begin(carried.added)
+                for parameter in [*carried.gradients]:
+                    parameter.grad = carried.gradients.pop(parameter)
+                continue
             hides = exchange if at == len(batches) and not is_careful else None
             losses[batch], weight = self._backward(batch, read, scale, weight, hides)
             if is_careful:
@@ -143,7 +230,10 @@ class Training:
         for batch, loss in losses.items():
             if not math.isfinite(total := total + loss.item()):
                 raise BatchFailed(batch, f"its loss is {loss.item()}")
-        return torch.tensor([total], dtype=torch.float32, device="cpu")
+        unweighed = carried.weight if carried else 0.0
+        if unweighed > 2 * weight:
+            raise _Outweighed
+        return torch.tensor([total, unweighed], dtype=torch.float32, device="cpu")
 
     def _backward(
         self, batch: BatchId, read: Read, scale: float, weight: float, exchange: Exchange | None
@@ -176,7 +266,7 @@ class Training:
         return result
 
     def _examine(self, batch: BatchId, read: Read) -> None:
-        if not are_finite([*self._buffers.changes.values(), *self.sums.added()]):
+        if not are_finite([*self._buffers.changes.values(), *self.sums.added.values()]):
             raise BatchFailed(batch, "what it gave to a buffer or to job.add() is not finite")
         if self._has_finite_gradients():
             return
@@ -211,10 +301,12 @@ class Training:
         counted = self._count(outcome, notes) if isinstance(outcome, Step) else None
         has_counted = counted is not None and len(counted) > 0
         if counted is not None and isinstance(outcome, Step) and outcome.sums["(weight)"][0]:
-            self._update(exchange, outcome, epoch, counted)
+            self._update(exchange, outcome, epoch, counted, notes)
         self._clear_gradients()
+        self._follow_paces(exchange, notes)
 
-        failed, overflows, kinds = notes.failures(), *map(notes.details, ("overflow", "kinds"))
+        failed = notes.by_seat("failed")
+        overflows, kinds = notes.details("overflow"), notes.details("kinds")
         for each in kinds.values():
             self.sums.announce(each)
         is_last_turn = course.turn == len(self._recipe.turns) - 1
@@ -242,16 +334,36 @@ class Training:
                 counted = counted[(counted[:, 1:] != batch).any(axis=1)]
         return counted[:0] if is_skipping else counted
 
-    def _update(self, exchange: Exchange, step: Step, epoch: int, counted: Integers) -> None:
-        course, weight = self._course, float(step.sums["(weight)"][0])
-        loss = float(step.sums["(loss)"][0]) / weight
+    def _follow_paces(self, exchange: Exchange, notes: Notes) -> None:
+        if self._recipe.carry:
+            has_played = exchange.ring.name in notes.having(Flag.PLAYED)
+            self._is_level = has_played and self._pace.batches >= LEAST_BATCHES
+        if self._recipe.micro_batches > 1 and not exchange.ring.waits_for_all:
+            self._pace.follow(notes.paces() % CARRIED)
+
+    def _stand_in(self, step: Step, averages: Mapping[Tensor, Tensor], notes: Notes) -> Integers:
+        """Takes the step's mean out of the batch that is carried. Returns `Update.carriers`."""
+        before, self._norm = self._norm, step.report.norm / float(step.sums["(weight)"][0])
+        if self._norm > MOST_RISE * before:
+            self.carried = None
+        if self.carried:
+            self.carried.subtract(averages)
+        return self.ledger.all_seats_of(notes.having(Flag.PLAYED))[notes.paces() >= CARRIED]
+
+    def _update(
+        self, exchange: Exchange, step: Step, epoch: int, counted: Integers, notes: Notes
+    ) -> None:
+        course, (total, carried_weight) = self._course, step.sums["(loss)"].tolist()
+        weight = float(step.sums["(weight)"][0]) + carried_weight
         moved = self._buffers.average(step, len(counted))
         averages = exchange.averages(step)
         self._clear_gradients()
         exchange.set_gradients(averages)
+        carriers = self._stand_in(step, averages, notes) if self._recipe.carry else counted[:0, 0]
         seed_everything(self._recipe.seed, "update", course.step, course.turn)
         sums = self.sums.read(step.sums)
-        self.update = update = Update(epoch, self.ledger.seats, counted, sums, loss, weight)
+        update = Update(epoch, self.ledger.seats, counted, carriers, sums, total / weight, weight)
+        self.update = update
         try:
             with blaming(f"update(), at step {course.step},"):
                 self._recipe.turns[course.turn].update()
@@ -261,9 +373,11 @@ class Training:
             exchange.ring.discard(step)
             self._buffers.restore(moved)
         course.has_updated = True
+        has_new_epoch = self._catalogue.data.is_indexed and self.ledger.epoch > epoch
+        course.carries = self._recipe.carry and not (update.is_discarded or has_new_epoch)
         figures = {"workers": len(step.members), "batches": len(counted)}
         figures |= {"late": len(step.members) + len(step.skipped) - len(step.notes)}
-        values = {f"loss{course.turn or ''}": loss, "epoch": epoch}
+        values = {f"loss{course.turn or ''}": update.loss, "epoch": epoch}
         self._log.add_step(values, figures, step.report, exchange.ring.bytes_sent)
 
     def _follow_refusals(

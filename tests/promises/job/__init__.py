@@ -38,6 +38,7 @@ def draw(seed):
         save_every=pick([3, 7, 20]),
         keep=pick([1, 3]),
         generations=pick([True, False]),
+        carry=pick([True, False]),
         faults=[each for each in FAULTS if each not in OF_A_PROCESS],
         processes=[],
         sharded=[],

@@ -121,7 +121,9 @@ class Nemesis:
         end = {"steps": self.step + pick([40, 150, 600])}
         if self.case.script != "endless":
             end = pick([end, {"epochs": self.epoch + pick([2, 5, 20])}])
-        return end | {"micro_batches": pick(self.case.micro_batches)}
+        parts = pick(self.case.micro_batches)
+        carry = self.case.carry and parts > 1 and not self.case.gan
+        return end | {"micro_batches": parts, "carry": carry}
 
     def relaunch(self):
         if self.launch:

@@ -32,6 +32,8 @@ class Replay:
         self.case, self.hold, self.recipe = case, verdict.hold, Recipe(case)
         self.seed = lambda *key: seed_everything(case.seed, *key)
         self.recipe.job, self.step, self.turn = self, 0, 0
+        self.earlier = None
+        """The recipe and the step on which a carried batch was computed."""
 
     def fork(self):
         return deepcopy(self, {id(self.hold): self.hold})
@@ -68,24 +70,34 @@ class Replay:
         buffers, parameters = dict(recipe.model.named_buffers()), recipe.parameters(got.turn)
         before = {name: each.clone() for name, each in buffers.items()}
         gradients, moved, losses, weight = {}, {name: [] for name in buffers}, [], 0
+        earlier, step, fresh = self.earlier, self.step, 0
         for batch, items in got.batches:
+            own, self.step = earlier if list(batch) in got.carried else (recipe, step)
+            own_buffers = dict(own.model.named_buffers())
+            first = {name: each.clone() for name, each in own_buffers.items()}
             self.seed("train", *batch)
-            loss, frames = recipe.loss(got.turn, items)
+            loss, frames = own.loss(got.turn, items)
             loss.backward()
             losses.append(loss.detach())
-            weight += frames
-            for name, each in parameters.items():
+            weight, fresh = weight + frames, fresh + frames * (own is recipe)
+            for name, each in own.parameters(got.turn).items():
                 if each.grad is not None:
                     gradients.setdefault(name, []).append(each.grad)
-            recipe.model.zero_grad()
-            for name, each in buffers.items():
-                moved[name].append(each.double() / len(got.batches))
-                each.copy_(before[name])
+                    if own is not recipe and name in self.means:
+                        gradients[name].append(-frames * self.means[name])
+            own.model.zero_grad()
+            for name, each in own_buffers.items():
+                moved[name].append((each.double() - first[name] + before[name]) / len(got.batches))
+                each.copy_(first[name])
+        self.step = step
+        if self.case.carry:
+            self.earlier = deepcopy(recipe, {id(self): self}), step
 
         is_right = got.weight == weight and is_sum(got.loss * weight, losses)
         self.hold("J3", is_right, f"another loss or weight in {self.where}")
         self.sums, given = unpack(got.sums), unpack(got.gradients)
-        self.compare_gradients(given, gradients, weight)
+        self.compare_gradients(given, gradients, fresh)
+        self.means = deepcopy(given)
         for name, terms in self.added.items():
             self.hold("J4", is_sum(self.sums[name], terms), f"job.sums[{name}] in {self.where}")
         for name, each in unpack(got.buffers).items():

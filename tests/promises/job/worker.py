@@ -125,6 +125,7 @@ def update(turn):
         residual(),
         turn=turn,
         members={name: [*map(list, batches)] for name, batches in job.members.items()},
+        carried=[*map(list, job.carried)],
         gradients=pack({name: each.grad for name, each in recipe.parameters(turn).items()}),
         buffers=pack(dict(recipe.model.named_buffers())),
         sums=pack(job.sums),

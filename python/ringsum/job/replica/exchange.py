@@ -116,6 +116,13 @@ class ReplicaExchange:
         self._processes.call("a round's notes", settle, (note, exact))
         return (Note(), {}) if self._processes.rank else (note, exact)
 
+    def submit(self, metadata: Callable[[], Metadata], note: Callable[[], bytes]) -> None:
+        """It is a call that all make, so that no step commits with a dead process's part."""
+        self._gradients.flush()
+        self.ring.call(
+            "a hand-in", lambda _: None if self._takes_back else self._real.submit(metadata, note)
+        )
+
     def finish(self, metadata: Callable[[], Metadata], note: Callable[[], bytes]) -> Outcome:
         def finish() -> Outcome:
             if self._takes_back:

@@ -174,6 +174,14 @@ class ShardedTraining(Training):
             exchange.begin(None)
             return {}
 
+    def work_ahead(self, loaders: Loaders) -> None:
+        self._lenders = {}
+        with suppress(_Abandoned):
+            super().work_ahead(loaders)
+
+    def _all(self, holds: bool) -> bool:
+        return all(self._passes.processes.gather("a carried batch", holds))
+
     def _draw(self, name: str, loaders: Loaders, note: Note) -> _Batches | None:
         try:
             own = super()._draw(name, loaders, note)

@@ -15,8 +15,8 @@ from ringsum.core.step import Step
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.state import Shares
 
-_FIXED = "name", "bits", "tensor_bits", "min_workers", "run_id"
-_CHANGING = "next_step", "bytes_sent"
+_FIXED = "name", "bits", "tensor_bits", "min_workers", "run_id", "waits_for_all"
+_CHANGING = "next_step", "bytes_sent", "behind"
 _PIECE_BYTES = 16 << 20
 T = TypeVar("T")
 

@@ -1,0 +1,174 @@
+"""`carry=True`, and a slow worker's fewer micro-batches, each held against plain PyTorch."""
+
+import os
+import time
+from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+import pytest
+import torch
+from crews import launch, through_a_restart  # noqa: F401
+from job_scripts import (
+    ITEMS,
+    Script,
+    check_against_plain_pytorch,
+    check_each_item_once,
+    counts,
+    history,
+    variant,
+)
+from replica_crews import LAYOUTS, Full, check_full, replicas  # noqa: F401
+from ringsum.core.errors import BROKEN
+from ringsum.torch import Batches, Stream
+from support import until
+
+
+class Carrying(Script):
+    carry, micro_batches = True, 3
+
+    def data(self):
+        return Batches(range(ITEMS), 2)
+
+
+def shards(_):
+    return Stream(range(0, ITEMS, 10), lambda at: torch.arange(at, at + 10).split(2), key=list)
+
+
+def carried(crew):
+    return {event["step"]: len(event["carried"]) for event in history(crew)}
+
+
+@pytest.mark.parametrize(
+    ("data", "environment"),
+    [(Carrying.data, {}), (shards, {"RINGSUM_SIMULATED_DEVICE": "1e9"})],
+    ids=["batches", "shards on a device"],
+)
+def test_a_carried_batch_counts_once_as_its_difference_from_the_mean(launch, data, environment):
+    crew = launch(variant(Carrying, data=data), **environment).ends()
+    assert sum(carried(crew).values()) > 1.5 * len(carried(crew))
+    check_each_item_once(crew, 3)
+    check_against_plain_pytorch(crew)
+
+
+@LAYOUTS
+def test_replicas_carry_through_sums_scores_and_unfreezing(replicas, layout):
+    script = variant(Full, carry=True, micro_batches=3, data=Carrying.data)
+    crew = replicas(script, layout, 2).ends()
+    assert max(carried(crew).values()) == 4
+    check_each_item_once(crew, 2)
+    check_full(crew)
+
+
+def test_a_step_commits_while_a_worker_computes_the_batch_that_it_carries(launch):
+    class Waiting(Carrying):
+        epochs, steps, losses = None, 3, 0
+
+        def loss(self, items):
+            self.losses += 1
+            if (self.name, self.losses) == ("w0", 4):
+                until(Path("updated").exists)
+            return super().loss(items)
+
+        def update(self):
+            Path("updated").touch()
+
+    assert carried(launch(Waiting, 2).ends()) == {0: 0, 1: 2, 2: 2}
+
+
+def test_a_resume_has_the_bits_of_an_unbroken_run_that_carries(launch):
+    script = variant(Carrying, epochs=None, steps=14, faults=[("w0", "loss", 13, SIGKILL)])
+    script.add_tasks = lambda self: self.job.every(lambda: self.job.save("kept"), steps=6)
+    launch(script, 1).ends(-SIGKILL)
+    resumed = launch(script, 1).ends().result()
+    unbroken = launch(variant(script, options={"checkpoints": "other"}), 1).ends()
+    torch.testing.assert_close(unbroken.result(), resumed, rtol=0, atol=0)
+    assert [step for step, count in carried(unbroken).items() if not count] == [0, 6, 10, 12]
+
+
+def test_carrying_holds_through_a_kill_and_a_copy(launch):
+    crew = through_a_restart(launch, Carrying)
+    check_each_item_once(crew)
+    check_against_plain_pytorch(crew, 2e-4)
+
+
+def test_a_worker_that_was_frozen_replays_and_then_carries_again(launch):
+    faults, options = [("w1", "loss", 4, SIGSTOP)], {"heartbeat_timeout": 1}
+    crew = launch(variant(Carrying, faults=faults, options=options, epochs=None))
+    crew.wait_until_frozen("w1")
+    crew.reach(8)
+    crew.signal("w1", SIGCONT)
+    crew.wait_for(lambda: any(e["step"] > 8 and e["carried"][2:] for e in crew.events("update")))
+    crew.release()
+    check_each_item_once(crew.ends())
+    check_against_plain_pytorch(crew, 2e-4)
+
+
+@pytest.mark.parametrize("discards", [False, True], ids=["spike", "discard"])
+def test_no_spike_or_discarded_step_comes_back_through_a_carried_batch(launch, discards):
+    class Spiking(Carrying):
+        epochs, steps = None, 7
+
+        def loss(self, items):
+            loss, weight = super().loss(items)
+            return loss * (1e4 if self.job.step == 3 and not discards else 1), weight
+
+        def update(self):
+            self.job.discard() if discards and self.job.step == 3 else super().update()
+
+    crew = launch(Spiking, 2).ends()
+    assert [*carried(crew).values()] == [0, 2, 2, 2, 0, 2, 2]
+    check_against_plain_pytorch(crew)
+
+
+def test_a_carried_batch_is_not_lost_beside_batches_of_no_weight(launch):
+    def loss(self, items):
+        weight = len(items) * (items[0].item() % 6 == 0)
+        return Script.loss(self, items)[0] * bool(weight), weight
+
+    in_order = Batches(range(24), 2, shuffle=False)
+    crew = launch(variant(Carrying, loss=loss, data=lambda _: in_order, epochs=1), 1).ends()
+    check_each_item_once(crew, 1, range(24))
+    check_against_plain_pytorch(crew)
+
+
+@pytest.mark.parametrize("harm", ["raises", "nan"])
+def test_only_a_bad_batch_is_dropped_though_it_was_to_be_carried(launch, harm):
+    def loss(self, items):
+        loss, weight = Script.loss(self, items)
+        if 36 in items and harm == "raises":
+            raise ValueError("a bad utterance")
+        return loss * (torch.nan if 36 in items else 1), weight
+
+    in_order = Batches(range(ITEMS), 2, shuffle=False)
+    crew = launch(variant(Carrying, loss=loss, data=lambda _: in_order, epochs=1)).ends()
+    check_each_item_once(crew, 1, {*range(ITEMS)} - {36, 37})
+    check_against_plain_pytorch(crew)
+
+
+def test_carrying_one_of_two_micro_batches_is_refused(launch):
+    crew = launch(variant(Carrying, micro_batches=2), 1).ends(BROKEN)
+    assert "micro_batches=3 or more" in crew.output()
+
+
+@pytest.mark.parametrize(
+    ("data", "carry"), [(Carrying.data, False), (shards, True)], ids=["batches", "carried shards"]
+)
+def test_a_slow_worker_hands_in_fewer_batches_until_it_has_recovered(launch, data, carry):
+    def loss(self, items):
+        if self.name == "w0" and not os.path.exists("recovered"):
+            time.sleep(0.15)
+        return Script.loss(self, items)
+
+    def has_handed_in(count, after):
+        events = (each for each in crew.events("update") if each["epoch"] >= after)
+        return any(len(each["members"].get("w0", ())) == count for each in events)
+
+    script = variant(Script, data=data, loss=loss, carry=carry, micro_batches=4, epochs=None)
+    crew = launch(variant(script, options={"straggler_wait": 60}))
+    crew.wait_for(lambda: has_handed_in(1, after=1))
+    (crew.folder / "recovered").touch()
+    crew.wait_for(lambda: has_handed_in(4, after=2))
+    crew.release()
+    check_each_item_once(crew.ends())
+    assert len(counts(crew)) >= 2 * ITEMS
+    check_against_plain_pytorch(crew, 2e-4)

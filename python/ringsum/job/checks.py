@@ -4,8 +4,9 @@ Both look at all small things in every round, and at a window that moves over th
 A save compares all of the state, and the first work of each kind is checked against all weights.
 """
 
+import ctypes
 from bisect import bisect_right
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import accumulate
 from typing import Any, NamedTuple
 
@@ -27,6 +28,9 @@ from ringsum.torch.tensor_bytes import bytes_of, checksum
 _WINDOW_BYTES = 1 << 19
 _SMALL_BYTES = 1 << 10
 _JOB, _MODEL, _OPTIMIZERS, _DECLARED = range(4)
+_PLAIN, _SIMPLE = {Tensor, nn.Parameter}, {type(None), bool, int, float, str}
+_Span = tuple[Tensor, int, int]
+"""Some of a tensor's bytes."""
 
 
 class _Look(NamedTuple):
@@ -161,24 +165,25 @@ class Checks:
         tensors: Mapping[Any, Tensor]
         if isinstance(each, nn.Module):
             tensors = self._parameters[name]
-            code = _described([layer.get_extra_state() for layer in self._with_extras[name]], small)
+            code = [_described(layer.get_extra_state(), small) for layer in self._with_extras[name]]
         elif isinstance(each, Optimizer):
             states = (state.values() for state in each.state.values() if isinstance(state, dict))
             found = [v for s in states for v in s if isinstance(v, Tensor) and not v.is_sparse]
             tensors = dict(enumerate(found))
             groups = [{**group, "params": 0, "param_names": 0} for group in each.param_groups]
-            code = _described([sorted(group.items()) for group in groups], small)
+            code = [
+                (key, value if type(value) in _SIMPLE else _described(value, small))
+                for group in groups
+                for key, value in sorted(group.items())
+            ]
         else:
             code, packer = encoded(name, each)
             tensors = packer.tensors
             small = [tensor for tensor in tensors.values() if tensor.nbytes <= _SMALL_BYTES]
         listed = list(tensors.values())
-        pieces = [*map(bytes_of, small), *_window([*map(private.local, listed)], self._round)]
-        on_host = [piece for piece in pieces if piece.is_cpu]
-        on_device = [piece for piece in pieces if not piece.is_cpu]
-        values = (as_resizable_array(torch.cat(p).cpu()) for p in (on_host, on_device) if p)
-        digest = _hash([repr(code).encode(), *values], self._round)
-        return _Look(digest, tensors, list(map(private.version, listed)))
+        spans = [*((each, 0, each.nbytes) for each in small), *_window(listed, self._round)]
+        digest = _hash([repr(code).encode(), *_read(spans)], self._round)
+        return _Look(digest, tensors, private.versions(listed))
 
 
 def _described(value: object, small: list[Tensor]) -> object:
@@ -187,14 +192,29 @@ def _described(value: object, small: list[Tensor]) -> object:
     return code
 
 
-def _window(tensors: list[Tensor], turn: int) -> list[Tensor]:
+def _window(tensors: list[Tensor], turn: int) -> list[_Span]:
+    tensors = [each if type(each) in _PLAIN else private.local(each) for each in tensors]
     starts = [0, *accumulate([tensor.nbytes for tensor in tensors])]
     start = turn % (starts[-1] // _WINDOW_BYTES + 1) * _WINDOW_BYTES
     stop = min(start + _WINDOW_BYTES, starts[-1])
     return [
-        bytes_of(tensors[at])[max(0, start - starts[at]) : stop - starts[at]]
+        (tensors[at], max(0, start - starts[at]), min(stop, starts[at + 1]) - starts[at])
         for at in range(bisect_right(starts, start) - 1, bisect_right(starts, stop - 1))
     ]
+
+
+def _read(spans: list[_Span]) -> Iterator[Any]:
+    """Those on a device come last, in one copy. On the host, a copy costs less than a view."""
+    on_device = []
+    for tensor, start, stop in spans:
+        if not tensor.is_cpu:
+            on_device.append(bytes_of(tensor)[start:stop])
+        elif type(tensor) in _PLAIN and tensor.is_contiguous() and (address := tensor.data_ptr()):
+            yield ctypes.string_at(address + start, stop - start)
+        else:
+            yield as_resizable_array(bytes_of(tensor)[start:stop])
+    if on_device:
+        yield as_resizable_array(torch.cat(on_device).cpu())
 
 
 def _hash(parts: Iterable[Any], seed: int) -> bytes:

@@ -223,6 +223,32 @@ def version(tensor: Tensor) -> int:
     return 0 if tensor.is_inference() else tensor._version
 
 
+def versions(tensors: list[Tensor]) -> list[int]:
+    try:
+        return [each._version for each in tensors]
+    except RuntimeError:
+        return [*map(version, tensors)]
+
+
+def flatten(tensors: list[Tensor]) -> Tensor:
+    """Their values in a row. For one tensor, that may be its own memory."""
+    return torch._C._nn.flatten_dense_tensors(tensors).detach()
+
+
+def unflatten_into(tensors: list[Tensor], values: Tensor) -> None:
+    """Through `data`, so that a graph which has saved one can still run backward."""
+    parts = torch._C._nn.unflatten_dense_tensors(values, tensors)
+    pairs = [(each.data, part) for each, part in zip(tensors, parts, strict=True) if part.numel()]
+    if pairs:
+        targets, sources = zip(*pairs, strict=True)
+        torch._foreach_copy_(targets, sources)
+
+
+def buffer_of(layer: torch.nn.Module, key: str) -> Tensor:
+    """As `getattr`, in a tenth of the time."""
+    return cast(Tensor, layer._buffers[key])
+
+
 def rows_of(sparse: Tensor) -> Tensor:
     """Without coalescing it, so some may repeat."""
     return sparse._indices()[0]

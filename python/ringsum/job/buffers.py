@@ -14,6 +14,7 @@ from xxhash import xxh3_64_digest
 from ringsum.core.step import Step
 from ringsum.job.errors import JobError
 from ringsum.torch.memory import as_resizable_array
+from ringsum.torch.private import buffer_of, flatten, unflatten_into
 from ringsum.torch.tensor_bytes import bytes_of
 
 _MOST_VALUES_GROUPED = 4096
@@ -59,17 +60,17 @@ class Buffers:
     def average(self, step: Step, batches: int) -> dict[str, Tensor]:
         """Applies a step. Returns what `restore` needs to undo that."""
         moved = self._groups.keys() - step.absent
-        before = {name: _joined(self._groups[name].current()).clone() for name in moved}
+        before = {name: flatten(self._groups[name].current()).clone() for name in moved}
         for name, old in before.items():
             change = torch.tensor(step.sums[name], dtype=torch.double, device=old.device) / batches
             new = _finite(old) + change
             new = (new if old.is_floating_point() else new.round()).to(old.dtype)
-            _write(self._groups[name].current(), torch.where(change == 0, old, new))
+            unflatten_into(self._groups[name].current(), torch.where(change == 0, old, new))
         return before
 
     def restore(self, before: Mapping[str, Tensor]) -> None:
         for name, values in before.items():
-            _write(self._groups[name].current(), values)
+            unflatten_into(self._groups[name].current(), values)
 
 
 class _Group:
@@ -79,31 +80,31 @@ class _Group:
         self._slots = slots
         self._tensors = self.current()
         self._shapes = [each.shape for each in self._tensors]
-        self._kept = _joined(self._tensors).clone()
+        self._kept = flatten(self._tensors).clone()
         self._digest, self.size = _digest(self._kept), len(self._kept)
 
     def current(self) -> list[Tensor]:
-        return [getattr(layer, key) for _, layer, key in self._slots]
+        return [buffer_of(layer, key) for _, layer, key in self._slots]
 
     def keep(self) -> bytes:
         self._tensors = self.current()
-        if self._differs(values := _joined(self._tensors)):
+        if self._differs(values := flatten(self._tensors)):
             self._kept, self._digest = values.clone(), _digest(values)
         return self._digest
 
     def put_back(self) -> Tensor | None:
         """Returns the change that it has undone, if there was one."""
         current, change = self.current(), None
-        if self._differs(new := _joined(current)):
+        if self._differs(new := flatten(current)):
             for slot, tensor, shape in zip(self._slots, current, self._shapes, strict=True):
                 if tensor.shape != shape:
                     raise JobError(
                         f"the buffer {slot.name} has changed its shape, so it cannot be averaged. "
                         "If it is a cache, register it with persistent=False"
                     )
-            is_same = new.isclose(self._kept, rtol=0, atol=0, equal_nan=True)
+            is_same = (new == self._kept) | (new.isnan() & self._kept.isnan())
             change = torch.where(is_same, 0.0, new.double() - _finite(self._kept)).float()
-            _write(self._tensors, self._kept)
+            unflatten_into(self._tensors, self._kept)
         for slot, now, before in zip(self._slots, current, self._tensors, strict=True):
             if now is not before:
                 setattr(slot.layer, slot.key, before)
@@ -113,16 +114,6 @@ class _Group:
         if values.is_cpu:
             return _digest(values) != self._digest
         return not torch.equal(bytes_of(values), bytes_of(self._kept))
-
-
-def _joined(tensors: list[Tensor]) -> Tensor:
-    flat = [each if each.ndim == 1 else each.reshape(-1) for each in tensors]
-    return (torch.cat(flat) if len(flat) > 1 else flat[0]).detach()
-
-
-def _write(tensors: list[Tensor], values: Tensor) -> None:
-    for tensor, part in zip(tensors, values.split([t.numel() for t in tensors]), strict=True):
-        tensor.data.copy_(part if tensor.ndim == 1 else part.view_as(tensor))
 
 
 def _digest(tensor: Tensor) -> bytes:

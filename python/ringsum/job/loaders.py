@@ -123,6 +123,7 @@ class _Reader:
 
     def __init__(self, catalogue: Catalogue) -> None:
         self._sources, self._key = catalogue.data.sources, (catalogue.seed, catalogue.name)
+        self._is_indexed = catalogue.data.is_indexed
         self._open: dict[_Unit, tuple[int, Iterator[Read]]] = {}
 
     def read(self, batch: BatchId, unit: Any, held: Set[_Unit]) -> Read:
@@ -139,7 +140,7 @@ class _Reader:
         source = self._sources[first.unit % len(self._sources)]
         ahead, error, checksum = None, None, 0
         try:
-            for position in count():
+            for position in range(1) if self._is_indexed else count():
                 seed_everything(*self._key, first.epoch, first.unit, position, "read")
                 if not position:
                     batches = iter(source.read(unit))

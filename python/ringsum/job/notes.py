@@ -114,6 +114,7 @@ class Notes:
         self._form, size = form, form.head.itemsize
         self.names = list(notes)
         self._heads = np.frombuffer(b"".join([note[:size] for note in notes.values()]), form.head)
+        self._any_flags = int(np.bitwise_or.reduce(self._heads["flags"]))
         self.of_checkpoints = {name: note[size:] for name, note in notes.items()}
         self._details: dict[str, dict[str, Any]] = {}
         for name in self.having(Flag.HAS_DETAILS):
@@ -130,8 +131,9 @@ class Notes:
         return int(self._heads["logged"].max(initial=0))
 
     def having(self, flag: Flag) -> list[str]:
-        has = self._has(flag)
-        return list(compress(self.names, has.tolist())) if has.any() else []
+        if not self._any_flags & flag.value:
+            return []
+        return list(compress(self.names, self._has(flag).tolist()))
 
     def ended(self) -> Flags:
         """A row for each seat that has played."""

@@ -11,6 +11,8 @@ Integers = NDArray[np.int64]
 
 _LISTED_UP_TO = 1 << 16
 _FEISTEL_ROUNDS = 6
+_COMPUTED_AHEAD = 1024
+"""So many places cost little more than one."""
 
 
 def number_of(*key: object) -> int:
@@ -40,7 +42,7 @@ class Permutation:
     def __init__(self, size: int, *key: object) -> None:
         self._size = size
         self._keys = [np.uint64(number_of(*key, turn)) for turn in range(_FEISTEL_ROUNDS)]
-        self._listed = None
+        self._listed, self._first, self._ahead = None, 0, np.zeros(0, np.int64)
         if size <= _LISTED_UP_TO:
             self._listed = np.argsort(_mixed(np.arange(size, dtype=np.uint64) + self._keys[0]))
 
@@ -50,10 +52,14 @@ class Permutation:
     def between(self, start: int, stop: int) -> Integers:
         if self._listed is not None:
             return self._listed[start:stop]
-        values = self._enciphered(np.arange(start, min(stop, self._size), dtype=np.uint64))
-        while (beyond := values >= self._size).any():
-            values[beyond] = self._enciphered(values[beyond])
-        return values.astype(np.int64)
+        stop = min(stop, self._size)
+        if not self._first <= start <= stop <= self._first + len(self._ahead):
+            end = min(max(stop, start + _COMPUTED_AHEAD), self._size)
+            values = self._enciphered(np.arange(start, end, dtype=np.uint64))
+            while (beyond := values >= self._size).any():
+                values[beyond] = self._enciphered(values[beyond])
+            self._first, self._ahead = start, values.astype(np.int64)
+        return self._ahead[start - self._first : stop - self._first]
 
     def _enciphered(self, values: NDArray[np.uint64]) -> NDArray[np.uint64]:
         """A bijection on the smallest square above the size, so that few values fall beyond it."""

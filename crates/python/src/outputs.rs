@@ -76,7 +76,8 @@ pub struct UploadQueue(Arc<ringsum::UploadQueue>);
 impl UploadQueue {
     /// Each piece's tensor, its first value, its number of values, and its offset in bytes.
     fn take(&self, py: Python<'_>) -> Option<Vec<(usize, usize, usize, usize)>> {
-        let raw = |Piece { tensor, values, offset }| (tensor, values.start, values.len(), offset);
+        let raw =
+            |Piece { tensor, values, bytes }| (tensor, values.start, values.len(), bytes.start);
         py.detach(|| self.0.take()).map(|pieces| pieces.into_iter().map(raw).collect())
     }
 }

@@ -101,12 +101,12 @@ impl Outputs {
     }
 
     /// Room in the upload queue, if there is one, to decode these blocks.
-    pub(super) fn try_reserve(&self, values: usize) -> Result<Option<Room>, Full> {
-        self.uploads().map_or(Ok(None), |uploads| uploads.try_reserve(values * size_of::<f32>()))
+    pub(super) fn try_reserve(&self, values: Range<usize>) -> Result<Option<Room>, Full> {
+        self.uploads().map_or(Ok(None), |uploads| uploads.try_reserve(bytes_of(values)))
     }
 
-    pub(super) fn reserve(&self, values: usize) -> Option<Room> {
-        self.uploads()?.reserve(values * size_of::<f32>())
+    pub(super) fn reserve(&self, values: Range<usize>) -> Option<Room> {
+        self.uploads()?.reserve(bytes_of(values))
     }
 
     fn uploads(&self) -> Option<Arc<UploadQueue>> {
@@ -151,7 +151,8 @@ impl Outputs {
                 }
                 (Destination::UploadQueue(dtype), Some(room)) => {
                     let offset = room.bytes.start + (start - chunk.start) * size_of::<f32>();
-                    room.pieces.push(Piece { tensor, values: values.clone(), offset });
+                    let bytes = offset..offset + values.len() * dtype.size();
+                    room.pieces.push(Piece { tensor, values: values.clone(), bytes });
                     (*dtype, room.uploads.memory.bytes(), offset)
                 }
                 (Destination::Ignored, _) => return Sink::discard(),
@@ -168,4 +169,8 @@ impl Outputs {
             Sink { dtype, bytes, factor }
         });
     }
+}
+
+fn bytes_of(values: Range<usize>) -> Range<usize> {
+    values.start * size_of::<f32>()..values.end * size_of::<f32>()
 }

@@ -60,7 +60,7 @@ pub(super) unsafe fn decode_all(
 ) -> Vec<Measure> {
     outputs.begin();
     let decode = |(blocks, message): &(Range<usize>, &[u8])| {
-        let room = outputs.reserve(codec.layout().values(blocks.clone()).len());
+        let room = outputs.reserve(codec.layout().values(blocks.clone()));
         // SAFETY: the parts are disjoint, and the divisor's is done before any other begins.
         unsafe { outputs.decode(codec, step, blocks.clone(), message, room) };
     };

@@ -13,15 +13,16 @@ use parking_lot::{Condvar, Mutex};
 
 use super::Writable;
 
-/// How long the uploader waits for more pieces, so that it need not wake for each.
-const GATHER_FOR: Duration = Duration::from_millis(1);
+/// Each upload takes the GIL from the backward pass. So the uploader waits until a quarter of the
+/// memory is ready, or no piece has come for this long.
+const LULL: Duration = Duration::from_millis(1);
 
-/// Some of a tensor's sums, which start `offset` bytes into the upload queue's memory.
+/// Some of a tensor's sums, and where they lie in the upload queue's memory.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
     pub tensor: usize,
     pub values: Range<usize>,
-    pub offset: usize,
+    pub bytes: Range<usize>,
 }
 
 pub struct UploadQueue {
@@ -65,31 +66,35 @@ impl UploadQueue {
         }
     }
 
-    /// `None` if there will never be room.
-    pub(super) fn try_reserve(self: &Arc<Self>, len: usize) -> Result<Option<Room>, Full> {
-        self.first_fit(&mut self.queue.lock(), len)
+    /// Room for those bytes of the whole sum. `None` if there will never be any.
+    pub(super) fn try_reserve(self: &Arc<Self>, bytes: Range<usize>) -> Result<Option<Room>, Full> {
+        self.fit(&mut self.queue.lock(), bytes)
     }
 
     /// As [`UploadQueue::try_reserve`], but waits.
-    pub(super) fn reserve(self: &Arc<Self>, len: usize) -> Option<Room> {
+    pub(super) fn reserve(self: &Arc<Self>, bytes: Range<usize>) -> Option<Room> {
         let mut queue = self.queue.lock();
         loop {
-            match self.first_fit(&mut queue, len) {
+            match self.fit(&mut queue, bytes.clone()) {
                 Ok(room) => return room,
                 Err(Full) => self.changed.wait(&mut queue),
             }
         }
     }
 
-    fn first_fit(self: &Arc<Self>, queue: &mut Queue, len: usize) -> Result<Option<Room>, Full> {
-        let capacity = self.memory.bytes().len();
+    /// Neighbours in the sum lie side by side if they can, so that one copy takes them all.
+    fn fit(self: &Arc<Self>, queue: &mut Queue, bytes: Range<usize>) -> Result<Option<Room>, Full> {
+        let (capacity, len) = (self.memory.bytes().len(), bytes.len());
         if queue.is_closed || len > capacity {
             return Ok(None);
         }
         let starts = [0].into_iter().chain(queue.reserved.iter().map(|room| room.end));
         let ends = queue.reserved.iter().map(|room| room.start).chain([capacity]);
-        let Some((index, (start, _))) =
-            starts.zip(ends).enumerate().find(|(_, (start, end))| end - start >= len)
+        let (mut gaps, own) = (starts.zip(ends).enumerate(), bytes.start % capacity.max(1));
+        let in_order = gaps.clone().find(|&(_, (start, end))| start <= own && own + len <= end);
+        let Some((index, (start, _))) = in_order
+            .map(|(index, (_, end))| (index, (own, end)))
+            .or_else(|| gaps.find(|(_, (start, end))| end - start >= len))
         else {
             queue.is_full = true;
             self.changed.notify_all();
@@ -114,7 +119,11 @@ impl UploadQueue {
             self.announce_room(&mut queue);
         }
         self.changed.wait_while(&mut queue, |queue| queue.ready.is_empty() && !queue.is_closed);
-        self.changed.wait_while_for(&mut queue, |q| !q.is_full && !q.is_closed, GATHER_FOR);
+        let mut seen = 0;
+        while seen < queue.ready.len() && !self.is_due(&queue) {
+            seen = queue.ready.len();
+            self.changed.wait_for(&mut queue, LULL);
+        }
 
         // Up to half of the memory, so that jobs can fill the rest during the upload.
         let (mut pieces, mut bytes) = (Vec::new(), 0);
@@ -125,7 +134,12 @@ impl UploadQueue {
             queue.taken.push(room);
             pieces.append(&mut more);
         }
-        (!queue.taken.is_empty()).then_some(pieces)
+        (!queue.taken.is_empty()).then(|| joined(pieces))
+    }
+
+    fn is_due(&self, queue: &Queue) -> bool {
+        let ready: usize = queue.ready.iter().map(|(room, _)| room.len()).sum();
+        queue.is_full || queue.is_closed || 4 * ready >= self.memory.bytes().len()
     }
 
     /// What is queued can still be taken. Nothing more will be.
@@ -141,6 +155,24 @@ impl UploadQueue {
             (self.on_room)();
         }
     }
+}
+
+/// Makes one piece of neighbours, unless a retry's sums are among them and must land last.
+fn joined(pieces: Vec<Piece>) -> Vec<Piece> {
+    let mut sorted = pieces.clone();
+    sorted.sort_by_key(|piece| (piece.tensor, piece.values.start));
+    if !sorted.is_sorted_by(|a, b| a.tensor != b.tensor || a.values.end <= b.values.start) {
+        return pieces;
+    }
+    sorted.dedup_by(|next, last| {
+        let end = (last.tensor, last.values.end, last.bytes.end);
+        let follows = end == (next.tensor, next.values.start, next.bytes.start);
+        if follows {
+            (last.values.end, last.bytes.end) = (next.values.end, next.bytes.end);
+        }
+        follows
+    });
+    sorted
 }
 
 impl Drop for Room {
@@ -172,13 +204,13 @@ mod tests {
     }
 
     fn fill(uploads: &Arc<UploadQueue>, tensor: usize) -> Room {
-        let mut room = uploads.try_reserve(64).unwrap().unwrap();
-        room.pieces.push(Piece { tensor, values: 0..16, offset: room.bytes.start });
+        let mut room = uploads.try_reserve(0..64).unwrap().unwrap();
+        room.pieces.push(Piece { tensor, values: 0..16, bytes: room.bytes.clone() });
         room
     }
 
     fn take(uploads: &UploadQueue) -> Option<Vec<(usize, usize)>> {
-        Some(uploads.take()?.iter().map(|piece| (piece.tensor, piece.offset)).collect())
+        Some(uploads.take()?.iter().map(|piece| (piece.tensor, piece.bytes.start)).collect())
     }
 
     #[test]
@@ -190,9 +222,23 @@ mod tests {
         let (first, second) = (fill(&uploads, 0), fill(&uploads, 1));
         drop((second, first));
         assert_eq!(take(&uploads), Some(vec![(1, 64)]));
-        assert!(uploads.try_reserve(64).is_err());
+        assert!(uploads.try_reserve(0..64).is_err());
         assert_eq!((take(&uploads), wakes.load(Relaxed)), (Some(vec![(0, 0)]), 1));
         assert_eq!(fill(&uploads, 2).bytes, 64..128);
+    }
+
+    #[test]
+    fn neighbours_are_uploaded_as_one_but_never_ahead_of_the_sums_that_they_replace() {
+        let uploads = Arc::new(UploadQueue::new(Arc::new(Untouched(1024)), || {}));
+        let upload = |starts: &[usize]| {
+            for values in starts.iter().map(|&start| start..start + 16) {
+                let mut room = uploads.reserve(4 * values.start..4 * values.end).unwrap();
+                room.pieces.push(Piece { tensor: 0, values, bytes: room.bytes.clone() });
+            }
+            Vec::from_iter(uploads.take().unwrap().into_iter().map(|piece| piece.values))
+        };
+        assert_eq!(upload(&[288, 256, 272, 320]), [256..304, 320..336]);
+        assert_eq!(upload(&[112, 112, 96]), [112..128, 112..128, 96..112]);
     }
 
     #[test]
@@ -202,7 +248,7 @@ mod tests {
         let late = fill(&uploads, 1);
         uploads.close();
         drop(late);
-        assert!(uploads.reserve(64).is_none());
+        assert!(uploads.reserve(0..64).is_none());
         assert_eq!((take(&uploads), take(&uploads)), (Some(vec![(0, 0)]), None));
     }
 }

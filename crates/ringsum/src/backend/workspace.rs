@@ -293,7 +293,8 @@ impl Backend for Workspace {
     }
 
     fn reserve(&self, chunk: &Chunk) -> Option<Self::Room> {
-        self.has_room().then(|| self.outputs.try_reserve(chunk.values).ok())?
+        let values = self.codec.layout().values(chunk.blocks.clone());
+        self.has_room().then(|| self.outputs.try_reserve(values).ok())?
     }
 
     fn full_len(body: &[u8]) -> usize {

@@ -4,7 +4,7 @@ This is the seam between the ring and `ringsum.torch`, and no part of the public
 written here is not yet committed: a retry overwrites it, and a refusal leaves it meaningless.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -53,6 +53,11 @@ class Outputs:
     def write_to(self, name: str, array: NDArray[Any]) -> None:
         """Nothing else may use `array` until `close`. It is fastest if it starts a cache line."""
         self._core.write_to(self._index[name], array)
+
+    def write_all_to(self, arrays: Mapping[str, NDArray[Any]]) -> None:
+        write_to, index = self._core.write_to, self._index
+        for name, array in arrays.items():
+            write_to(index[name], array)
 
     def stream(self, name: str, dtype: np.dtype[Any]) -> None:
         self._core.stream(self._index[name], dtype)

@@ -83,7 +83,7 @@ class Exchange:
         self._pending: Pending | None = None
         self._submitted: Pending | None = None
         self._last_refusal = "none"
-        self._is_handing_in = False
+        self._is_handing_in = self._expects_all = False
         self._written_off = -1
         self._weight: float | None = None
         """None while this worker abstains."""
@@ -205,6 +205,7 @@ class Exchange:
 
     def bucket(self, running: Callable[[], object]) -> _core.Bucket | None:
         """For `GradientHooks.collect`. It does what `add` does, until `running` gives None."""
+        self._expects_all = bool(self._weight) and self.bridge.expect_all(self._by_name)
         mark = None if isinstance(self.bridge, HostBridge) else self._mark
         return _core.Bucket(running, mark, self._add_collected)
 
@@ -380,17 +381,17 @@ class Exchange:
         self._send_bucket()
         # In a round with no gradient, room for the averages would only be filled with zeros.
         for parameter, name, _ in self._lacking.values() if self._weight else ():
-            if parameter.requires_grad:
-                self._expect(parameter, name)
-            else:
+            if not parameter.requires_grad:
                 self._outputs.ignore(name)
+            elif not self._expects_all:
+                self._expect(parameter, name)
         self.bridge.flush()
 
     def _send_bucket(self) -> None:
         bucket, computed, self._bucket, self._computed = self._bucket, self._computed, {}, []
         to_nearest_end = min(self._values_added, self._values - self._values_added)
         self._bucket_ends = self._values_added + int(_BUCKET_SHARE * to_nearest_end)
-        for name in bucket:
+        for name in () if self._expects_all else bucket:
             self._expect(self._by_name[name], name)
         if bucket:
             self.bridge.send(bucket, computed, partial(self._hand_in, self._factor))
@@ -408,7 +409,7 @@ class Exchange:
         return _only_rows(gradient, torch.arange(1)) if parameter in self._row_counts else gradient
 
     def _open(self, loss_scale: float) -> None:
-        self._loss_scale = loss_scale
+        self._loss_scale, self._expects_all = loss_scale, False
         self.bridge.open(loss_scale)
 
     def _close(self) -> tuple[dict[str, Tensor], bool]:
@@ -420,8 +421,7 @@ class Exchange:
         if (into := self._into.get(name)) is not None and into.is_contiguous():
             self.bridge.expect_in(name, into)
         else:
-            dtype = getattr(parameter, "grad_dtype", None) or parameter.dtype
-            self.bridge.expect(name, parameter, dtype)
+            self.bridge.expect(name, parameter, private.dtype_of_gradient(parameter))
 
     def _decode_again(self, used: Container[str], loss_scale: float) -> dict[str, Tensor]:
         self._open(loss_scale)

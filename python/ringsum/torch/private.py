@@ -139,11 +139,16 @@ def count_users(tensor: Tensor) -> int:
     return int(torch._C._storage_Use_Count(storage._cdata)) - 1
 
 
-def user_counter(tensor: Tensor) -> Callable[[], int]:
-    """`count_users`, for memory that is asked about often. It keeps that memory alive."""
-    storage = tensor.untyped_storage()
-    count, address = torch._C._storage_Use_Count, storage._cdata
-    return lambda _=storage: count(address) - 1  # type: ignore[misc]
+def watcher(tensors: Iterable[Tensor]) -> Callable[[], list[int]]:
+    """What it gives changes if other tensors come to share their memory, or if that moves."""
+    storages = [tensor.untyped_storage() for tensor in tensors]
+    count, handles = torch._C._storage_Use_Count, [storage._cdata for storage in storages]
+    return lambda: [*map(count, handles), *map(torch.UntypedStorage.data_ptr, storages)]
+
+
+def dtype_of_gradient(parameter: Tensor) -> torch.dtype:
+    """Before PyTorch 2.10 it could not differ from the parameter's."""
+    return getattr(parameter, "grad_dtype", None) or parameter.dtype
 
 
 def co_owner(tensor: Tensor) -> Tensor | None:

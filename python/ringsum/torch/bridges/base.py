@@ -45,6 +45,10 @@ class Bridge(ABC):
         """Finds memory for an average. If that is the memory of `.grad`, then `.grad` becomes None,
         so that nobody finds an uncommitted average there."""
 
+    def expect_all(self, parameters: Mapping[str, Tensor]) -> bool:
+        """Before a backward pass. True if it has done `expect` for all that are not frozen."""
+        return False
+
     @abstractmethod
     def expect_in(self, name: str, average: Tensor) -> None:
         """As `expect`, in contiguous memory that the caller provides."""

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from itertools import compress
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -12,7 +13,7 @@ from torch import Tensor
 from ringsum.core.outputs import Outputs
 from ringsum.torch.bridges.base import Arrival, Bridge, Event
 from ringsum.torch.memory import allocate, as_array, lend
-from ringsum.torch.private import user_counter
+from ringsum.torch.private import count_users, dtype_of_gradient, watcher
 
 # One may be `.grad`, into which autograd accumulates, while the ring writes the other.
 _BUFFERS_KEPT = 2
@@ -29,21 +30,30 @@ class HostBridge(Bridge):
         self._buffers: dict[str, list[_Buffer]] = defaultdict(list)
         self._by_address: WeakValueDictionary[int, _Buffer] = WeakValueDictionary()
         self._averages: dict[str, Tensor] = {}
+        self._taken: dict[str, Tensor] = {}
+        """The buffers of this step, until each has an alias among the averages."""
+        self._kits: list[_Kit] = []
         self._sources, self._targets = _Arrays(), _Arrays()
 
     def open(self, multiplier: float) -> None:
         self._outputs.open(multiplier)
 
-    def expect(self, name: str, parameter: Tensor, dtype: torch.dtype) -> None:
-        buffers = self._buffers[name]
-        for buffer in buffers:
-            if buffer.dtype is dtype and buffer.is_free():
+    def expect_all(self, parameters: Mapping[str, Tensor]) -> bool:
+        dtypes = [p.requires_grad and dtype_of_gradient(p) for p in parameters.values()]
+        for kit in self._kits:
+            if kit.dtypes == dtypes and kit.look() == kit.when_free:
                 break
         else:
-            buffer = _Buffer(parameter.shape, dtype)
-            buffers[:] = [buffer, *buffers][:_BUFFERS_KEPT]
-            self._by_address[buffer.tensor.data_ptr()] = buffer
-        self._averages[name] = buffer.tensor.detach()
+            trained = compress(zip(parameters.items(), dtypes, strict=True), dtypes)
+            kit = _Kit(dtypes, {name: self._free(name, p, dtype) for (name, p), dtype in trained})
+            self._kits = [kit, *self._kits][:_BUFFERS_KEPT]
+        self._taken.update(kit.tensors)
+        self._outputs.write_all_to(kit.arrays)
+        return True
+
+    def expect(self, name: str, parameter: Tensor, dtype: torch.dtype) -> None:
+        buffer = self._free(name, parameter, dtype)
+        self._taken[name] = buffer.tensor
         self._outputs.write_to(name, buffer.array)
 
     def expect_in(self, name: str, average: Tensor) -> None:
@@ -53,13 +63,31 @@ class HostBridge(Bridge):
     def send(self, bucket: Mapping[str, Tensor], after: Sequence[Event], arrive: Arrival) -> None:
         arrive({name: self._as_array(name, each) for name, each in bucket.items()})
 
+    def flush(self) -> None:
+        """Here the last bucket's sum hides the time."""
+        taken, self._taken = self._taken, {}
+        self._averages.update(zip(taken, map(Tensor.detach, taken.values()), strict=True))
+
     def close(self) -> tuple[dict[str, Tensor], bool]:
+        self.flush()
         averages, self._averages = self._averages, {}
         return averages, self._outputs.close()
 
     def own_users(self, gradient: Tensor) -> int:
         buffer = self._by_address.get(gradient.data_ptr())
         return buffer.own_users if buffer else 0
+
+    def _free(self, name: str, parameter: Tensor, dtype: Any) -> "_Buffer":
+        buffers = self._buffers[name]
+        for buffer in buffers:
+            if buffer.dtype is dtype and buffer.is_free():
+                return buffer
+        buffer = _Buffer(parameter.shape, dtype)
+        if len(buffers) == _BUFFERS_KEPT:
+            self._kits = []  # Or they would keep the one that goes.
+        buffers[:] = [buffer, *buffers][:_BUFFERS_KEPT]
+        self._by_address[buffer.tensor.data_ptr()] = buffer
+        return buffer
 
     def _as_array(self, name: str, gradient: Tensor) -> NDArray[Any]:
         """A caller that provides the memory for an average owns that of its gradient too."""
@@ -84,10 +112,21 @@ class _Buffer:
     def __init__(self, shape: torch.Size, dtype: torch.dtype) -> None:
         self.tensor, self.dtype = allocate(shape, dtype), dtype
         self.array = as_array(self.tensor)
-        self.count_users = user_counter(self.tensor)
-        self.own_users = self.count_users()
-        self._address = self.tensor.data_ptr()
+        self._look = watcher([self.tensor])
+        self._when_free = self._look()
+        self.own_users = count_users(self.tensor)
 
     def is_free(self) -> bool:
         """Never again once it has moved to shared memory: another process may be reading that."""
-        return self.count_users() == self.own_users and self.tensor.data_ptr() == self._address
+        return self._look() == self._when_free
+
+
+class _Kit:
+    """A free buffer for each trained parameter. Later steps check and take them all at once."""
+
+    def __init__(self, dtypes: list[Any], buffers: Mapping[str, _Buffer]) -> None:
+        self.dtypes = dtypes
+        self.tensors = {name: buffer.tensor for name, buffer in buffers.items()}
+        self.arrays = {name: buffer.array for name, buffer in buffers.items()}
+        self.look = watcher(self.tensors.values())
+        self.when_free = self.look()

@@ -14,7 +14,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
 
 .PHONY: build demo test lint bench accuracy pretrained bench-codec wheel toolchain everything
 .PHONY: rust-lint rust-tests peers simulate planted-bugs fuzz uneven faults recovery transfer returns
-.PHONY: replicas rehearsal bench-pytorch gpu speech overload crowd differential oldest-frameworks
+.PHONY: replicas rehearsal bench-pytorch gpu kernel speech overload crowd differential oldest-frameworks
 .PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
 .PHONY: job-promises agents slurm sick
 
@@ -91,6 +91,11 @@ agents: everything
 # Needs 16 idle cores and 80 GiB. `OPTIONS="--workers 2 --trained 0.05"` needs 4 and 12.
 bench-checkpoints: everything
 	$(PYTHON) -m benchmarks.checkpoints $(OPTIONS)
+
+# After a change to crates/gpu/kernel. An old NVRTC's PTX suits every driver from its own on.
+kernel: toolchain
+	$(PYTHON) -m pip install --quiet --upgrade --target build/nvrtc nvidia-cuda-nvrtc-cu12==12.1.105
+	$(PYTHON) crates/gpu/kernel/compile.py build/nvrtc/nvidia/cuda_nvrtc/lib/libnvrtc.so.12
 
 # Needs a CUDA device with 80 GB, and 64 GB of host memory.
 gpu: everything

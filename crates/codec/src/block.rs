@@ -25,9 +25,9 @@ pub struct BlockCodec<'a, const N: usize> {
 pub struct Compressor<const N: usize> {
     bits: u8,
     scale: Scale,
-    gain: f32,
+    pub gain: f32,
     /// The grid's spacing after the rotation, for a block whose energy was 1 before it.
-    spacing: f32,
+    pub spacing: f32,
 }
 
 impl<const N: usize> Compressor<N> {

@@ -11,7 +11,7 @@ use crate::vectors::padded;
 const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// One cycle through all 16 bytes, no power of which carries a whole lane onto another.
-const STIR: [u8; 16] = [5, 14, 8, 12, 15, 10, 11, 9, 13, 4, 3, 0, 1, 6, 7, 2];
+pub const STIR: [u8; 16] = [5, 14, 8, 12, 15, 10, 11, 9, 13, 4, 3, 0, 1, 6, 7, 2];
 
 /// Of one block. Zero for a block of zeros.
 pub struct Checksum<V>(V);

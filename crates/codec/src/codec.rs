@@ -13,6 +13,7 @@ use crate::layout::{Layout, TensorSpec};
 use crate::matrix::Dimensions;
 use crate::measure::{Measure, Measures};
 use crate::message::Message;
+use crate::offload::{self, ResidentSource, Target};
 use crate::random::Key;
 use crate::rotation::Tables;
 use crate::settings::{PLAIN_BITS, Settings};
@@ -158,14 +159,30 @@ impl Codec {
 
     /// Writes `job.message` and `job.staged`. A message that this accepts decodes to finite values.
     pub fn encode(&self, job: Encode<'_>) -> Result<Encoded, BadValue> {
-        self.encode_with(&self.measures, job, None)
+        self.encode_with(&self.measures, job, &[], None)
     }
 
     /// As [`Codec::encode`], and checks the residual against its `checksum` in the same pass. `None`
     /// if that fails, a value is bad, or a fate leaves part of the residual unread. The job may then
     /// be done again.
     pub fn encode_checking(&self, job: Encode<'_>, checksum: u64) -> Option<Encoded> {
-        self.encode_with(&self.measures, job, Some(checksum)).ok()
+        self.encode_with(&self.measures, job, &[], Some(checksum)).ok()
+    }
+
+    /// As [`Codec::encode`], or as [`Codec::encode_checking`] if there is a `checksum`. Each of
+    /// `residents` stands for the job's gradient in its place, which must be `None`.
+    pub fn encode_resident(
+        &self,
+        job: Encode<'_>,
+        residents: &[Option<&dyn ResidentSource>],
+        checksum: Option<u64>,
+    ) -> Result<Encoded, BadValue> {
+        self.encode_with(&self.measures, job, residents, checksum)
+    }
+
+    /// For a device.
+    pub fn tables(&self) -> offload::Tables {
+        offload::Tables::of(&self.tables)
     }
 
     /// As [`Codec::encode_checking`], in a copy of another codec, which has that `divisor` by now.
@@ -179,7 +196,7 @@ impl Codec {
         self.divisor.iter().for_each(|(_, sum)| _ = sum.set(divisor));
         let tensors = self.layout.tensors_in(job.blocks.clone());
         let measures = Measures::new(tensors.clone());
-        let encoded = self.encode_with(&measures, job, Some(checksum)).ok()?;
+        let encoded = self.encode_with(&measures, job, &[], Some(checksum)).ok()?;
         Some((encoded, Findings::new(tensors, &measures, Vec::new())))
     }
 
@@ -189,8 +206,9 @@ impl Codec {
         step: u64,
         blocks: Range<usize>,
         message: &[u8],
-        sinks: impl FnMut(Place) -> Sink<'a>,
+        mut sinks: impl FnMut(Place) -> Sink<'a>,
     ) -> Findings {
+        let sinks = |place| Target::Host(sinks(place));
         let tensors = self.layout.tensors_in(blocks.clone());
         let measures = Measures::new(tensors.clone());
         let mut sheet = self.tallies.loose_sheet(tensors.clone());
@@ -209,6 +227,7 @@ impl Codec {
         &self,
         measures: &Measures,
         job: Encode<'_>,
+        residents: &[Option<&dyn ResidentSource>],
         checksum: Option<u64>,
     ) -> Result<Encoded, BadValue> {
         let blocks = || job.blocks.clone();
@@ -227,6 +246,7 @@ impl Codec {
                 context,
                 (measures, &self.fates, &self.largest),
                 job,
+                residents,
                 checksum,
             )
         })
@@ -241,7 +261,18 @@ impl Codec {
         step: u64,
         blocks: Range<usize>,
         message: &[u8],
-        sinks: impl FnMut(Place) -> Sink<'a>,
+        mut sinks: impl FnMut(Place) -> Sink<'a>,
+    ) {
+        self.decode_to(step, blocks, message, |place| Target::Host(sinks(place)));
+    }
+
+    /// As [`Codec::decode_into`], for sums that may go to a device.
+    pub fn decode_to<'a>(
+        &self,
+        step: u64,
+        blocks: Range<usize>,
+        message: &[u8],
+        sinks: impl FnMut(Place) -> Target<'a>,
     ) {
         if let Some((tensor, sum)) = &self.divisor
             && self.layout.tensor_blocks(*tensor).start == blocks.start

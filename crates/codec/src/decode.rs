@@ -9,6 +9,7 @@ use crate::layout::{Form, Run};
 use crate::masked::{self, Masked};
 use crate::measure::{Measure, Measures};
 use crate::message::Message;
+use crate::offload::{self, Target};
 use crate::simd::{self, Kernel, LANES, Level, Vector, inlined, rarely};
 use crate::sink::Sink;
 use crate::sparse::{Extras, Part, Reader};
@@ -38,41 +39,64 @@ pub fn decode<'a>(
     measures: &Measures,
     sheet: &mut Sheet,
     job: Decode<'_>,
-    mut sinks: impl FnMut(Place) -> Sink<'a>,
+    mut sinks: impl FnMut(Place) -> Target<'a>,
 ) {
     let message = Message { extra_bits: 0, bytes: job.message };
     let mut reader = Reader::new(context.layout, job.blocks.clone(), message);
     for run in context.layout.runs(job.blocks) {
-        let Part { bytes: message, extras, .. } = &reader.part(&run);
-        let is_absent = extras.marks.is_absent && !context.delivers_all;
-        let sink = sinks(Place { tensor: run.tensor, values: run.values(), is_absent });
-        assert!([0, run.values().len() * sink.dtype.size()].contains(&sink.bytes.len()));
-        let (tally, energies) = (sheet[run.tensor].as_mut(), &mut Energies::marked(extras.marks));
-        let sum_energy = match run.form {
-            _ if extras.marks.is_empty => {
-                sink.bytes.fill(0);
-                0.0
-            }
-            Form::Plain => simd::run(level, plain::Deliver { run, message, sink }),
-            Form::Compressed { vectors } => {
-                let mut outlier_energy = 0.0;
-                for (_, block) in extras.outliers.blocks() {
-                    energies.outliers += block.iter().filter(|&&value| value != 0.0).count();
-                    let energy = block.iter().map(|&value| f64::from(value).powi(2)).sum();
-                    energies.outlier_peak = energies.outlier_peak.max(energy);
-                    outlier_energy += energy;
-                }
-                let delivery = Delivery { context, run, tally, energies, message, extras, sink };
-                outlier_energy
-                    + match vectors {
-                        4 => simd::run(level, Compressed::<4>(delivery)),
-                        8 => simd::run(level, Compressed::<8>(delivery)),
-                        _ => simd::run(level, Compressed::<16>(delivery)),
-                    }
-            }
+        let part = &reader.part(&run);
+        let is_absent = part.extras.marks.is_absent && !context.delivers_all;
+        let (tally, energies) =
+            (sheet[run.tensor].as_mut(), &mut Energies::marked(part.extras.marks));
+        let tallying = &mut Tallying { tally, energies };
+        let sum_energy = match sinks(Place { tensor: run.tensor, values: run.values(), is_absent })
+        {
+            Target::Host(sink) => deliver_run((level, context), run, part, tallying, sink),
+            Target::Resident(to) => offload::deliver((level, context), run, part, tallying, to),
         };
         measures.add_energies(run.tensor, energies);
         measures.add(run.tensor, Measure { sum_energy, ..Measure::default() });
+    }
+}
+
+/// Where a tensor's sums are counted.
+pub struct Tallying<'a> {
+    pub tally: Option<&'a mut MatrixTally>,
+    pub energies: &'a mut Energies,
+}
+
+/// Gives the energy of its sums.
+pub fn deliver_run(
+    (level, context): (Level, Context<'_>),
+    run: Run,
+    Part { bytes: message, extras, .. }: &Part<'_>,
+    Tallying { tally, energies }: &mut Tallying<'_>,
+    sink: Sink<'_>,
+) -> f64 {
+    assert!([0, run.values().len() * sink.dtype.size()].contains(&sink.bytes.len()));
+    let tally = tally.as_deref_mut();
+    match run.form {
+        _ if extras.marks.is_empty => {
+            sink.bytes.fill(0);
+            0.0
+        }
+        Form::Plain => simd::run(level, plain::Deliver { run, message, sink }),
+        Form::Compressed { vectors } => {
+            let mut outlier_energy = 0.0;
+            for (_, block) in extras.outliers.blocks() {
+                energies.outliers += block.iter().filter(|&&value| value != 0.0).count();
+                let energy = block.iter().map(|&value| f64::from(value).powi(2)).sum();
+                energies.outlier_peak = energies.outlier_peak.max(energy);
+                outlier_energy += energy;
+            }
+            let delivery = Delivery { context, run, tally, energies, message, extras, sink };
+            outlier_energy
+                + match vectors {
+                    4 => simd::run(level, Compressed::<4>(delivery)),
+                    8 => simd::run(level, Compressed::<8>(delivery)),
+                    _ => simd::run(level, Compressed::<16>(delivery)),
+                }
+        }
     }
 }
 

@@ -13,6 +13,7 @@ use crate::hop::{Hop, Outcome};
 use crate::layout::{Form, Offset, Run};
 use crate::measure::Measures;
 use crate::message::Message;
+use crate::offload::{self, ResidentSource};
 use crate::outliers::{Outliers, Sieve};
 use crate::plain::Sends;
 use crate::simd::{self, Level};
@@ -104,6 +105,7 @@ pub(crate) fn encode(
     context: Context<'_>,
     (measures, fates, largest): (&Measures, &[Fate], &[OnceLock<f32>]),
     mut job: Encode<'_>,
+    residents: &[Option<&dyn ResidentSource>],
     checksum: Option<u64>,
 ) -> Result<Encoded, BadValue> {
     let Context { layout, settings, .. } = context;
@@ -117,10 +119,17 @@ pub(crate) fn encode(
     let (mut measured, mut read_checksum) = (Children::new(), 0_u64);
 
     for (index, run) in layout.runs(job.blocks.clone()).enumerate() {
-        let tensor = job.gradients[run.tensor - first_tensor];
+        let peak = context.state.recent(run.tensor).peak * f64::from(context.weight).powi(2);
+        let mut resident = residents.get(run.tensor - first_tensor).copied().flatten();
+        // A sieve that has no peak samples the whole tensor.
+        let fetched = resident.take_if(|_| peak == 0.0 && run.form != Form::Plain);
+        let tensor = fetched
+            .map(|it| offload::source(it, it.whole()))
+            .or(job.gradients[run.tensor - first_tensor]);
+        let is_given = tensor.is_some() || resident.is_some();
         let gradient = tensor.map_or(Source::ABSENT, |tensor| tensor.part(run.values()));
         let mut children = Children::from_iter(readers.iter_mut().map(|child| child.part(&run)));
-        let marks = combine(tensor.is_none(), fates[run.tensor], &mut children);
+        let marks = combine(!is_given, fates[run.tensor], &mut children);
         let values = offset.values_of(&run);
         let is_void = marks.is_discarded || fates[run.tensor] == Fate::Void;
         let zeros = is_void.then(|| vec![0.0; values.len()]);
@@ -137,13 +146,13 @@ pub(crate) fn encode(
             None
         });
         let (mut extras, bytes) = (Extras::default(), offset.bytes_of(&run, job.extra_bits));
-        let peak = context.state.recent(run.tensor).peak * f64::from(context.weight).powi(2);
         let largest = || {
-            let of =
-                |tensor| *largest[run.tensor].get_or_init(|| simd::run(level, Largest(tensor)));
-            tensor.map_or(0.0, of)
+            *largest[run.tensor].get_or_init(|| match resident {
+                Some(resident) => resident.largest(),
+                None => simd::run(level, Largest(tensor.unwrap_or(Source::ABSENT))),
+            })
         };
-        let drains = context.state.is_draining() && tensor.is_some() && largest() == 0.0;
+        let drains = context.state.is_draining() && is_given && largest() == 0.0;
         let sends_all = run.is_always_plain || context.delivers_all || drains;
         let sends = if sends_all { Sends::All } else { Sends::Live };
         let hop = Hop {
@@ -160,11 +169,18 @@ pub(crate) fn encode(
             message: &mut job.message[bytes.clone()],
             extras: &mut extras,
         };
-        let outcome = perform(level, hop, waits, sends).filter(|_| {
+        let outcome = match resident {
+            Some(resident) => offload::sum(hop, resident, |hop| perform(level, hop, waits, sends)),
+            None => perform(level, hop, waits, sends),
+        };
+        let outcome = outcome.filter(|_| {
             children.iter().for_each(|child| extras.outliers.add(&child.extras.outliers));
             fit_together(&run, &extras.outliers, &job.message[bytes])
         });
         let Some(outcome) = outcome else {
+            let fetched = resident.map(|it| (it, it.read(run.values())));
+            let gradient =
+                fetched.as_ref().map_or(gradient, |(it, bytes)| offload::source(*it, bytes));
             let finite = simd::run(level, Largest(gradient)).is_finite();
             let cause = if finite { Cause::Overflow } else { Cause::NotFinite };
             return Err(BadValue { tensor: run.tensor, cause });

@@ -79,9 +79,9 @@ impl Backlog {
 /// The rule at one hop's width.
 #[derive(Clone, Copy, Debug)]
 pub struct Feedback {
-    fraction: f32,
+    pub fraction: f32,
     /// An energy of the residual, relative to the input's.
-    cap_above: f64,
+    pub cap_above: f64,
 }
 
 impl Feedback {

@@ -41,10 +41,10 @@ pub struct Holdback<'a> {
 /// The rule at one result's width.
 #[derive(Clone, Copy)]
 pub struct Pacing {
-    intake: f32,
-    release: f32,
+    pub intake: f32,
+    pub release: f32,
     /// An energy of the holdback, relative to the input's.
-    full_above: f64,
+    pub full_above: f64,
 }
 
 impl Pacing {

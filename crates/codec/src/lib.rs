@@ -24,6 +24,8 @@
 //! Zeros stay exactly zero (`mask`, `masked`), a tensor that nobody has added costs nothing
 //! (`waiting`), and a few huge values are not quantized (`outliers`). A message that has any of
 //! these travels in a form of its own: see `sparse`.
+//!
+//! A GPU gives the same bits, so a change to the arithmetic must be made in `crates/gpu/kernel` too.
 
 // A closure or an iterator adaptor that is not inlined loses its caller's instruction set. The
 // kernels therefore walk their vectors with plain indices, and their closures are `inlined!`.
@@ -52,6 +54,7 @@ mod masked;
 mod matrix;
 mod measure;
 mod message;
+pub mod offload;
 mod outliers;
 mod plain;
 mod random;

@@ -10,7 +10,8 @@ use crate::simd::{LANES, Vector, rarely};
 use crate::vectors::Values;
 
 /// A bit for each value, which is set if that is zero. The others are *live*.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(transparent)]
 pub struct Mask([u64; 4]);
 
 impl Mask {

@@ -49,6 +49,11 @@ impl Dimensions {
         self.scaled_rows() + self.scaled_columns()
     }
 
+    /// The values in each matrix of a stack.
+    pub fn matrix_len(self) -> usize {
+        self.height * self.columns
+    }
+
     pub fn scaled_columns(self) -> usize {
         self.rows / self.height * self.columns
     }

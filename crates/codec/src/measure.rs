@@ -22,6 +22,16 @@ pub struct Measure {
     pub gradient_energy: f64,
 }
 
+impl Measure {
+    pub(crate) fn add(&mut self, part: Self) {
+        self.error_energy += part.error_energy;
+        self.residual_energy += part.residual_energy;
+        self.waiting_energy += part.waiting_energy;
+        self.sum_energy += part.sum_energy;
+        self.gradient_energy += part.gradient_energy;
+    }
+}
+
 /// By tensor. Any thread may add to them.
 pub(crate) struct Measures {
     first: usize,
@@ -34,12 +44,7 @@ impl Measures {
     }
 
     pub fn add(&self, tensor: usize, part: Measure) {
-        let measure = &mut self.lock(tensor).0;
-        measure.error_energy += part.error_energy;
-        measure.residual_energy += part.residual_energy;
-        measure.waiting_energy += part.waiting_energy;
-        measure.sum_energy += part.sum_energy;
-        measure.gradient_energy += part.gradient_energy;
+        self.lock(tensor).0.add(part);
     }
 
     pub fn add_energies(&self, tensor: usize, part: &Energies) {

@@ -98,12 +98,13 @@ impl Outliers {
         outliers
     }
 
-    fn block_mut(&mut self, index: usize) -> &mut [f32; BLOCK_LEN] {
+    pub fn block_mut(&mut self, index: usize) -> &mut [f32; BLOCK_LEN] {
         self.0.entry(index).or_insert_with(|| Box::new([0.0; BLOCK_LEN]))
     }
 }
 
 /// Finds the outliers in one member's gradient of one tensor.
+#[derive(Clone)]
 pub struct Sieve<'a> {
     tensor: Source<'a>,
     /// The energy of the largest usual block. `None` until the tensor has been sampled.

@@ -43,9 +43,9 @@ type TurnTable = [Line; (1 << TURN_PLACE_BITS) + LANES / 2];
 /// A job's random signs and values of `t`. They stay in the first-level cache.
 #[derive(Debug)]
 pub struct Tables {
-    signs: [Line; (1 << SIGN_PLACE_BITS) / LANES + GROUP],
+    pub signs: [Line; (1 << SIGN_PLACE_BITS) / LANES + GROUP],
     /// Zero where turns are off, which only flips signs.
-    turns: [TurnTable; TURNS.len()],
+    pub turns: [TurnTable; TURNS.len()],
 }
 
 impl Tables {

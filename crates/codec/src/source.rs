@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use crate::dtype::{Dtype, Words};
 use crate::layout::BLOCK_LEN;
-use crate::simd::{Kernel, LANES, Vector, inlined, prefetch, rarely};
+use crate::simd::{
+    self, Kernel, LANES, Level, Vector, inlined, prefetch, rarely, with_standard_floats,
+};
 use crate::vectors::Values;
 
 /// A tensor's values. They count as if widened to float32 and multiplied by `factor`.
@@ -88,6 +90,11 @@ impl<'a> Source<'a> {
                 prefetch(first.wrapping_add(line));
             }
         }
+    }
+
+    /// The size of its largest value, or NaN if any is.
+    pub fn largest(self) -> f32 {
+        with_standard_floats(|| simd::run(Level::chosen(), Largest(self)))
     }
 
     pub fn value_count(self) -> usize {

@@ -59,9 +59,9 @@ pub struct MatrixTally {
     /// Every block counts the same here, whatever its energy. A vector may overshoot the end.
     columns: Vec<u32>,
     /// What a block adds to `columns`: as much as is sure not to overflow.
-    block_units: f32,
+    pub block_units: f32,
     /// A block counts towards `columns` if these bits of its key are all zero.
-    sample_mask: u64,
+    pub sample_mask: u64,
 }
 
 /// A tally of a few blocks, without the rows that lie before and after them.
@@ -167,15 +167,20 @@ impl MatrixTally {
     }
 
     pub fn absorb_part(&mut self, part: &TallyPart) {
-        self.absorb(part.peak_energy, (part.first_row, &part.rows), &part.columns);
+        self.absorb(part.peak_energy, (part.first_row, &part.rows), (0, &part.columns));
     }
 
-    fn absorb(&mut self, peak_energy: f64, (first_row, rows): (usize, &[u64]), columns: &[u32]) {
+    pub fn absorb(
+        &mut self,
+        peak_energy: f64,
+        (first_row, rows): (usize, &[u64]),
+        (first_column, columns): (usize, &[u32]),
+    ) {
         self.peak_energy = self.peak_energy.max(peak_energy);
         for (row, other) in self.rows[first_row..].iter_mut().zip(rows) {
             *row = row.saturating_add(*other);
         }
-        for (column, other) in self.columns.iter_mut().zip(columns) {
+        for (column, other) in self.columns[first_column..].iter_mut().zip(columns) {
             *column = column.wrapping_add(*other);
         }
     }
@@ -246,7 +251,9 @@ impl Tallies {
         let tallies = self.sheets().filter_map(|sheet| sheet.get_mut(tensor)?.as_mut());
         let mut tallies = tallies.filter(|tally| !tally.is_empty());
         let total = tallies.next()?;
-        tallies.for_each(|tally| total.absorb(tally.peak_energy, (0, &tally.rows), &tally.columns));
+        tallies.for_each(|tally| {
+            total.absorb(tally.peak_energy, (0, &tally.rows), (0, &tally.columns))
+        });
         Some(total)
     }
 

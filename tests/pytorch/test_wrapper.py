@@ -3,6 +3,7 @@
 import copy
 import gc
 import io
+import time
 import weakref
 
 import pytest
@@ -105,21 +106,20 @@ def test_a_changing_loss_scale_changes_no_bit_of_the_residuals_or_weights(wrap):
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
-def test_gradients_are_handed_in_during_backward_and_not_copied(wrap, monkeypatch, dtype):
+def test_gradients_are_handed_in_during_backward_and_not_copied(wrap, dtype):
     model, _ = wrap(network().to(dtype))
-    layers, handed_in, add = model.module, [], ringsum.Pending.add_sound
+    layers, seen = model.module, []
 
-    def watch(pending, arrays, factor):
-        for values in (arrays[name] for name in arrays if name.endswith(":2.weight")):
-            # `data_ptr()` asks for memory to write to, and so would itself make the copy.
-            is_in_place = values.ctypes.data == torch._C._data_address(layers[2].weight.grad)
-            handed_in.append((is_in_place, layers[0].weight.grad is None))
-        add(pending, arrays, factor)
+    def watch(_):
+        """The ring holds a copy-on-write clone of a gradient that it reads in place."""
+        seen.extend([torch._C._is_cow_tensor(layers[2].weight.grad), time.monotonic()])
 
-    monkeypatch.setattr(ringsum.Pending, "add_sound", watch)
+    layers[0].weight.register_hook(watch)
     model.weigh(3)
-    model(batch().to(dtype)).sum().backward()
-    assert handed_in == [(True, True)]
+    with model.ring.timeline() as events:
+        model(batch().to(dtype)).sum().backward()
+    (added,) = (e.start for e in events if e.name == "add" and e.subject.endswith(":2.weight"))
+    assert seen[0] and added < seen[1]
 
 
 def test_parameters_whose_gradients_share_memory_each_get_their_own_average(wrap):

@@ -14,9 +14,9 @@ use crate::config::invalid;
 
 /// A contiguous array's values, and a reference that keeps them where they are.
 pub struct Borrowed {
-    _array: Py<PyAny>,
+    owner: Py<PyAny>,
     address: usize,
-    len: usize,
+    pub len: usize,
     pub dtype: Dtype,
 }
 
@@ -28,7 +28,23 @@ impl Borrowed {
         let dtype = dtype(&array.dtype())?;
         // SAFETY: the object is an array, and we hold the GIL.
         let address = unsafe { (*_PyArray_GET_ITEM_DATA(array.as_array_ptr())).data } as usize;
-        Ok(Self { address, len, dtype, _array: array.into_any().unbind() })
+        Ok(Self { address, len, dtype, owner: array.into_any().unbind() })
+    }
+
+    /// # Safety
+    /// The values must stay at that address for as long as `owner` lives.
+    pub unsafe fn at(address: usize, len: usize, dtype: Dtype, owner: Bound<'_, PyAny>) -> Self {
+        Self { address, len, dtype, owner: owner.unbind() }
+    }
+
+    pub fn into_bytes(self, py: Python<'_>) -> Bound<'_, PyArray1<u8>> {
+        // SAFETY: the array keeps the owner.
+        unsafe {
+            PyArray1::borrow_from_array(
+                &ArrayView1::from(&*self.bytes()),
+                self.owner.into_bound(py),
+            )
+        }
     }
 
     pub fn writable(array: Bound<'_, PyUntypedArray>, len: usize) -> PyResult<Arc<Self>> {
@@ -61,21 +77,6 @@ impl Readable for Scaled {
         // the step, and `ringsum.ring` copies any that the step itself would write to.
         Source { dtype: self.0.dtype, bytes: unsafe { &*self.0.bytes() }, factor: self.1 }
     }
-}
-
-/// The bytes of a tensor, at a fifth of the cost of `Tensor.numpy`.
-///
-/// # Safety
-/// They must stay where they are for as long as `owner` lives.
-#[pyfunction]
-pub unsafe fn bytes_at(
-    address: usize,
-    len: usize,
-    owner: Bound<'_, PyAny>,
-) -> Bound<'_, PyArray1<u8>> {
-    let start = if len == 0 { std::ptr::dangling::<u32>().cast() } else { address as *const u8 };
-    // SAFETY: as the caller promises.
-    unsafe { PyArray1::borrow_from_array(&ArrayView1::from_shape_ptr(len, start), owner) }
 }
 
 /// The addresses of an array that is of no subclass, contiguous and aligned.

@@ -9,6 +9,7 @@ mod coordinator;
 mod desk;
 mod digest;
 mod fork;
+mod lending;
 mod observer;
 mod outputs;
 mod panics;
@@ -33,7 +34,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(config::own_secret, module)?)?;
     module.add("SHORTEST_SECRET", ringsum_secure::SHORTEST_SECRET)?;
     module.add_function(wrap_pyfunction!(simd_level, module)?)?;
-    module.add_function(wrap_pyfunction!(arrays::bytes_at, module)?)?;
+    module.add_function(wrap_pyfunction!(lending::bucket_values, module)?)?;
     module.add_function(wrap_pyfunction!(bus::bus_copy, module)?)?;
     module.add_function(wrap_pyfunction!(bus::bus_poison, module)?)?;
     module.add_function(wrap_pyfunction!(digest::digest, module)?)?;
@@ -48,6 +49,8 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<config::Log>()?;
     module.add_class::<coordinator::Coordinator>()?;
     module.add_class::<desk::Desk>()?;
+    module.add_class::<lending::Lender>()?;
+    module.add_class::<lending::Lending>()?;
     module.add_class::<observer::Observer>()?;
     module.add_class::<store::Store>()?;
     module.add_class::<record::Recorder>()?;

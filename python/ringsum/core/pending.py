@@ -1,6 +1,7 @@
 """A step whose tensors are handed in one by one."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
 
 from ringsum.core.errors import Error
 from ringsum.core.rounds import Rounds
@@ -12,7 +13,7 @@ class Pending:
 
     def __init__(self, rounds: Rounds, note: bytes | None = None) -> None:
         self._rounds, self._handle, self._tensors = rounds, rounds.handle, rounds.tensors
-        self._added: list[tuple[list[int], list[Array], float]] = []
+        self._added: list[Callable[[], None]] = []
         self._names: set[str] = set()
         self._refusal: tuple[str, str] | None = None
         self._note = note
@@ -40,12 +41,16 @@ class Pending:
 
     def add_sound(self, gradients: Mapping[str, Array], factor: float) -> None:
         """For `ringsum.torch`, whose arrays need none of the checks of `add`, and may be flat."""
-        self._check_open()
-        added = [*map(self._tensors.index.__getitem__, gradients)], [*gradients.values()], factor
-        self._handle.core.add_all(*added)
-        # No call, after which Ctrl-C could part them.
-        self._added += [added]
+        numbers = [*map(self._tensors.index.__getitem__, gradients)]
+        self.add_by(partial(self._handle.core.add_all, numbers, [*gradients.values()], factor))
         self._names |= {*gradients}
+
+    def add_by(self, add: Callable[[], None]) -> None:
+        """Has `add` give tensors to the native side, now and whenever they were taken back."""
+        self._check_open()
+        add()
+        # No call, after which Ctrl-C could part them.
+        self._added += [add]
         self._is_empty = False
 
     def abstain(self) -> None:
@@ -98,8 +103,8 @@ class Pending:
             self._rounds.begin()
             if self._refusal:
                 core.refuse(*self._refusal)
-            for added in self._added:
-                core.add_all(*added)
+            for add in self._added:
+                add()
         self._is_withdrawn = True
         core.finish(self._note)
         self._added = []

@@ -36,15 +36,13 @@ from ringsum.torch.bridges.device import DeviceBridge
 from ringsum.torch.bridges.host import HostBridge
 from ringsum.torch.bridges.simulated import SimulatedDevice
 from ringsum.torch.errors import Unsupported
+from ringsum.torch.memory import LENDING
 from ringsum.torch.support import check_parameters
 
 logger = logging.getLogger("ringsum")
 
 _LEAST_LOSS_SCALE = 1e-30
 """Much lower, and unscaling would itself overflow, on the healthy workers too."""
-_BUCKET_SHARE = 1 / 8
-"""Of the values handed in so far, or of those to come if they are fewer. So buckets are small at
-first, which starts the links, and at the end, which is exposed."""
 
 T = TypeVar("T")
 Outcome = Step | BadInput
@@ -57,6 +55,7 @@ class _Slot(NamedTuple):
     parameter: Tensor
     name: str
     values: int
+    number: int
 
 
 class Exchange:
@@ -88,13 +87,12 @@ class Exchange:
         self._weight: float | None = None
         """None while this worker abstains."""
         self._factor = 0.0
-        self._slots = {id(p): _Slot(p, name, p.numel()) for p, name in self._names.items()}
-        """By `id`, since hashing a tensor is a call into Python."""
-        self._lacking = dict(self._slots)
+        self._lender: _core.Lender | None = None
+        """Takes this step's usual gradients, if the model is on the CPU."""
         self._bucket: dict[str, Tensor] = {}
         self._computed: list[Event] = []
         self._by_name = {name: parameter for parameter, name in self._names.items()}
-        self._values = sum(slot.values for slot in self._slots.values())
+        self._values = sum(parameter.numel() for parameter in self._names)
         self._values_added, self._bucket_ends = 0, 0
         self._handed_in: list[tuple[Mapping[str, Array], float]] = []
         self._into: dict[str, Tensor] = {}
@@ -124,6 +122,12 @@ class Exchange:
             **{**settings, "exact": exact, "tensor_bits": widths, "tuning": tuning},
             divisor="(weight)",
         )
+        slots = (
+            _Slot(p, k, p.numel(), self.ring._tensors.index[k]) for p, k in self._names.items()
+        )
+        self._slots = {id(slot.parameter): slot for slot in slots}
+        """By `id`, since hashing a tensor is a call into Python."""
+        self._lacking = dict(self._slots)
         self._outputs = self.ring.divert(self._shapes.keys())
         if self._row_counts and self.ring.bits < 32 and self.ring.members[:1] == (self.ring.name,):
             logger.warning(
@@ -187,6 +191,7 @@ class Exchange:
         """From now on this worker abstains from this step."""
         self._weight, self._lacking, self._handed_in = None, dict(self._slots), []
         self._bucket, self._computed, self._values_added, self._bucket_ends = {}, [], 0, 0
+        self._lender = None
 
     @contextmanager
     def handing_in(self) -> Iterator[None]:
@@ -206,8 +211,13 @@ class Exchange:
     def bucket(self, running: Callable[[], object]) -> _core.Bucket | None:
         """For `GradientHooks.collect`. It does what `add` does, until `running` gives None."""
         self._expects_all = bool(self._weight) and self.bridge.expect_all(self._by_name)
-        mark = None if isinstance(self.bridge, HostBridge) else self._mark
-        return _core.Bucket(running, mark, self._add_collected)
+        if not isinstance(self.bridge, HostBridge):
+            return _core.Bucket(running, self._mark, self._add_collected)
+        if self._pending and self._expects_all and not self._row_counts:
+            terms = self._lacking, self._add_collected, self._factor, self._values
+            self._lender = _core.Lender(self.ring._core, LENDING, *terms)
+            self._pending.add_by(self._lender.repeat)
+        return _core.Bucket(running, None, self._lender or self._add_collected)
 
     def lacking(self) -> list[Tensor]:
         """The parameters that have no gradient in this step yet."""
@@ -255,6 +265,8 @@ class Exchange:
                 pending = self._begin_attempt()
                 for arrays, factor in self._handed_in:
                     pending.add_sound(arrays, factor)
+                if self._lender:
+                    pending.add_by(self._lender.repeat)
             self._complete(pending, metadata, note)
             return pending.finish()
 
@@ -281,7 +293,7 @@ class Exchange:
 
     def averages(self, step: Step, loss_scale: float = 1.0) -> dict[Tensor, Tensor]:
         """The average gradient of each parameter that some member used in the latest step."""
-        used = {name: p for p, name, _ in self._slots.values() if name not in step.absent}
+        used = {name: p for name, p in self._by_name.items() if name not in step.absent}
         if step.flushed:
             self._write_off(step, [name for name in self._shapes if name not in used])
         if not step.sums["(weight)"][0]:
@@ -380,7 +392,7 @@ class Exchange:
     def _send_the_rest(self) -> None:
         self._send_bucket()
         # In a round with no gradient, room for the averages would only be filled with zeros.
-        for parameter, name, _ in self._lacking.values() if self._weight else ():
+        for parameter, name, *_ in self._lacking.values() if self._weight else ():
             if not parameter.requires_grad:
                 self._outputs.ignore(name)
             elif not self._expects_all:
@@ -389,8 +401,9 @@ class Exchange:
 
     def _send_bucket(self) -> None:
         bucket, computed, self._bucket, self._computed = self._bucket, self._computed, {}, []
-        to_nearest_end = min(self._values_added, self._values - self._values_added)
-        self._bucket_ends = self._values_added + int(_BUCKET_SHARE * to_nearest_end)
+        if not self._lender:  # Beside its gradients, the rest are too few to wait for.
+            added = self._values_added
+            self._bucket_ends = added + _core.bucket_values(added, self._values)
         for name in () if self._expects_all else bucket:
             self._expect(self._by_name[name], name)
         if bucket:

@@ -2,10 +2,11 @@
 
 import math
 import mmap
+import weakref
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Any
-from weakref import WeakValueDictionary
 
 import numpy as np
 import torch
@@ -15,15 +16,15 @@ from torch import Tensor
 from ringsum import _core
 from ringsum.core.outputs import BFLOAT16
 from ringsum.torch import private
-from ringsum.torch.errors import Unsupported
 
 NUMPY_DTYPES: dict[torch.dtype, np.dtype[Any]] = {
     torch.float32: np.dtype(np.float32),
     torch.float16: np.dtype(np.float16),
     torch.bfloat16: BFLOAT16,
 }
-_MOST_COPIED_BYTES = 1 << 12
-"""To copy so many costs less than to guard them."""
+_pages: dict[int, "weakref.ref[mmap.mmap]"] = {}
+"""What `allocate` has made, by address."""
+LENDING = _core.Lending(Tensor, [*NUMPY_DTYPES], _pages, private.lazy_clone)
 
 
 def allocate(shape: Sequence[int], dtype: torch.dtype, *, inherited: bool = True) -> Tensor:
@@ -41,7 +42,8 @@ def allocate(shape: Sequence[int], dtype: torch.dtype, *, inherited: bool = True
     if not inherited:
         pages.madvise(mmap.MADV_DONTFORK)
     tensor = torch.frombuffer(pages, dtype=dtype).view(shape).detach()
-    _pages[tensor.data_ptr()] = pages
+    address = tensor.data_ptr()
+    _pages[address] = weakref.ref(pages, partial(_pages.pop, address))
     return tensor
 
 
@@ -51,36 +53,19 @@ def as_array(tensor: Tensor) -> NDArray[Any]:
         tensor = tensor.detach()
     is_bfloat16 = tensor.dtype == torch.bfloat16
     array = (tensor.view(torch.int16) if is_bfloat16 else tensor).numpy()
-    vars(array.base)["ringsum_pages"] = _pages.get(tensor.untyped_storage().data_ptr())
+    if pages := _pages.get(tensor.untyped_storage().data_ptr()):
+        vars(array.base)["ringsum_pages"] = pages()
     return array.view(BFLOAT16) if is_bfloat16 else array
 
 
 def lend(gradient: Tensor) -> NDArray[Any]:
-    """A tensor's values in a flat array, which the ring may read while the script has the tensor.
-
-    `share_memory()` and a queue's `put()` free a tensor's memory, whoever holds the tensor. So the
-    array holds a copy-on-write clone, which costs nothing unless the script writes meanwhile.
-    """
-    gradient = gradient.contiguous()
-    gradient = gradient.resolve_neg() if gradient.is_neg() else gradient
-    address, size, dtype = gradient.data_ptr(), gradient.nbytes, NUMPY_DTYPES[gradient.dtype]
-    if not gradient.is_cpu or (size and not address):
-        raise Unsupported(f"a gradient is a {type(gradient).__name__} with no memory on the host")
-    if size <= _MOST_COPIED_BYTES:
-        return _core.bytes_at(address, size, gradient).view(dtype).copy()
-    # Autograd has yet to write to the rest of a larger memory, and would copy all of it.
-    is_whole = gradient.untyped_storage().nbytes() == size
-    owner = (_pages.get(address) or private.co_owner(gradient)) if is_whole else None
-    if owner is None:
-        return as_array(gradient.detach().clone()).reshape(-1)
-    return _core.bytes_at(address, size, (owner, gradient)).view(dtype)
+    """A tensor's values, which the ring may read whatever the script does to the tensor."""
+    if (raw := LENDING.bytes(gradient)) is not None:
+        return raw.view(NUMPY_DTYPES[gradient.dtype])
+    return as_array(gradient.detach().clone(memory_format=torch.contiguous_format))
 
 
 def as_resizable_array(tensor: Tensor) -> NDArray[Any]:
     """As `as_array`. After that one a tensor can never be resized, as a quantizer's are."""
     array = np.from_dlpack(tensor)
     return array if array.flags.writeable else as_array(tensor)  # Old NumPy.
-
-
-_pages: WeakValueDictionary[int, mmap.mmap] = WeakValueDictionary()
-"""What `allocate` has made, by address."""

@@ -21,6 +21,8 @@ from ringsum.torch.errors import Unsupported
 ASKED_BY_SCALERS = "_step_supports_amp_scaling"
 """`GradScaler.step` asks an optimizer for this attribute before anything else."""
 HOOKS_AFTER_ACCUMULATING = "_post_accumulate_grad_hooks"
+lazy_clone = torch._lazy_clone
+"""Keeps a tensor's present memory alive, even if it moves out. It raises if nothing can."""
 
 # The last part's sum is exposed, and each cut costs the compiler some fusion.
 _GRAPH_PARTS = 32
@@ -149,14 +151,6 @@ def watcher(tensors: Iterable[Tensor]) -> Callable[[], list[int]]:
 def dtype_of_gradient(parameter: Tensor) -> torch.dtype:
     """Before PyTorch 2.10 it could not differ from the parameter's."""
     return getattr(parameter, "grad_dtype", None) or parameter.dtype
-
-
-def co_owner(tensor: Tensor) -> Tensor | None:
-    """Keeps the tensor's present memory alive, even if it moves out. None if nothing can."""
-    try:
-        return torch._lazy_clone(tensor.detach() if tensor.requires_grad else tensor)
-    except RuntimeError:
-        return None
 
 
 def compiles_autograd() -> bool:

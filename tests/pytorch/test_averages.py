@@ -314,3 +314,27 @@ def test_the_simulated_device_keeps_the_order_of_one_uploads_copies():
         retry = (pinned[-4096:], target[-4096:])
         device.upload([(pinned[: values - 1], target[1:]), retry], []).synchronize()
         assert target[-4096:].all()
+
+
+def test_gradients_of_every_layout_count_once_beside_plain_ones(job, wrap):
+    class Odd(Given):
+        def __init__(self):
+            super().__init__(layers=12, width=40)
+            self.weights[3] = nn.Parameter(torch.zeros(43, 40).t())
+            self.weights[4] = nn.Parameter(torch.zeros(0, 4))
+            self.weights[5] = nn.Parameter(torch.zeros(7, dtype=torch.bfloat16))
+            self.weights[6] = nn.Parameter(torch.zeros(()))
+
+    models = wrap(Odd(), 2, bits=32)
+
+    def train(rank):
+        model, weights = models[rank], models[rank].module.weights
+        weights[7].register_post_accumulate_grad_hook(lambda p: p.grad.mul_(2) is None or None)
+        for step in range(3):
+            weights[8].grad = torch.zeros(2, 40, 43)[1]
+            expected = average(model, range(2), step)
+            expected[7] *= 2
+            assert_identical([backward(model, gradients(model, rank, step)), expected])
+            model.zero_grad()
+
+    job.each(range(2), train)

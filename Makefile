@@ -128,7 +128,7 @@ accuracy: STUDY ?= gate
 accuracy: everything
 	scripts/install-debian $(SPEECH_PACKAGES) espeak-ng
 	OPENBLAS_NUM_THREADS=1 $(PYTHON) -m benchmarks.accuracy $(STUDY) \
-		build/accuracy/$$(git describe --always --dirty)/results.jsonl $(if $(SEEDS),--seeds $(SEEDS))
+		build/accuracy/$$(git describe --always --dirty)/results.jsonl $(if $(SEEDS),--seeds $(SEEDS)) $(OPTIONS)
 
 # Downloads a recognizer, and adds the runs that the committed results lack. It uses a GPU if there
 # is one. docs/accuracy.md lists the values of STUDY. `OPTIONS="--minutes 0"` only prints the table.

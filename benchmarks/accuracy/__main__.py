@@ -19,6 +19,7 @@ def main() -> None:
     parser.add_argument("study", choices=STUDIES)
     parser.add_argument("results", type=Path, help="JSON lines; runs found there are skipped")
     parser.add_argument("--seeds", type=int, nargs="+", help="instead of the study's own")
+    parser.add_argument("--first-seed", type=int, help="each row keeps its number of seeds")
     parser.add_argument("--threads", type=int, default=os.cpu_count(), help="for backward passes")
     parser.add_argument(
         "--share",
@@ -33,6 +34,9 @@ def main() -> None:
     if options.seeds:
         seeded = [replace(row, seeds=tuple(options.seeds)) for row in study.rows]
         study = replace(study, rows=seeded)
+    if (seed := options.first_seed) is not None:
+        moved = [replace(row, seeds=(*range(seed, seed + len(row.seeds)),)) for row in study.rows]
+        study = replace(study, rows=moved)
     wanted = study.runs()
 
     first, stride = options.share

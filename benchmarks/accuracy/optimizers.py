@@ -21,11 +21,13 @@ class AdamW:
         self.mean = np.zeros_like(values)
         self.square = np.zeros_like(values)
         self.steps = 0
+        self.true_share = 1.0
+        """Of the next gradient's energy. Only `leads` changes it."""
 
     def step(self, gradient: np.ndarray, rate: float) -> None:
         self.steps += 1
         self.mean += (1 - BETAS[0]) * (gradient - self.mean)
-        self.square += (1 - BETAS[1]) * (gradient * gradient - self.square)
+        self.square += (1 - BETAS[1]) * (self.true_share * gradient * gradient - self.square)
         mean = self.mean / (1 - BETAS[0] ** self.steps)
         square = self.square / (1 - BETAS[1] ** self.steps)
         self.values -= rate * (mean / (np.sqrt(square) + 1e-8) + WEIGHT_DECAY * self.values)

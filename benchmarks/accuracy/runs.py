@@ -9,8 +9,9 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from ringsum.core.widths import TRAINING_TUNING
 
-from . import corpora, model
+from . import corpora, leads, model
 from .baselines import Float16, Float32, PowerSgd
 from .diloco import Diloco
 from .late import LateWorkers
@@ -44,13 +45,15 @@ class Run:
     """For `LateWorkers`, if any are."""
     interrupted_by: str = ""
     """Ten "flushes", or ten "resumes"."""
+    lead: str = ""
+    """Either "filter" or "second moment": see `leads`."""
     carried: float = 0.0
     """The share of each batch that counts in the next step, as under `Job`'s `carry`."""
 
     def in_float32(self) -> "Run":
         """An exact sum does not depend on the number of workers, so this takes the cheapest."""
         workers = 8 if self.network == "conformer" else self.batch // model.SHARD
-        plain = replace(self, settings={}, late={}, interrupted_by="", carried=0.0)
+        plain = replace(self, settings={}, late={}, interrupted_by="", lead="", carried=0.0)
         return replace(plain, method="float32", workers=workers)
 
 
@@ -126,7 +129,13 @@ def _trainer(
             if run.interrupted_by:
                 summer = Interrupted(summer, run.interrupted_by, run.steps)
     late = LateWorkers(corpus, seed=run.seed, **run.late) if run.late else None
-    return DataParallel(network, shapes, values, run.optimizer, summer, pool, late, run.carried)
+    trainer = DataParallel(network, shapes, values, run.optimizer, summer, pool, late, run.carried)
+    match run.lead:
+        case "filter":
+            trainer.summer = leads.Filtered(summer)
+        case "second moment":
+            trainer.summer = leads.TrueSecondMoment(summer, shapes, trainer.optimizers)
+    return trainer
 
 
 def _settings(run: Run, shapes: model.Shapes) -> dict[str, Any]:
@@ -134,7 +143,10 @@ def _settings(run: Run, shapes: model.Shapes) -> dict[str, Any]:
     widths = {}
     if bits := settings.pop("matrix_bits", None):
         widths = dict.fromkeys(model.hidden_matrices(shapes), bits)
-    return settings | {"tensor_bits": widths}
+    return settings | {
+        "tensor_bits": widths,
+        "tuning": TRAINING_TUNING | settings.get("tuning", {}),
+    }
 
 
 def load(path: Path) -> list[Result]:

@@ -179,6 +179,9 @@ AT_24X = {"settings": {"compression": 24}}
 AT_2_BITS = {"settings": {"bits": 2}}
 INTERRUPTIONS = ("flushes", "resumes")
 ABLATIONS = {"scale": "least-error", "row_column_scales": False, "turns": False}
+NO_HOLDBACK = {"settings": {"tuning": {"shrink": 0}}}
+CHEAP = [replace(SMALL[0], workers=32)]
+"""It shows a gap at the least cost: its seeds differ by 0.07%, and a run takes minutes."""
 
 STUDIES = {
     "gate": Study(
@@ -248,6 +251,34 @@ STUDIES = {
             *rows([LARGEST], 3, "768 steps, 24x", **AT_24X),
         ],
         gate_percent=1.0,
+    ),
+    "widths": Study(
+        "What more bytes gain",
+        [
+            *ring(CHEAP, 6, "24x", compression=24),
+            *rows(CHEAP, 6, "16x"),
+            *ring(CHEAP, 6, "10x", compression=10),
+            *ring(CHEAP, 6, "8x", compression=8),
+        ],
+    ),
+    "leads": Study(
+        "Ways to close the gap that ringsum does not have",
+        [
+            *rows([CHEAP[0].in_float32()], 6, "float32, filtered", lead="filter"),
+            *rows(CHEAP, 6),
+            *rows(CHEAP, 6, "true second moment", lead="second moment"),
+            *rows(CHEAP, 6, "no holdback", **NO_HOLDBACK),
+            *rows(CHEAP, 6, "no holdback, true second moment", lead="second moment", **NO_HOLDBACK),
+            *rows(CHEAP, 6, "ten resumes", interrupted_by="resumes"),
+            *rows(
+                CHEAP,
+                6,
+                "ten resumes that keep the holdback",
+                interrupted_by="resumes",
+                lead="filter",
+                **NO_HOLDBACK,
+            ),
+        ],
     ),
     "muon": Study(
         "Widths for Muon",

@@ -3,6 +3,7 @@
 from tempfile import TemporaryDirectory
 
 import numpy as np
+from ringsum.core.widths import TRAINING_TUNING
 from xxhash import xxh32
 
 from ..members import Members
@@ -22,9 +23,10 @@ def of_codec(members: int) -> str:
     # Unlike `Generator`, this gives the same numbers in every release of NumPy.
     rng, digest = np.random.RandomState(0), xxh32()
     # A job's name seeds its rotations.
+    settings = {"job": "digest", "compression": 16, "tuning": TRAINING_TUNING}
     with (
         TemporaryDirectory() as folder,
-        Members(SHAPES, members, compression=16, job="digest", state_dir=folder) as ring,
+        Members(SHAPES, members, state_dir=folder, **settings) as ring,
     ):
         shape = ring.gradients.shape
         spread = rng.randint(1, 5, shape[1]) ** 2

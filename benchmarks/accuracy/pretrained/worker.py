@@ -11,6 +11,7 @@ import torch
 from ringsum.torch import Batches, Job
 from torch import Tensor
 
+from ..leads import Filtered
 from .prepared import Prepared, autocast, device
 from .recognizers import Utterance
 from .recordings import is_held_out, spell
@@ -30,17 +31,17 @@ PATIENCE = dict.fromkeys(
 class Holdback:
     """The codec's filter on exact sums, as at 2 bits and in a step with no spike."""
 
-    EARLY_STEPS, INTAKE, RELEASE = 100, 1 - 1.539**-0.5, 0.02
-
     def __init__(self, parameters: list[Tensor]) -> None:
         self._parameters = parameters
         self.held = [torch.zeros_like(each) for each in parameters]
         """In units of the sum, as the codec's is."""
 
     def apply(self, step: int, weight: float) -> None:
-        if step >= self.EARLY_STEPS:
+        if step >= Filtered.EARLY_STEPS:
             for parameter, held in zip(self._parameters, self.held, strict=True):
-                change = torch.add(self.INTAKE * parameter.grad, held, alpha=-self.RELEASE / weight)
+                change = torch.add(
+                    Filtered.INTAKE * parameter.grad, held, alpha=-Filtered.RELEASE / weight
+                )
                 parameter.grad -= change
                 held.add_(change, alpha=weight)
 

@@ -14,9 +14,9 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
 
 .PHONY: build demo test lint bench accuracy pretrained bench-codec wheel toolchain everything
 .PHONY: rust-lint rust-tests peers simulate planted-bugs fuzz uneven faults recovery transfer returns
-.PHONY: replicas rehearsal bench-pytorch gpu kernel speech overload crowd differential oldest-frameworks
+.PHONY: replicas rehearsal bench-pytorch gpu speech overload crowd differential oldest-frameworks
 .PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
-.PHONY: job-promises agents slurm sick
+.PHONY: gpu-emulated kernel job-promises agents slurm sick
 
 # A release build, in .venv.
 build: toolchain
@@ -96,6 +96,14 @@ bench-checkpoints: everything
 kernel: toolchain
 	$(PYTHON) -m pip install --quiet --upgrade --target build/nvrtc nvidia-cuda-nvrtc-cu12==12.1.105
 	$(PYTHON) crates/gpu/kernel/compile.py build/nvrtc/nvidia/cuda_nvrtc/lib/libnvrtc.so.12
+
+# The codec on the emulated device: more seeds, and the tests that were written for the CPU's.
+gpu-emulated: everything
+	SEEDS=2000 cargo test --release -p ringsum-gpu
+	$(PYTHON) -m pytest -m long tests/pytorch/test_parity.py
+	RINGSUM_SIMULATED_DEVICE=1e10 RINGSUM_GPU_CODEC=cache $(PYTHON) -m pytest -n $(TEST_JOBS) \
+		tests/job/test_job_*faults.py tests/replicas/test_replica_faults.py \
+		tests/replicas/test_replica_parity.py tests/pytorch/test_lockstep_faults.py
 
 # Needs a CUDA device with 80 GB, and 64 GB of host memory.
 gpu: everything

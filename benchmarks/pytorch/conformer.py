@@ -32,14 +32,14 @@ class Trainer:
         periods, waits = torch.zeros(2, WARMUP + self._steps, dtype=torch.float64)
         for step in range(len(periods)):
             began = time.perf_counter()
-            self._step(model)
+            self.step(model)
             waits[step] = wait()
             periods[step] = time.perf_counter() - began
         dist.all_reduce(waits, dist.ReduceOp.MIN)
         period, waited = (statistics.median(each[WARMUP:].tolist()) for each in (periods, waits))
         return period, waited
 
-    def _step(self, model: nn.Module) -> None:
+    def step(self, model: nn.Module) -> None:
         model.zero_grad()
         speech = torch.randn(self._clips, FRAMES, FEATURES, device=self._device)
         with torch.autocast("cuda", torch.bfloat16, enabled=self._device == "cuda"):

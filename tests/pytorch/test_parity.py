@@ -9,9 +9,11 @@ from launching import NEEDS_GPU, assert_identical, run
 from parity_cases import CASES, WORKERS
 
 pytestmark = pytest.mark.filterwarnings("ignore:Validating sparse tensor")
+CODED = pytest.param("simulated-codec", marks=pytest.mark.long)
+ON_CUDA = [pytest.param(each, marks=NEEDS_GPU) for each in ("cuda", "cuda-codec")]
 
 
-@pytest.fixture(scope="module", params=["cpu", "simulated", pytest.param("cuda", marks=NEEDS_GPU)])
+@pytest.fixture(scope="module", params=["cpu", "simulated", CODED, *ON_CUDA])
 def results(request, tmp_path_factory):
     """One job trains every case, however many processes pytest spreads the tests over."""
     base = tmp_path_factory.getbasetemp()
@@ -21,10 +23,10 @@ def results(request, tmp_path_factory):
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not directory.exists():
             directory.mkdir()
-            device, bus = (
-                ("cpu", "1e9,0.002") if request.param == "simulated" else (request.param, "")
-            )
-            run(WORKERS, "parity_cases.py", directory, device, RINGSUM_SIMULATED_DEVICE=bus)
+            device = "cuda" if "cuda" in request.param else "cpu"
+            env = {"RINGSUM_SIMULATED_DEVICE": "1e9,0.002" if "simulated" in request.param else ""}
+            env["RINGSUM_GPU_CODEC"] = "stream" if "codec" in request.param else "off"
+            run(WORKERS, "parity_cases.py", directory, device, **env)
     return lambda case, mode: [
         torch.load(directory / f"{case}-{mode}-{rank}.pt") for rank in range(WORKERS)
     ]
@@ -39,7 +41,7 @@ def test_gradients_weights_and_scales_match_ddp(results, case, mode, request):
     rounding = torch.finfo(CASES[case].dtype).eps
     expected = results(case, "ddp")[0]
     assert replicas[0]["scales"] == expected["scales"]
-    if (request.node.callspec.params["results"], case) == ("cuda", "OddParameters"):
+    if "cuda" in request.node.callspec.params["results"] and case == "OddParameters":
         reason = "journal/bugs/a-scalar-misses-parity-on-a-gpu.md"
         request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
     for ours, theirs in zip(tensors(replicas[0]), tensors(expected), strict=True):

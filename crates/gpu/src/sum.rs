@@ -30,6 +30,16 @@ impl Gradient {
         let scaled = Scaled { tensor: &self.tensor, factor: self.factor };
         Reading { scaled, whole: &self.whole, checks_residual }
     }
+
+    /// It is fetched once, and unwinds likewise.
+    pub fn on_host(&self) -> Source<'_> {
+        let read = || or_unwind(self.tensor.read(0..self.tensor.value_count()));
+        Source {
+            dtype: self.tensor.dtype,
+            bytes: self.whole.get_or_init(read),
+            factor: self.factor,
+        }
+    }
 }
 
 struct Reading<'a> {

@@ -10,6 +10,7 @@ mod desk;
 mod digest;
 mod fork;
 mod lending;
+mod gpu;
 mod observer;
 mod outputs;
 mod panics;
@@ -45,6 +46,9 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<shares::Shares>()?;
     module.add_class::<collector::Bucket>()?;
     module.add_class::<collector::Collector>()?;
+    module.add_class::<gpu::Device>()?;
+    module.add_class::<gpu::Gpus>()?;
+    module.add_class::<gpu::GpuTensor>()?;
     module.add_class::<config::Config>()?;
     module.add_class::<config::Log>()?;
     module.add_class::<coordinator::Coordinator>()?;

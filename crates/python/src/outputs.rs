@@ -8,6 +8,7 @@ use ringsum::{Destination, Piece};
 
 use crate::arrays::{Borrowed, dtype};
 use crate::caller::to_python;
+use crate::gpu::gpu_tensor;
 use crate::ring::Ring;
 
 #[pyclass(frozen)]
@@ -39,9 +40,14 @@ impl Outputs {
         Ok(uploads.map(UploadQueue))
     }
 
-    fn write_to(&self, tensor: usize, array: Bound<'_, PyUntypedArray>) -> PyResult<()> {
-        let memory = Borrowed::writable(array, self.ring().layout().tensor_values(tensor).len())?;
-        self.ring().outputs().divert(tensor, Destination::Memory(memory.dtype, memory));
+    fn write_to(&self, tensor: usize, memory: Bound<'_, PyAny>) -> PyResult<()> {
+        let len = self.ring().layout().tensor_values(tensor).len();
+        let destination = match gpu_tensor(&memory, len) {
+            Some(memory) => Destination::Gpu(memory),
+            None => Borrowed::writable(memory.cast_into()?, len)
+                .map(|it| Destination::Memory(it.dtype, it))?,
+        };
+        self.ring().outputs().divert(tensor, destination);
         Ok(())
     }
 

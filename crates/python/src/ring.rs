@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use numpy::ndarray::ArrayView1;
-use numpy::{PyArray1, PyUntypedArray};
+use numpy::PyArray1;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyTuple};
@@ -18,6 +18,7 @@ use crate::arrays::{Borrowed, plain_bytes};
 use crate::caller::{Callbacks, to_python};
 use crate::config::{Config, invalid, seconds};
 use crate::fork::Threaded;
+use crate::gpu::gpu_tensor;
 use crate::record::Recorder;
 use crate::timeline::{RawEvent, raw_events};
 
@@ -134,7 +135,7 @@ impl Ring {
     fn add_all(
         &self,
         tensors: Vec<usize>,
-        gradients: Vec<Bound<'_, PyUntypedArray>>,
+        gradients: Vec<Bound<'_, PyAny>>,
         factor: f32,
     ) -> PyResult<()> {
         let borrow = |(tensor, gradient)| self.borrow(tensor, gradient, factor);
@@ -180,7 +181,7 @@ impl Ring {
     fn allreduce(
         &self,
         py: Python<'_>,
-        gradients: Vec<Bound<'_, PyUntypedArray>>,
+        gradients: Vec<Bound<'_, PyAny>>,
         note: Option<&[u8]>,
     ) -> PyResult<()> {
         let gradients = gradients
@@ -382,11 +383,14 @@ impl Ring {
     fn borrow(
         &self,
         tensor: usize,
-        array: Bound<'_, PyUntypedArray>,
+        values: Bound<'_, PyAny>,
         factor: f32,
     ) -> PyResult<(usize, Gradient)> {
-        let values = Borrowed::new(array, self.ring.layout().tensor_values(tensor).len())?;
-        Ok((tensor, values.times(factor)))
+        let len = self.ring.layout().tensor_values(tensor).len();
+        match gpu_tensor(&values, len) {
+            Some(values) => Ok((tensor, Arc::new(ringsum_gpu::Gradient::new(values, factor)))),
+            None => Ok((tensor, Borrowed::new(values.cast_into()?, len)?.times(factor))),
+        }
     }
 
     fn raw(

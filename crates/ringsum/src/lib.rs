@@ -46,7 +46,8 @@ mod timeline;
 mod watchdog;
 
 pub use backend::{
-    Destination, Gradient, Outputs, Piece, Readable, Shares, UploadQueue, Writable, serve,
+    Borrowed, Destination, Gradient, Outputs, Piece, Readable, Shares, UploadQueue, Writable, lend,
+    serve,
 };
 pub use config::{Config, Lockstep};
 pub use desk::{Answer, Desk, Order};

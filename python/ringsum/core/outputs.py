@@ -14,6 +14,7 @@ from ringsum import _core
 
 BFLOAT16 = np.dtype([("bfloat16", "V2")])
 """Stands in for the type that NumPy lacks."""
+Memory = NDArray[Any] | _core.GpuTensor
 
 
 class Piece(NamedTuple):
@@ -50,7 +51,7 @@ class Outputs:
             for pieces in iter(uploads.take, None)
         )
 
-    def write_to(self, name: str, array: NDArray[Any]) -> None:
+    def write_to(self, name: str, array: Memory) -> None:
         """Nothing else may use `array` until `close`. It is fastest if it starts a cache line."""
         self._core.write_to(self._index[name], array)
 

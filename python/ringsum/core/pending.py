@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping
 from functools import partial
 
 from ringsum.core.errors import Error
+from ringsum.core.outputs import Memory
 from ringsum.core.rounds import Rounds
 from ringsum.core.step import Array, Step
 
@@ -39,7 +40,7 @@ class Pending:
         else:
             self.add_sound({name: self._tensors.readable(gradient)}, factor)
 
-    def add_sound(self, gradients: Mapping[str, Array], factor: float) -> None:
+    def add_sound(self, gradients: Mapping[str, Memory], factor: float) -> None:
         """For `ringsum.torch`, whose arrays need none of the checks of `add`, and may be flat."""
         numbers = [*map(self._tensors.index.__getitem__, gradients)]
         self.add_by(partial(self._handle.core.add_all, numbers, [*gradients.values()], factor))

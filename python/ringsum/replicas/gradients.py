@@ -22,6 +22,7 @@ from ringsum.core.step import Step
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.summing import ALIGNMENT, Bucket, Summing, Turns, copy, round_up, shaped
 from ringsum.torch import background, private
+from ringsum.torch.bridges.host import HostBridge
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.exchange import Exchange
 
@@ -45,20 +46,8 @@ class Gradients:
         cores: list[Any] = [None] * processes.size
         dist.all_gather_object(cores, os.sched_getaffinity(0), processes.group)
         self._reach = len(set().union(*cores)) / len(cores[0])
-        turns = Turns(processes)
-        # The averages, the sums, and the most that buckets can be padded by.
-        values = 2 * sum(self._sizes) + len(parameters) * processes.size * ALIGNMENT
-        lines = [each.detach() for each in processes.lines]
-        if processes.rank:
-            memory = torch.from_numpy(_core.serve_share(lines[0], values))
-        else:
-            self._shares = _core.Shares(lines, values)
-            memory = torch.from_numpy(self._shares.memory())
-        *averages, sums = memory.split([*self._sizes, values - sum(self._sizes)])
-        self._summing = Summing(processes, turns, memory, sums, parameters[0])
+        self._share_memory(Turns(processes), [each.detach() for each in processes.lines])
         self.is_sharded = self._summing.is_sharded
-        self.averages = [shaped(*each) for each in zip(averages, parameters, strict=True)]
-        self._own_averages = [*map(self._summing.own_part, self.averages, parameters)]
         self._stand_ins = [*map(nn.Parameter, self.averages)]
         self.arrived: dict[int, Tensor | None] = {}
         """This pass's gradients, in the order in which they came. None once they are on the way."""
@@ -70,6 +59,20 @@ class Gradients:
         self._share = 0.0
         atexit.register(_stop_at_exit, weakref.ref(self))
 
+    def _share_memory(self, turns: Turns, lines: list[int]) -> None:
+        processes, parameters = self._processes, self._parameters
+        # The averages, the sums, and the most that buckets can be padded by.
+        values = 2 * sum(self._sizes) + len(parameters) * processes.size * ALIGNMENT
+        if processes.rank:
+            memory = torch.from_numpy(_core.serve_share(lines[0], values))
+        else:
+            self._shares = _core.Shares(lines, values)
+            memory = torch.from_numpy(self._shares.memory())
+        *averages, sums = memory.split([*self._sizes, values - sum(self._sizes)])
+        self._summing = Summing(processes, turns, memory, sums, parameters[0])
+        self.averages = [shaped(*each) for each in zip(averages, parameters, strict=True)]
+        self._own_averages = [*map(self._summing.own_part, self.averages, parameters)]
+
     def connect(
         self,
         module: nn.Module,
@@ -80,8 +83,7 @@ class Gradients:
         """On the first process, which joins the job for them all."""
         stand_ins = dict(zip(self._names, self._stand_ins, strict=True))
         self._real = Exchange(module, stand_ins, metadata_sizes, quorum_timeout, settings)
-        self._real.stay_on_host()
-        self._shares.work_for(self._real.ring._core, self._reach)
+        self._share_work()
         return self._real
 
     def open(self) -> list[int]:
@@ -155,10 +157,17 @@ class Gradients:
                 or (sharers and sharers[gradient.untyped_storage().data_ptr()] > 1)
             ):
                 gradient = torch.empty_like(parameter, dtype=getattr(parameter, "grad_dtype", None))
-            copy(self._own_averages[index], private.local(gradient))
+            self._fetch(index, private.local(gradient))
             averages[parameter] = gradient
         self._summing.wait_for_copies()
         return averages
+
+    def _share_work(self) -> None:
+        self._real.use_bridge(HostBridge)
+        self._shares.work_for(self._real.ring._core, self._reach)
+
+    def _fetch(self, index: int, gradient: Tensor) -> None:
+        copy(self._own_averages[index], gradient)
 
     def _follow_freezing(self) -> list[Any]:
         for stand_in, parameter in zip(self._stand_ins, self._parameters, strict=True):

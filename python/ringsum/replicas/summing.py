@@ -38,13 +38,18 @@ Bucket = list[Slot]
 
 class Summing:
     def __init__(
-        self, processes: Processes, turns: "Turns", memory: Tensor, sums: Tensor, parameter: Tensor
+        self,
+        processes: Processes,
+        turns: "Turns",
+        memory: Tensor | None,
+        sums: Tensor,
+        parameter: Tensor,
     ) -> None:
         """`sums` is a part of the shared `memory`, and `parameter` is any of the model's."""
         self._rank, self._size = processes.rank, processes.size
         self._turns, self._memory, self._sums, self._parameter = turns, memory, sums, parameter
         self.is_sharded = private.local(parameter) is not parameter
-        self._group: Any = None if self.is_sharded else processes.place.new_group()
+        self.group: Any = None if self.is_sharded else processes.place.new_group()
         self._is_simulated = SimulatedDevice.from_environment() is not None
         self._staging = torch.empty(0)
 
@@ -53,8 +58,9 @@ class Summing:
         """None on the CPU. Made on first use, since a script may move its model after wrapping."""
         if (device := self._parameter.device).type != "cuda":
             return None
-        self._pinner = CudaDevice(device)
-        self._pinner.pin(self._memory)  # So that a copy takes no core.
+        if self._memory is not None:
+            self._pinner = CudaDevice(device)
+            self._pinner.pin(self._memory)  # So that a copy takes no core.
         return torch.cuda.Stream(device)
 
     def slot(self, number: int, parameter: Tensor, start: int) -> Slot:
@@ -115,8 +121,11 @@ class Summing:
         for slot, gradient in zip(bucket, gradients, strict=True):
             staged = shaped(self._staging[slot.start - first :], slot.total)
             staged.zero_() if gradient is None else _scale(gradient, factor, staged)
-        dist.all_reduce(summed := self._staging[:values], group=self._group)
-        shared = self._sums[first : first + values]
+        dist.all_reduce(summed := self._staging[:values], group=self.group)
+        self._keep(bucket, summed)
+
+    def _keep(self, bucket: Bucket, summed: Tensor) -> None:
+        shared = shaped(self._sums[bucket[0].start :], summed)
         copy(summed.view(self._size, -1)[self._rank], shared.view(self._size, -1)[self._rank])
 
     @contextmanager

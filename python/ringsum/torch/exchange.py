@@ -23,6 +23,7 @@ from ringsum import _core
 from ringsum.core.errors import BadInput, Error, OutcomeUnknown, StaleGradient, StepAborted
 from ringsum.core.handle import is_already_here
 from ringsum.core.joining import join
+from ringsum.core.outputs import Memory, Outputs
 from ringsum.core.pending import Pending
 from ringsum.core.reporting import report_stuck
 from ringsum.core.settings import resolve
@@ -30,6 +31,7 @@ from ringsum.core.step import Array, Step
 from ringsum.core.widths import TRAINING_TUNING
 from ringsum.torch import private
 from ringsum.torch.autograd import GradientHooks
+from ringsum.torch.bridges import coding
 from ringsum.torch.bridges.base import Bridge, Event
 from ringsum.torch.bridges.cuda import CudaDevice
 from ringsum.torch.bridges.device import DeviceBridge
@@ -94,7 +96,7 @@ class Exchange:
         self._by_name = {name: parameter for parameter, name in self._names.items()}
         self._values = sum(parameter.numel() for parameter in self._names)
         self._values_added, self._bucket_ends = 0, 0
-        self._handed_in: list[tuple[Mapping[str, Array], float]] = []
+        self._handed_in: list[tuple[Mapping[str, Memory], float]] = []
         self._into: dict[str, Tensor] = {}
         self._loss_scale: float | None = None
         """By which the averages are being multiplied. None while the bridge is closed."""
@@ -145,11 +147,18 @@ class Exchange:
         device = CudaDevice(place) if place.type == "cuda" else SimulatedDevice.from_environment()
         if device is None:
             return HostBridge(self._outputs)
+        if codec := coding.open_device(place):
+            return coding.CodingBridge(self._outputs, device, coding.use(self.ring, codec))
         return DeviceBridge(self._outputs, device, self._values)
 
-    def stay_on_host(self) -> None:
-        """The tensors that it is given are the host's copies already, and need no device."""
-        self.bridge = HostBridge(self._outputs)
+    def use_bridge(self, make: Callable[[Outputs], Bridge]) -> None:
+        """For a replica, whose tensors only stand for those of its processes."""
+        self.bridge = make(self._outputs)
+
+    @property
+    def names(self) -> list[str]:
+        """The ring's, for each parameter."""
+        return [*self._shapes]
 
     def begin(
         self,
@@ -323,7 +332,9 @@ class Exchange:
 
     def set_gradients(self, gradients: Mapping[Tensor, Tensor]) -> None:
         """Every other parameter's `.grad` becomes None."""
-        private.set_gradients(self._names, gradients, self.bridge.own_users)
+        private.set_gradients(
+            self._names, gradients, self.bridge.own_users, self.bridge.keeps_memory
+        )
 
     def overflowed(self, parameter: Tensor) -> Tensor:
         """A gradient that makes a GradScaler skip its step."""
@@ -443,6 +454,7 @@ class Exchange:
                 self._expect(parameter, name)
             else:
                 self._outputs.ignore(name)
+        self.bridge.flush()
         self._outputs.decode_again()
         written, is_whole = self._close()
         if not is_whole:
@@ -455,7 +467,7 @@ class Exchange:
             pending.add("(weight)", np.array([self._weight], np.float32))
         return pending
 
-    def _hand_in(self, factor: float, arrays: Mapping[str, Array]) -> None:
+    def _hand_in(self, factor: float, arrays: Mapping[str, Memory]) -> None:
         assert self._pending is not None
         self._handed_in.append((arrays, factor))
         self._pending.add_sound(arrays, factor)

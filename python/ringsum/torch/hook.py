@@ -207,8 +207,9 @@ class HookState:
 
     def _result(self, buffer: Tensor) -> Tensor:
         """DDP takes a bucket's averages from whatever tensor we give it."""
-        is_free = self._exchange.bridge.overwrites_gradients
-        return buffer if is_free else allocate(buffer.shape, buffer.dtype)
+        if self._exchange.bridge.overwrites_gradients:
+            return buffer
+        return allocate(buffer.shape, buffer.dtype) if buffer.is_cpu else torch.zeros_like(buffer)
 
     @torch.no_grad()
     def _finish(self) -> None:

@@ -21,7 +21,7 @@ use super::holdbacks::Holdbacks;
 use super::result::{begin, decode_all};
 use super::shares::{Shares, Sharing};
 use super::upload_queue::Room;
-use super::{Destination, Outputs, StepResult, body};
+use super::{Destination, Outputs, StepResult, body, gpus};
 use crate::config::Config;
 use crate::floats::Floats;
 use crate::residual::Residual;
@@ -40,7 +40,16 @@ const BYTES_PER_TENSOR: usize = 48;
 pub type Gradient = Arc<dyn Readable>;
 
 pub trait Readable: Send + Sync {
+    /// Values on a GPU are fetched for this.
     fn source(&self) -> Source<'_>;
+
+    fn on_gpu(&self) -> Option<&ringsum_gpu::Gradient> {
+        None
+    }
+
+    fn value_count(&self) -> usize {
+        self.on_gpu().map_or_else(|| self.source().value_count(), |it| it.tensor.value_count())
+    }
 }
 
 impl Readable for Vec<f32> {
@@ -177,12 +186,16 @@ impl Workspace {
         unnamed.filter_map(|it| Some((it, it.file()?))).chain(self.residual.regions()).collect()
     }
 
-    fn encode_here(&self, mut job: Encode<'_>) -> Result<ringsum_codec::Encoded, BadValue> {
+    fn encode_here(
+        &self,
+        mut job: Encode<'_>,
+        gradients: &[Option<Gradient>],
+    ) -> Result<ringsum_codec::Encoded, BadValue> {
         let values = self.codec.layout().values(job.blocks.clone());
         if self.overflows < MOST_OVERFLOWS
             && let Some((residual, checksum)) = self.residual.unchecked_values(values.clone())
             && let first_try = (Encode { residual, ..job.reborrow() })
-            && let Some(encoded) = self.codec.encode_checking(first_try, checksum)
+            && let Ok(encoded) = gpus::encode(&self.codec, first_try, gradients, Some(checksum))
         {
             return Ok(encoded);
         }
@@ -195,7 +208,8 @@ impl Workspace {
             residual.to_mut().fill(0.0);
             job.holdback.take().into_iter().for_each(|it| it.staged.fill(0.0));
         }
-        self.codec.encode(Encode { residual: &residual, ..job }).map_err(|bad| BadValue {
+        let job = Encode { residual: &residual, ..job };
+        gpus::encode(&self.codec, job, gradients, None).map_err(|bad| BadValue {
             tensor: self.codec.layout().tensors()[bad.tensor].name.clone(),
             is_overflow: matches!(bad.cause, Cause::Overflow),
         })
@@ -315,8 +329,9 @@ impl Backend for Workspace {
             extra_bits: hop.extra_bits,
             bytes: body::message(child.body()),
         });
-        let gradients = gradients.iter().map(|gradient| gradient.as_deref().map(Readable::source));
-        let (gradients, children) = (Few::from_iter(gradients), Few::from_iter(messages));
+        let on_host = gradients.iter().map(|it| it.as_deref().filter(|it| it.on_gpu().is_none()));
+        let sources = on_host.map(|gradient| gradient.map(Readable::source));
+        let (sources, children) = (Few::from_iter(sources), Few::from_iter(messages));
         let (prefix, message) = body::begin(body);
         if gradients.iter().all(Option::is_none)
             && children.iter().all(|child| child.bytes.is_empty())
@@ -328,7 +343,7 @@ impl Backend for Workspace {
         let mut job = Encode {
             step: self.codec_step(step),
             blocks: chunk.blocks.clone(),
-            gradients: &gradients,
+            gradients: &sources,
             children: &children,
             residual: &[],
             // SAFETY: chunks are disjoint, and a run gives out only one job that encodes this one.
@@ -338,7 +353,14 @@ impl Backend for Workspace {
             extra_bits: chunk.extra_bits(),
             message,
         };
-        let encoded = self.encode_elsewhere(&mut job).map_or_else(|| self.encode_here(job), Ok)?;
+        let encoded = match self.outputs.gpus.get() {
+            Some(gpus) => {
+                gpus.pin(self.residual.regions());
+                None
+            }
+            None => self.encode_elsewhere(&mut job),
+        };
+        let encoded = encoded.map_or_else(|| self.encode_here(job, gradients), Ok)?;
         self.residual.note_staged(chunk.blocks.clone(), values, &encoded);
         let body = encoded.sparse.map(|sparse| [prefix, &sparse].concat());
         Ok(Encoded { checksum: encoded.checksum, body })

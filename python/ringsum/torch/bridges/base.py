@@ -2,16 +2,15 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any, Protocol
+from typing import Protocol
 
 import torch
-from numpy.typing import NDArray
 from torch import Tensor
 
-from ringsum.core.outputs import Outputs
+from ringsum.core.outputs import Memory, Outputs
 from ringsum.torch.background import SerialExecutor
 
-Arrival = Callable[[Mapping[str, NDArray[Any]]], None]
+Arrival = Callable[[Mapping[str, Memory]], None]
 
 
 class Event(Protocol):
@@ -31,6 +30,8 @@ class Bridge(ABC):
 
     overwrites_gradients: bool
     """Whether a gradient's own memory can take its average, since the ring reads a copy."""
+    keeps_memory = False
+    """Whether an average is always copied into `.grad`, whose address a CUDA graph may hold."""
 
     def __init__(self, outputs: Outputs) -> None:
         self._outputs = outputs

@@ -47,6 +47,9 @@ class CudaDevice(Device):
     def download(self, copies: Copies, after: Sequence[Event]) -> Event:
         return _copy(self._downloading, copies, after)
 
+    def gather(self, copies: Copies, after: Sequence[Event]) -> Event:
+        return _copy(self._downloading, copies, after)
+
     def upload(self, copies: Copies, after: Sequence[Event]) -> Event:
         return _copy(self._uploading, copies, after)
 

@@ -6,9 +6,11 @@
 //! whose process has ended. A process that is stopped is waited for, until the replica kills it.
 //! See journal/shares.md.
 
+mod lending;
 mod line;
 mod request;
 mod server;
+mod switchboard;
 #[cfg(test)]
 mod tests;
 
@@ -18,14 +20,15 @@ use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::Mutex;
 use ringsum_codec::{Codec, Encode, Encoded, Layout, Source};
 use serde::Deserialize;
 use serde_bytes::Bytes;
 
+pub use self::lending::{Borrowed, lend};
 use self::line::Line;
 use self::request::{Attempt, DecodeJob, EncodeJob, EncodeReply, Request, Span};
 pub use self::server::serve;
+use self::switchboard::Switchboard;
 use super::Destination;
 use crate::floats::Floats;
 
@@ -33,15 +36,7 @@ use crate::floats::Floats;
 pub struct Shares {
     /// For the replica's gradients and their averages. A chunk whose tensors lie elsewhere is not shared out.
     pub memory: Arc<Floats>,
-    others: Vec<Process>,
-}
-
-struct Process {
-    #[cfg(test)]
-    answers: std::sync::atomic::AtomicUsize,
-    /// Over which it is given new lines.
-    switchboard: Mutex<Line>,
-    idle: Mutex<Vec<Line>>,
+    others: Vec<Switchboard>,
 }
 
 /// The memory that jobs may name, which stays the same throughout an attempt.
@@ -61,14 +56,9 @@ impl Shares {
     pub fn new(sockets: Vec<OwnedFd>, values: usize) -> io::Result<Self> {
         let memory = Arc::new(Floats::shareable(values).and_then(Floats::filled)?);
         let greet = |socket| {
-            let switchboard = Line::new(socket);
-            switchboard.send_files(&Vec::from_iter(memory.file().map(File::as_fd)))?;
-            Ok(Process {
-                #[cfg(test)]
-                answers: 0.into(),
-                switchboard: switchboard.into(),
-                idle: Mutex::default(),
-            })
+            let trunk = Line::new(socket);
+            trunk.send_files(&Vec::from_iter(memory.file().map(File::as_fd)))?;
+            Ok(Switchboard::new(trunk))
         };
         let others = sockets.into_iter().map(greet).collect::<io::Result<_>>()?;
         Ok(Self { memory, others })
@@ -76,23 +66,6 @@ impl Shares {
 
     pub fn processes(&self) -> usize {
         1 + self.others.len()
-    }
-
-    /// A process has a thread for each line, so a new line is opened if all are busy.
-    fn ask<T>(&self, other: usize, talk: impl FnOnce(&mut Line) -> io::Result<T>) -> Option<T> {
-        let Process { switchboard, idle, .. } = &self.others[other];
-        let open = || {
-            let (ours, theirs) = Line::pair()?;
-            switchboard.lock().send_files(&[theirs.socket.as_fd()]).map(|()| ours)
-        };
-        let line = idle.lock().pop();
-        let mut line = line.or_else(|| open().ok())?;
-        // A line closes only once its thread has ended, so nothing more is written for this job.
-        let answer = talk(&mut line).ok()?;
-        idle.lock().push(line);
-        #[cfg(test)]
-        self.others[other].answers.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-        Some(answer)
     }
 }
 
@@ -129,7 +102,7 @@ impl Sharing {
             },
             extra_bits: job.extra_bits,
         });
-        self.shares.ask(other, |line| {
+        self.shares.others[other].ask(|line| {
             let reply: Option<EncodeReply> = exchange(line, &request)?;
             Ok(reply.map(|EncodeReply { encoded, message, findings }| {
                 job.message[..message.len()].copy_from_slice(message);
@@ -157,7 +130,8 @@ impl Sharing {
         let places = destinations.iter().map(place).collect::<Option<_>>()?;
         let result = Bytes::new(result);
         let request = Request::Decode(DecodeJob { step, blocks, result, places, factor });
-        self.shares.ask(other, |line| exchange(line, &request).map(|found| codec.absorb(&found)))
+        self.shares.others[other]
+            .ask(|line| exchange(line, &request).map(|found| codec.absorb(&found)))
     }
 
     /// Which of the others holds these blocks, if one does and is ready for them.
@@ -176,7 +150,9 @@ impl Sharing {
             line.send_files(&Vec::from_iter(regions.iter().map(|(_, file)| file.as_fd())))?;
             line.receive::<()>()
         };
-        self.is_told[other].get_or_init(|| self.shares.ask(other, tell).is_some()).then_some(other)
+        self.is_told[other]
+            .get_or_init(|| self.shares.others[other].ask(tell).is_some())
+            .then_some(other)
     }
 }
 

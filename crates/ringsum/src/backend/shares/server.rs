@@ -12,30 +12,19 @@ use serde_bytes::Bytes;
 
 use super::line::Line;
 use super::request::{Attempt, DecodeJob, EncodeJob, EncodeReply, Request, Span};
+use super::switchboard::answer_lines;
 use crate::backend::result::begin;
 use crate::floats::Floats;
 
 /// Returns [`Shares::memory`](super::Shares::memory), and serves until the first process lets go.
 pub fn serve(socket: OwnedFd, values: usize) -> io::Result<Arc<Floats>> {
-    let switchboard = Line::new(socket);
-    let file = switchboard.receive_files()?.pop().ok_or(io::ErrorKind::UnexpectedEof)?;
+    let trunk = Line::new(socket);
+    let file = trunk.receive_files()?.pop().ok_or(io::ErrorKind::UnexpectedEof)?;
     let region = Region::map(file.into(), values)?;
     let memory = region.floats.clone();
-    let server = Arc::new(RwLock::new(Server { codec: None, regions: vec![region] }));
-    spawn(move || {
-        loop {
-            for socket in switchboard.receive_files()? {
-                let (line, server) = (Line::new(socket), server.clone());
-                spawn(move || answer(line, &server))?;
-            }
-        }
-    })?;
+    let server = RwLock::new(Server { codec: None, regions: vec![region] });
+    answer_lines(trunk, move |line| answer(line, &server))?;
     Ok(memory)
-}
-
-/// A thread that fails closes its line, and the first process then does the job itself.
-fn spawn(work: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<()> {
-    std::thread::Builder::new().name("ringsum-share".into()).spawn(work).map(drop)
 }
 
 fn answer(mut line: Line, server: &RwLock<Server>) -> io::Result<()> {

@@ -118,11 +118,11 @@ fn every_process_does_its_share_and_the_bits_are_those_of_one_process() {
 #[test]
 fn the_first_process_takes_over_the_share_of_one_that_has_ended() {
     let shared = train(3, |number, shares, _| {
-        let Process { switchboard, idle, .. } = &shares[1].others[0];
+        let Switchboard { trunk, idle, .. } = &shares[1].others[0];
         if number == 6 {
             let end = |line: &Line| line.socket.shutdown(Shutdown::Both).unwrap();
             idle.lock().iter().for_each(end);
-            end(&switchboard.lock());
+            end(&trunk.lock());
         }
         assert_eq!(answers(&shares[1])[0] > 0, (1..=6).contains(&number));
     });

@@ -6,7 +6,7 @@ use crate::header::{self, Content, Header};
 use crate::random::Key;
 use crate::rotation::{Rotation, Tables};
 use crate::settings::Scale;
-use crate::simd::{LANES, Vector, inlined, rarely};
+use crate::simd::{LANES, Vector, inlined, rarely, unrolled};
 use crate::vectors::{self, Dot, ORDINARY_ENERGY, Values, power_of_two, store, zeros};
 use crate::weights::Weights;
 
@@ -109,6 +109,7 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         // Start the root and the division now, so that the rotation hides their latency.
         let grid = std::hint::black_box(Grid::new(spacing * energy.sqrt()));
         self.rotation.middle_pass(scratch);
+        self.rotation.last_pass(scratch);
         let packed = &mut message[header::LEN..];
         let overlap = with_constant_width!(const BITS = bits; self.quantize::<V, BITS>(scratch, grid, packed));
 
@@ -128,7 +129,7 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         Header::new(f64::from(scale) * unzoom, outgoing.content, dither).write(message);
     }
 
-    /// Ends the rotation, and gives the dot product of the rotated block with its levels.
+    /// Gives the dot product of the rotated block with its levels.
     #[inline(always)]
     fn quantize<V: Vector, const BITS: u32>(
         self,
@@ -139,12 +140,10 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         let packed = &mut packed[..grid::packed_len(N, BITS as u8)];
         let mut codes = Codes::<V, N, BITS>::new();
         let mut overlap = V::splat(0.0);
-        self.rotation.last_pass(
-            block,
-            inlined!(|i, rotated| {
-                overlap = codes.quantize(i, rotated, grid).mul_add(rotated, overlap).pin();
-            }),
-        );
+        // The order of this sum decides its last bit, and so is the same in every backend.
+        unrolled!(|i in 0, 4, 1, 5, 2, 6, 3, 7, 8, 12, 9, 13, 10, 14, 11, 15| if i < N {
+            overlap = codes.quantize(i, block[i], grid).mul_add(block[i], overlap).pin();
+        });
         codes.write(packed);
         overlap.sum()
     }

@@ -85,6 +85,13 @@ impl<V: Vector, const N: usize, const BITS: u32> Codes<V, N, BITS> {
     /// Quantizes `values` as the block's vector `i`, and returns the levels.
     #[inline(always)]
     pub fn quantize(&mut self, i: usize, values: V, grid: Grid) -> V {
+        if BITS == 1 {
+            // The sum below would round a value up to the middle from this far under it.
+            let rounding = V::splat(0.5 / (1 << POINT) as f32);
+            let signs = values.mul_add(V::splat(grid.inverse), rounding).and(V::splat(-0.0));
+            self.words[0] = self.words[0].xor(move_bit(signs, 31, i as u32)).pin();
+            return signs.or(V::splat(0.5));
+        }
         let middle = ANCHOR + (1 << (BITS - 1)) as f32;
         let outermost = grid.spacing * (middle - ANCHOR - 0.5);
         let clamped = values.clamp(V::splat(-outermost), V::splat(outermost));
@@ -101,10 +108,15 @@ impl<V: Vector, const N: usize, const BITS: u32> Codes<V, N, BITS> {
 
     /// The levels that `quantize` returned for vector `i`.
     ///
-    /// Several codes are moved into a float's fraction at once. One mask then picks a code, and
+    /// Several wide codes are moved into a float's fraction at once. One mask then picks a code, and
     /// with it the exponent at which that code counts in ones.
     #[inline(always)]
     pub fn levels(&self, i: usize) -> V {
+        match BITS {
+            1 => return self.words[0].shift_right(i as u32).pick([-0.5, 0.5, -0.5, 0.5]),
+            2 => return self.words[0].shift_right(2 * i as u32).pick([-1.5, -0.5, 0.5, 1.5]),
+            _ => {}
+        }
         let at_once = 16 / BITS as usize;
         let (word, place) = place(i - i % at_once, BITS);
         let mut several = move_bit(self.words[word], place, 1);
@@ -169,7 +181,8 @@ const fn anchors(vectors: usize, bits: u32) -> [u32; 4] {
     let (mut words, mut i) = ([0; 4], 0);
     while i < vectors {
         let (word, place) = place(i, bits);
-        let moved = (ANCHOR.to_bits() as u64) << place >> POINT;
+        let lowest = if bits == 1 { 1 << POINT } else { ANCHOR.to_bits() };
+        let moved = (lowest as u64) << place >> POINT;
         words[word] ^= moved as u32;
         if place + bits > 32 {
             words[word + 1] ^= (moved >> 32) as u32;

@@ -14,13 +14,13 @@
 //!
 //! The work is cut into three passes, each of which does all it can to a *group* of four vectors
 //! before the next, since a group fits in the registers of AVX2 and a block does not. The first pass
-//! draws its vectors from a `source` and the last hands them to a `sink`, so that the caller's work
-//! needs no passes of its own. Both take a vector's index, and must be `inlined!`.
+//! draws its vectors from a `source` and its inverse hands them to a `sink`, so that the caller's
+//! work needs no pass of its own. Both take a vector's index, and must be `inlined!`.
 
 use std::array::from_fn;
 
 use crate::random::Key;
-use crate::simd::{LANES, Line, Vector, end_pass, inlined, unrolled};
+use crate::simd::{LANES, Line, Vector, disguise, end_pass, inlined, unrolled};
 
 /// The size of `t` in each turn. They differ so that few sums of their products coincide.
 const TURNS: [f32; 3] = [0.7, 0.8, 0.62];
@@ -99,16 +99,16 @@ impl<'a, const N: usize> Rotation<'a, N> {
     pub fn middle_pass<V: Vector>(self, block: &mut [V; N]) {
         across_groups(block);
         if Self::IS_SHORT {
-            let mut between = *block;
-            self.turns(block, inlined!(|i, vector| between[i] = vector));
+            self.turns(block);
+            let between = *block;
             self.last().first_pass(block, inlined!(|i| between[i]));
             across_groups(block);
         }
     }
 
     #[inline(always)]
-    pub fn last_pass<V: Vector>(self, block: &[V; N], sink: impl FnMut(usize, V)) {
-        self.last().turns(block, sink);
+    pub fn last_pass<V: Vector>(self, block: &mut [V; N]) {
+        self.last().turns(block);
     }
 
     #[inline(always)]
@@ -153,20 +153,19 @@ impl<'a, const N: usize> Rotation<'a, N> {
 
     /// The last turn joins each even group to the next, if there is one.
     #[inline(always)]
-    fn turns<V: Vector>(self, block: &[V; N], mut sink: impl FnMut(usize, V)) {
+    fn turns<V: Vector>(self, block: &mut [V; N]) {
         if N == GROUP {
-            let vectors = self.up_to_last_turn(block, 0);
-            return unrolled!(|i| sink(i, vectors[i]));
+            return groups_mut(block)[0] = self.up_to_last_turn(block, 0);
         }
         unrolled!(|group in 0, 2| if group < N / GROUP {
             let even = self.up_to_last_turn(block, group);
             let odd = self.up_to_last_turn(block, group + 1);
             unrolled!(|i| {
                 let [a, b] = self.turn([even[i], odd[i]], 2, group / 2 * GROUP + i);
-                sink(group * GROUP + i, a);
-                sink((group + 1) * GROUP + i, b);
+                (groups_mut(block)[group][i], groups_mut(block)[group + 1][i]) = (a, b);
             });
         });
+        end_pass(block);
     }
 
     #[inline(always)]
@@ -212,8 +211,13 @@ impl<'a, const N: usize> Rotation<'a, N> {
     #[inline(always)]
     fn turn<V: Vector>(self, [a, b]: [V; 2], turn: usize, pair: usize) -> [V; 2] {
         let first_bit = LANES / GROUP * SIGN_PLACE_BITS + turn * TURN_PLACE_BITS;
-        let t = V::load(&self.tables.turns[turn][self.place(first_bit, TURN_PLACE_BITS) + pair].0);
-        [t.mul_add(b, a), t.mul_sub(a, b)]
+        let place = self.place(first_bit, TURN_PLACE_BITS) + pair;
+        let t = V::load(&self.tables.turns[turn][place].0);
+        // SAFETY: the address is that of our tables.
+        let again = unsafe { &*disguise(self.tables) };
+        // A second load is part of its multiplication, where a copy of `t` is one more instruction.
+        let same = if V::HOLDS_BLOCK { t } else { V::load(&again.turns[turn][place].0) };
+        [t.mul_add(b, a), same.mul_sub(a, b)]
     }
 
     #[inline(always)]

@@ -98,6 +98,8 @@ impl Vector for Avx2 {
         #[inline(never)]
         #[target_feature(enable = "avx2,fma,f16c")]
         fn call<T>(work: impl FnOnce() -> T) -> T {
+            // This aligns the frame. Otherwise spilled registers may straddle cache lines.
+            std::hint::black_box(&mut std::mem::MaybeUninit::<Line>::uninit());
             work()
         }
         avx2!(call(work))
@@ -184,6 +186,12 @@ impl Vector for Avx2 {
     fn exchange(self, distance: usize) -> Self {
         let [low, high] = avx2!([exchange(self.0[0], distance), exchange(self.0[1], distance)]);
         Self(if distance < LANES / 2 { [low, high] } else { [high, low] })
+    }
+
+    #[inline(always)]
+    fn pick(self, values: [f32; 4]) -> Self {
+        let ([low, high], values) = (cast::<_, [__m256i; 2]>(self.0), cast([values; 2]));
+        Self(avx2!([_mm256_permutevar_ps(values, low), _mm256_permutevar_ps(values, high)]))
     }
 
     #[inline(always)]

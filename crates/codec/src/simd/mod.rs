@@ -55,6 +55,8 @@ pub trait Vector: Copy {
     fn sum(self) -> f32;
     /// Lane `i` takes the value of lane `i ^ distance`.
     fn exchange(self, distance: usize) -> Self;
+    /// Each lane's two lowest bits pick its value.
+    fn pick(self, values: [f32; 4]) -> Self;
     /// A bit for each lane that is zero, of either sign.
     fn zero_lanes(self) -> u16;
     /// Makes each lane zero whose bit is set.
@@ -220,6 +222,21 @@ pub fn end_pass<V: Vector, const N: usize>(block: &mut [V; N]) {
     if !V::HOLDS_BLOCK {
         std::hint::black_box(block);
     }
+}
+
+/// The same address, though the compiler does not know that.
+#[inline(always)]
+pub fn disguise<T>(pointer: *const T) -> *const T {
+    #[cfg(target_arch = "x86_64")]
+    return pointer.map_addr(|mut address| {
+        // SAFETY: there is no instruction.
+        unsafe {
+            std::arch::asm!("/* {} */", inout(reg) address, options(pure, nomem, nostack, preserves_flags))
+        };
+        address
+    });
+    #[cfg(not(target_arch = "x86_64"))]
+    pointer
 }
 
 /// Waits for the streaming stores so far.

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use bytemuck::Zeroable;
+
 use crate::block::BlockCodec;
 use crate::context::Context;
 use crate::header::Header;
@@ -123,14 +125,14 @@ impl<const N: usize> Kernel for Compressed<'_, '_, N> {
         let bits = run.bits;
         let matrix = context.state.matrix(run.tensor);
         let mut weigher = Weigher::new(matrix, run);
-        let mut sum_energy = 0.0;
+        let (mut sum_energy, mut spread) = (0.0, Zeroable::zeroed());
         let (mut scratch, mut squares) = (zeros::<V, N>(), Aligned([[0.0; LANES]; _]));
         let mut sums = Aligned([[0.0; LANES]; N]);
 
         let messages = message.chunks_exact(message::block_len(N, bits));
         for (index, message) in messages.enumerate() {
             let key = context.key.child((run.first_block + index) as u64);
-            let (segments, weights) = weigher.next_block::<V, N>(false);
+            let (segments, weights) = weigher.next_block::<V, N>(false, &mut spread);
             let coder = BlockCodec::new(context.tables, key, weights);
             let header = Header::read(message);
             let outliers = extras.outliers.get(index);

@@ -68,10 +68,10 @@ impl Pacing {
         share: f32,
         input: Input<'_, N>,
         residual: &Values<N>,
-        (held, staged): (&Values<N>, &mut Values<N>),
+        (holdback, staged): (&Values<N>, &mut Values<N>),
         [paced, rest]: &'a mut [Values<N>; 2],
     ) -> [(&'a Values<N>, f64); 2] {
-        let carried = f64::from(share * share) * energy::<V, N>(held);
+        let carried = f64::from(share * share) * energy::<V, N>(holdback);
         let full = self.full_above * input.fresh_energy;
         // As a branch, this need not wait for the energies.
         let release = if carried < full {
@@ -91,17 +91,17 @@ impl Pacing {
         with_lines(
             staged,
             inlined!(|staged| for i in 0..N {
-                let (input, held) = (V::load(&input.values[i]), V::load(&held[i]));
+                let (input, held) = (V::load(&input.values[i]), V::load(&holdback[i]));
                 let change = intake.mul_sub(input, release.mul(held));
                 let (sent, fed) = (input.sub(change), V::load(&residual[i]).sub(held));
                 // Last, or the loads would wait for it whenever the buffers are aligned alike.
                 held.add(change).stream(&mut staged[i]);
+                prefetch_ahead(holdback, i);
                 (paced[i], rest[i]) = (sent.to_array(), fed.to_array());
                 paced_squares.add(sent, sent);
                 rest_squares.add(fed, fed);
             }),
         );
-        prefetch_ahead(held);
         [(paced, paced_squares.energy_of(paced)), (rest, rest_squares.energy_of(rest))]
     }
 
@@ -124,7 +124,7 @@ pub fn wait<V: Vector, const N: usize>(held: &Values<N>, staged: &mut Values<N>)
         staged,
         inlined!(|staged| for i in 0..N {
             V::load(&held[i]).stream(&mut staged[i]);
+            prefetch_ahead(held, i);
         }),
     );
-    prefetch_ahead(held);
 }

@@ -4,7 +4,9 @@ use crate::block::BlockCodec;
 use crate::checksum::{self, Checksum};
 use crate::hop::Outcome;
 use crate::simd::{Vector, inlined};
-use crate::vectors::{Dot, Values, add, energy, load, store, stream, sub, with_lines};
+use crate::vectors::{
+    Dot, Values, add, energy, load, prefetch_ahead, store, stream, sub, with_lines,
+};
 
 /// `staged = residual + (input - sent)`, for one block.
 pub struct Stage<'a, const N: usize> {
@@ -67,6 +69,7 @@ impl<V: Vector> Ledger<V> {
                         let kept = error.add(V::load(&residual[i]));
                         kept.stream(&mut staged[i]);
                         checksum.add(kept);
+                        prefetch_ahead(residual, i);
                         errors = error.add_squares_to(errors);
                         residuals = kept.add_squares_to(residuals);
                     }),
@@ -89,6 +92,7 @@ impl<V: Vector> Ledger<V> {
                 let kept = V::load(&input[i]).add(V::load(&residual[i])).and(V::splat_bits(keep));
                 kept.stream(&mut staged[i]);
                 checksum.add(kept);
+                prefetch_ahead(residual, i);
             }),
         );
         *total = total.wrapping_add(checksum.finish(number));
@@ -104,6 +108,7 @@ impl<V: Vector> Ledger<V> {
             let error = sub(load(stage.input), sent);
             let kept = add(error, &load(stage.residual));
             stream(&kept, stage.staged);
+            (0..N).for_each(|i| prefetch_ahead(stage.residual, i));
             measure.error_energy += energy::<V, N>(&store(&error));
             measure.residual_energy += energy::<V, N>(&store(&kept));
             *checksum = checksum.wrapping_add(checksum::of_block::<V>(&store(&kept), stage.number));

@@ -63,12 +63,11 @@ pub fn store<V: Vector, const N: usize>(block: &[V; N]) -> Values<N> {
     values
 }
 
-/// A core tracks 16 misses at a time, so the calls for a block are kept apart.
+/// Asks for the same vector of a later block. A core tracks few misses at a time, so these are
+/// spread through the arithmetic.
 #[inline(always)]
-pub fn prefetch_ahead<const N: usize>(block: &Values<N>) {
-    for i in 0..N {
-        prefetch(block.as_ptr().wrapping_add(PREFETCH_BLOCKS * N + i));
-    }
+pub fn prefetch_ahead<const N: usize>(block: &Values<N>, i: usize) {
+    prefetch(block.as_ptr().wrapping_add(PREFETCH_BLOCKS * N + i));
 }
 
 /// Gives `write` lines to stream to, which it must fill: `to` itself, unless that is misaligned.

@@ -4,7 +4,7 @@ use crate::layout::{BLOCK_LEN, Run};
 use crate::matrix::{Segment, Segments};
 use crate::scales::Matrix;
 use crate::simd::{LANES, Line, Vector};
-use crate::vectors::{Values, blocks};
+use crate::vectors::{Aligned, Values, blocks};
 
 /// For each value of a block, its usual size relative to the others, and one over that. Past the
 /// end of a short block both are zero, which keeps its padding zero.
@@ -19,46 +19,55 @@ pub struct Weigher<'a> {
     /// With the segments of the next block.
     matrix: Option<(&'a Matrix, Segments)>,
     run: Run,
-    /// For blocks that are not a plain slice of the columns. A row's last vector may overshoot.
-    buffers: [[Line; BLOCK_LEN / LANES + 1]; 2],
 }
+
+/// For the weights of a block that spans rows. A row's last vector may overshoot.
+pub type Spread = [[Line; BLOCK_LEN / LANES + 1]; 2];
+
+/// The weights of a tensor that has no scales end in this table's zeros.
+static EVEN: Aligned<[[f32; BLOCK_LEN]; 2]> = Aligned([[1.0; _], [0.0; _]]);
 
 impl<'a> Weigher<'a> {
     #[inline(always)]
     pub fn new(matrix: Option<&'a Matrix>, run: Run) -> Self {
-        let mut buffers = [[Line([0.0; LANES]); _]; 2];
-        for buffer in &mut buffers {
-            bytemuck::cast_slice_mut(buffer)[..run.block_len].fill(1.0_f32);
-        }
         let matrix = matrix.map(|matrix| (matrix, matrix.dimensions.segments(&run)));
-        Self { matrix, run, buffers }
+        Self { matrix, run }
     }
 
     /// The next block's segments, if it is part of a matrix, and its weights. Their `inverse` is
     /// only meaningful `with_inverse`.
     #[inline(always)]
-    pub fn next_block<V: Vector, const N: usize>(
+    pub fn next_block<'b, V: Vector, const N: usize>(
         &mut self,
         with_inverse: bool,
-    ) -> (Option<Segments>, Weights<'_, N>) {
-        let Some((matrix, next)) = &mut self.matrix else { return (None, self.buffered()) };
+        room: &'b mut Spread,
+    ) -> (Option<Segments>, Weights<'b, N>)
+    where
+        'a: 'b,
+    {
+        let Some((matrix, next)) = &mut self.matrix else {
+            let even = &EVEN.0.as_flattened()[BLOCK_LEN - self.run.block_len..];
+            return (None, Weights::new(even, even));
+        };
         let (matrix, segments) = (*matrix, next.clone());
         next.advance();
         if let Some(Segment { column, .. }) = segments.whole(N * LANES) {
             let (sizes, inverses) = (matrix.columns.sizes(), matrix.columns.inverses());
             return (Some(segments), Weights::new(&sizes[column..], &inverses[column..]));
         }
-        self.spread::<V>(matrix, segments.clone(), with_inverse);
-        (Some(segments), self.buffered())
+        self.spread::<V>(matrix, segments.clone(), with_inverse, room);
+        let [direct, inverse] = &*room;
+        (Some(segments), Weights::new(bytemuck::cast_slice(direct), bytemuck::cast_slice(inverse)))
     }
 
     #[inline(always)]
-    fn buffered<const N: usize>(&self) -> Weights<'_, N> {
-        Weights::new(bytemuck::cast_slice(&self.buffers[0]), bytemuck::cast_slice(&self.buffers[1]))
-    }
-
-    #[inline(always)]
-    fn spread<V: Vector>(&mut self, matrix: &Matrix, segments: Segments, with_inverse: bool) {
+    fn spread<V: Vector>(
+        &self,
+        matrix: &Matrix,
+        segments: Segments,
+        with_inverse: bool,
+        [direct, inverse]: &mut Spread,
+    ) {
         let (sizes, inverses) = (matrix.rows.sizes(), matrix.rows.inverses());
         let (mut largest, mut largest_inverse) = (0.0, 0.0);
         for Segment { row, .. } in segments.clone() {
@@ -67,7 +76,6 @@ impl<'a> Weigher<'a> {
             }
         }
 
-        let [direct, inverse] = &mut self.buffers;
         let direct: &mut [f32] = bytemuck::cast_slice_mut(direct);
         let inverse: &mut [f32] = bytemuck::cast_slice_mut(inverse);
         for Segment { row, column, values } in segments {

@@ -17,7 +17,7 @@ pub use float_mode::with_standard_floats;
 
 pub const LANES: usize = 16;
 /// How far ahead a kernel asks for its blocks.
-pub const PREFETCH_BLOCKS: usize = 3;
+pub const PREFETCH_BLOCKS: usize = 4;
 
 /// A vector in memory that is one whole cache line, and so loads at twice the speed.
 #[derive(Clone, Copy, Debug, bytemuck::Pod, bytemuck::Zeroable)]

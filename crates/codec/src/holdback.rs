@@ -18,7 +18,7 @@
 use crate::grid;
 use crate::input::Input;
 use crate::settings::Settings;
-use crate::simd::{Vector, inlined, rarely};
+use crate::simd::{Vector, inlined, rarely, unrolled};
 use crate::vectors::{Dot, Values, energy, power_of_two, prefetch_ahead, with_lines};
 
 /// A holdback empties faster once it has this many times the energy that independent sums leave:
@@ -90,16 +90,20 @@ impl Pacing {
         let (mut paced_squares, mut rest_squares) = (Dot::new(), Dot::new());
         with_lines(
             staged,
-            inlined!(|staged| for i in 0..N {
-                let (input, held) = (V::load(&input.values[i]), V::load(&holdback[i]));
-                let change = intake.mul_sub(input, release.mul(held));
-                let (sent, fed) = (input.sub(change), V::load(&residual[i]).sub(held));
-                // Last, or the loads would wait for it whenever the buffers are aligned alike.
-                held.add(change).stream(&mut staged[i]);
-                prefetch_ahead(holdback, i);
-                (paced[i], rest[i]) = (sent.to_array(), fed.to_array());
-                paced_squares.add(sent, sent);
-                rest_squares.add(fed, fed);
+            inlined!(|staged| for pair in 0..N / 2 {
+                // Two at a time, so that the two parts of a `Dot` stay in their registers.
+                unrolled!(|odd in 0, 1| {
+                    let i = 2 * pair + odd;
+                    let (input, held) = (V::load(&input.values[i]), V::load(&holdback[i]));
+                    let change = intake.mul_sub(input, release.mul(held));
+                    let (sent, fed) = (input.sub(change), V::load(&residual[i]).sub(held));
+                    // Last, or the loads would wait for it whenever the buffers are aligned alike.
+                    held.add(change).stream(&mut staged[i]);
+                    prefetch_ahead(holdback, i);
+                    (paced[i], rest[i]) = (sent.to_array(), fed.to_array());
+                    paced_squares.add_now(sent, sent);
+                    rest_squares.add_now(fed, fed);
+                });
             }),
         );
         [(paced, paced_squares.energy_of(paced)), (rest, rest_squares.energy_of(rest))]

@@ -4,6 +4,7 @@ mod bad_values;
 mod bias;
 mod bytes;
 mod conservation;
+mod damage;
 mod error;
 mod feedback;
 mod outliers;

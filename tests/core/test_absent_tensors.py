@@ -134,3 +134,18 @@ def test_zeros_that_drain_one_tensor_leave_the_residual_of_an_absent_one(job):
         turn(job, rings, "b", size=0.0)
     assert np.array_equal(owed, [ring.residuals()["a"] for ring in rings])
     assert not any(ring.residuals()["b"].any() for ring in rings)
+
+
+def test_steps_without_any_gradient_change_no_bit_of_later_ones(job):
+    """A `Job` makes as many of them as its storage and its signals happen to need."""
+    shapes, sums = {"w": (40, 300)}, []
+    (ring,) = job.found(1, shapes, bits=2)
+    start = ring.state_dict()
+    for idle_steps in (0, 3):
+        ring.load_state_dict(start)
+        for number in range(3):
+            for _ in range(idle_steps):
+                ring.begin().finish()
+            step = ring.allreduce(gradient(shapes, number))
+        sums.append(step.sums["w"].tobytes())
+    assert sums[0] == sums[1]

@@ -239,6 +239,13 @@ impl Workspace {
         sharing.decode((&self.codec, &self.regions()), job, (&destinations, factor))
     }
 
+    /// A step without gradients has rotated nothing, and leaves its seed to the next. How many of
+    /// them a caller makes may depend on timing.
+    fn end_step(&mut self, is_partial: bool) {
+        self.step_offset = self.step_offset.wrapping_sub(self.has_only_exact_sums().into());
+        self.codec.commit(is_partial);
+    }
+
     fn codec_step(&self, step: u64) -> u64 {
         step.wrapping_add(self.step_offset)
     }
@@ -400,7 +407,7 @@ impl Backend for Workspace {
         self.last_fates = fates.contains(&Fate::Discarded).then(|| (at.step, fates.to_vec()));
         self.residual.commit();
         self.holdbacks.commit();
-        self.codec.commit(is_partial);
+        self.end_step(is_partial);
         failpoint::reach("committed", at.step);
     }
 
@@ -411,7 +418,7 @@ impl Backend for Workspace {
         let measures =
             unsafe { decode_all(&self.codec, step, frames, &self.outputs, self.threads) };
         let (absent, written_off) = (self.codec.absent(), self.codec.written_off());
-        self.codec.commit(is_partial);
+        self.end_step(is_partial);
         Sums { measures, waiting_share: 0.0, absent, written_off, result }
     }
 

@@ -1,4 +1,4 @@
-//! The simulated device's copies. Like a real bus's, they need neither the GIL nor the cache.
+//! The simulated device's copies, and a replica's. Like a bus's, they need no GIL and no cache.
 
 use std::thread;
 
@@ -55,6 +55,16 @@ pub unsafe fn bus_copy(py: Python<'_>, transfers: Vec<Transfer>) {
             ours.map(carry);
         });
     });
+}
+
+/// The same for one transfer, on the calling thread alone.
+///
+/// # Safety
+/// As for [`bus_copy`].
+#[pyfunction]
+pub unsafe fn stream_copy(py: Python<'_>, target: usize, source: usize, len: usize) {
+    // SAFETY: the caller vouches for the memory.
+    py.detach(|| unsafe { copy_past_cache(target as *mut u8, source as *const u8, len) });
 }
 
 /// An ordinary store first reads its line, which would add half to the memory's traffic.

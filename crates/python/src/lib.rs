@@ -38,6 +38,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(lending::bucket_values, module)?)?;
     module.add_function(wrap_pyfunction!(bus::bus_copy, module)?)?;
     module.add_function(wrap_pyfunction!(bus::bus_poison, module)?)?;
+    module.add_function(wrap_pyfunction!(bus::stream_copy, module)?)?;
     module.add_function(wrap_pyfunction!(digest::digest, module)?)?;
     module.add_function(wrap_pyfunction!(plan::plan_cost, module)?)?;
     module.add_function(wrap_pyfunction!(shares::serve_share, module)?)?;

@@ -14,6 +14,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
+from ringsum import _core
 from ringsum.replicas.processes import Processes
 from ringsum.torch import private
 from ringsum.torch.bridges.cuda import CudaDevice
@@ -21,6 +22,7 @@ from ringsum.torch.bridges.simulated import SimulatedDevice
 
 ALIGNMENT = 16
 """In values. The codec is fastest on whole cache lines."""
+_LEAST_STREAMED_BYTES = 1 << 16
 
 
 class Slot(NamedTuple):
@@ -180,7 +182,12 @@ class Turns:
 def copy(source: Tensor, target: Tensor) -> None:
     """`Summing.wait_for_copies` must follow."""
     is_direct = source.is_contiguous() and target.is_contiguous() and source.dtype == target.dtype
-    target.copy_(source.view_as(target), non_blocking=is_direct)
+    source = source.view_as(target)
+    is_plain = all(type(each) is Tensor and each.is_cpu for each in (source, target))
+    if is_direct and is_plain and target.nbytes >= _LEAST_STREAMED_BYTES:
+        _core.stream_copy(target.data_ptr(), source.data_ptr(), target.nbytes)
+    else:
+        target.copy_(source, non_blocking=is_direct)
 
 
 def shaped(flat: Tensor, like: Tensor) -> Tensor:

@@ -60,6 +60,8 @@ for epoch in training.epochs(trial.EPOCHS) if keeps_place else range(step // 6, 
                 assert not options.habits or model.ring.name in model.last_step.members
             if step % trial.SAVE_STEPS == 0:
                 accelerator.save_state(f"out/step-{step:02}")
+                if options.stock:  # Ours waits. Or a kill in the next pass could tear this save.
+                    accelerator.wait_for_everyone()
     scheduler.step()
     with torch.no_grad():
         total = sum(model(**batch)["loss"] for batch in validation) / validations

@@ -239,8 +239,9 @@ impl Reports {
 
     /// The members that have neither reported, nor been found dead or silent.
     pub fn missing(&self, members: usize) -> MemberSet {
-        let (reporters, suspects) = (self.reporters(), self.suspects());
-        (0..members).filter(|&m| !reporters.contains(m) && !suspects.contains(m)).collect()
+        let mut known = self.reporters();
+        known.merge(&self.suspects());
+        known.complement(members)
     }
 
     pub fn has_closed(&self, member: usize) -> bool {

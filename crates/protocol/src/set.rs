@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MemberSet(Vec<u8>);
+pub struct MemberSet(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl MemberSet {
     pub fn contains(&self, member: usize) -> bool {
@@ -43,7 +43,18 @@ impl MemberSet {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = usize> + '_ {
-        (0..self.0.len() * 8).filter(|&member| self.contains(member))
+        let bytes = self.0.iter().enumerate().filter(|&(_, &byte)| byte != 0);
+        bytes.flat_map(|(at, byte)| {
+            (0..8).filter(move |bit| byte >> bit & 1 == 1).map(move |bit| 8 * at + bit)
+        })
+    }
+
+    /// The other ranks of a ring of this size.
+    pub fn complement(mut self, members: usize) -> Self {
+        self.0.resize(members.div_ceil(8), 0);
+        self.0.iter_mut().for_each(|byte| *byte = !*byte);
+        (members..members + 8).for_each(|beyond| _ = self.remove(beyond));
+        self
     }
 
     /// Whether every member is a rank in a ring of this size.

@@ -3,8 +3,6 @@
 //! A suspicion between two living members costs one of them its place. So it is withdrawn once its
 //! suspect has answered its observer, as after a pause, or a partition that has healed.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -14,39 +12,51 @@ pub struct Suspicion {
 }
 
 /// Counts how often each was raised or withdrawn, so an odd count means that it stands. Only its
-/// observer raises the count, and so merging can keep the higher one, in any order.
+/// observer raises the count, and so merging can keep the higher one, in any order. They are sorted.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Suspicions(BTreeMap<Suspicion, u32>);
+pub struct Suspicions(Vec<(Suspicion, u32)>);
 
 impl Suspicions {
     /// Returns whether that is news.
     pub fn raise(&mut self, suspicion: Suspicion) -> bool {
-        let count = self.0.entry(suspicion).or_default();
+        let at = self.find(suspicion).unwrap_or_else(|at| {
+            self.0.insert(at, (suspicion, 0));
+            at
+        });
+        let count = &mut self.0[at].1;
         std::mem::replace(count, *count | 1) != *count
     }
 
     /// Returns whether it stood.
     pub fn withdraw(&mut self, suspicion: Suspicion) -> bool {
-        let standing = self.0.get_mut(&suspicion).filter(|count| **count % 2 == 1);
+        let count = self.find(suspicion).ok().map(|at| &mut self.0[at].1);
+        let standing = count.filter(|count| **count % 2 == 1);
         standing.map(|count| *count = count.saturating_add(1)).is_some()
     }
 
     /// Returns whether we learnt anything.
     pub fn merge(&mut self, other: &Self) -> bool {
-        if self == other {
+        let mut news = other.clone();
+        news.remove_known(self);
+        if news.0.is_empty() {
             return false;
         }
-        let mut grew = false;
-        for (&suspicion, &theirs) in &other.0 {
-            let ours = self.0.entry(suspicion).or_default();
-            grew |= theirs > *ours;
-            *ours = theirs.max(*ours);
-        }
-        grew
+        self.0.extend(news.0);
+        self.0.sort_by_key(|&(suspicion, count)| (suspicion, !count));
+        self.0.dedup_by_key(|&mut (suspicion, _)| suspicion);
+        true
     }
 
     pub fn remove_known(&mut self, known: &Self) {
-        self.0.retain(|suspicion, count| known.0.get(suspicion) != Some(count));
+        let mut known = known.0.iter().peekable();
+        self.0.retain(|&(suspicion, count)| {
+            while known.next_if(|(other, _)| *other < suspicion).is_some() {}
+            known.peek().is_none_or(|&&(other, theirs)| other != suspicion || theirs < count)
+        });
+    }
+
+    fn find(&self, suspicion: Suspicion) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&suspicion, |&(other, _)| other)
     }
 
     /// Those that were withdrawn too.
@@ -55,16 +65,17 @@ impl Suspicions {
     }
 
     pub fn stands(&self, suspicion: Suspicion) -> bool {
-        self.0.get(&suspicion).is_some_and(|count| count % 2 == 1)
+        self.find(suspicion).is_ok_and(|at| self.0[at].1 % 2 == 1)
     }
 
     pub fn standing(&self) -> impl Iterator<Item = Suspicion> {
-        self.0.iter().filter(|&(_, count)| count % 2 == 1).map(|(&suspicion, _)| suspicion)
+        self.0.iter().filter(|&(_, count)| count % 2 == 1).map(|&(suspicion, _)| suspicion)
     }
 
-    /// Whether it names only ranks in a ring of this size.
+    /// Whether it is sorted, and names only ranks in a ring of this size.
     pub fn fits(&self, members: usize) -> bool {
-        self.0.keys().all(|s| s.suspect < members && s.observer < members)
+        self.0.is_sorted_by(|a, b| a.0 < b.0)
+            && self.0.iter().all(|(s, _)| s.suspect < members && s.observer < members)
     }
 }
 

@@ -31,6 +31,11 @@ const CALLED_EACH_WAY: usize = 2;
 /// If more than this share of the ring is overdue, the fault is likelier the network's than theirs.
 const MOST_BYPASSED_PERCENT: usize = 3;
 
+/// To weigh the reports takes time for each member and suspicion, and every message would call for
+/// it. So beyond a few of those, it is done only once in this time for each.
+const WEIGH_EVERY: Duration = Duration::from_micros(10);
+const WEIGHED_AT_ONCE: usize = 128;
+
 /// What would come of writing a view now.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 enum Outlook {
@@ -79,6 +84,7 @@ pub struct ViewChange {
     probes: usize,
     tried_store: Option<Duration>,
     tries: u32,
+    weighed: Option<Duration>,
 }
 
 impl ViewChange {
@@ -109,7 +115,20 @@ impl ViewChange {
             probes: 0,
             tried_store: None,
             tries: 0,
+            weighed: None,
         }
+    }
+
+    pub fn pause(&self) -> Duration {
+        let entries = self.members + self.reports.suspicions.len();
+        WEIGH_EVERY * entries.saturating_sub(WEIGHED_AT_ONCE) as u32
+    }
+
+    /// Whether to weigh the reports and act on them now.
+    pub fn is_due(&mut self, now: Duration) -> bool {
+        let is_due = self.weighed.is_none_or(|at| now >= at + self.pause());
+        self.weighed = self.weighed.max(is_due.then_some(now));
+        is_due
     }
 
     /// A member's host has refused us. Returns whether to take it for gone.

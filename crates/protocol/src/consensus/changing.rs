@@ -298,6 +298,9 @@ impl Consensus {
     }
 
     pub(super) fn tick_stopped(&mut self, now: Duration) {
+        if !self.stop(now).is_some_and(|change| change.is_due(now)) {
+            return;
+        }
         self.report_lapse(now);
         self.report_deaths();
         let Phase::Stopped(change) = &self.phase else { return };

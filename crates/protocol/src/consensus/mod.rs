@@ -411,7 +411,7 @@ impl Consensus {
             self.enter(view.clone(), now);
         }
         let (theirs, ours) = (ring.number, self.view.ring.number);
-        let sender = self.view.rank_of(from).filter(|_| ring == self.view.ring);
+        let sender = (ring == self.view.ring).then(|| self.rank_of(from)).flatten();
         self.farewell.take_if(|_| sender.is_some() || theirs > ours);
         match (body, sender) {
             (Body::View(view), _) => {
@@ -476,7 +476,16 @@ impl Consensus {
     }
 
     pub fn tick_interval(&self) -> Duration {
-        Duration::from_millis(if self.is_stopped() { 10 } else { 250 })
+        match &self.phase {
+            Phase::Stopped(change) => change.pause().max(Duration::from_millis(10)),
+            _ => Duration::from_millis(250),
+        }
+    }
+
+    /// Nearly all who speak to us are neighbours, and those are few.
+    fn rank_of(&self, peer: Incarnation) -> Option<usize> {
+        let is_it = |&rank: &usize| self.view.members[rank].worker.incarnation == peer;
+        self.neighbours.iter().copied().find(is_it).or_else(|| self.view.rank_of(peer))
     }
 
     fn send(&mut self, rank: usize, body: Body) {

@@ -189,6 +189,7 @@ def main() -> None:
     crowd = Crowd(options)
     with crowd.fleet:
         crowd.run()
+        kill_together(crowd.hosts)
     sys.exit("\n".join(crowd.troubles) or None)
 
 

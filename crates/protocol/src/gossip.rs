@@ -36,6 +36,7 @@ pub struct Gossip {
     members: usize,
     /// The reports have grown since the last batch.
     pub has_news: bool,
+    pub stretch: u32,
     /// The neighbour that was told last, and how many have yet to be.
     last_told: usize,
     untold: usize,
@@ -53,6 +54,7 @@ impl Gossip {
             me,
             members,
             has_news: true,
+            stretch: 1,
             last_told: me,
             untold: 0,
             last_retried: (me, Duration::ZERO),
@@ -69,7 +71,8 @@ impl Gossip {
         now: Duration,
     ) -> Arc<Reports> {
         let is_long = reports.listed_bytes() > SHORT_LIST_BYTES;
-        let last = self.told.remove(&neighbour).filter(|&(_, at)| is_long && now < at + 2 * REPEAT);
+        let is_recent = |at| now < at + 2 * REPEAT * self.stretch;
+        let last = self.told.remove(&neighbour).filter(|&(_, at)| is_long && is_recent(at));
         self.told.insert(neighbour, (reports.clone(), last.as_ref().map_or(now, |&(_, at)| at)));
         last.map_or(reports.clone(), |(known, _)| reports.beyond(&known).into())
     }
@@ -93,8 +96,8 @@ impl Gossip {
             batch.max(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND).min(LONGEST_PAUSE));
         let pause = if self.has_news || self.untold > 0 { batch } else { REPEAT };
         let mut told = BTreeSet::new();
-        if self.last_batch.is_some_and(|at| now < at + pause) {
-            if now >= self.last_retried.1 + RETRY {
+        if self.last_batch.is_some_and(|at| now < at + pause * self.stretch) {
+            if now >= self.last_retried.1 + RETRY * self.stretch {
                 told.extend(self.retry(reports, now));
             }
             return told;

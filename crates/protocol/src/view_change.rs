@@ -21,7 +21,12 @@ const MOST_FRAGMENTS: usize = 16;
 /// So many members keep trying the store at full pace. The rest pause twice as long after each try,
 /// so often, or a large ring that heals would find the store too busy to take its view.
 const EAGER_WRITERS: u32 = 8;
-const MOST_DOUBLINGS: u32 = 3;
+const MOST_DOUBLINGS: u32 = 7;
+/// In a ring that stays blocked for so many tries, only the first keeps its pace.
+const EAGER_TRIES: u32 = 6;
+const MOST_EAGER_DOUBLINGS: u32 = 4;
+/// Of each group of writers, so many take its turn. Any that reaches the store speaks for all.
+const SAMPLED_WRITERS: u32 = 4;
 /// While nobody may write a view, only so many read the store: as many as in a healthy ring.
 const WATCHERS: u32 = 2;
 /// The eager writers have all had a turn within this time.
@@ -59,8 +64,8 @@ pub struct ViewChange {
     pub stopped_at: Duration,
     me: usize,
     members: usize,
-    /// When we stop waiting for the members that nobody has heard from, or suspected.
-    deadline: Duration,
+    /// By how much overload slows all that follows.
+    pub stretch: u32,
     complete_since: Option<Duration>,
     suspected_since: Option<Duration>,
     outlook: Outlook,
@@ -88,7 +93,7 @@ pub struct ViewChange {
 }
 
 impl ViewChange {
-    pub fn new(me: usize, members: usize, now: Duration, heartbeat_timeout: Duration) -> Self {
+    pub fn new(me: usize, members: usize, now: Duration) -> Self {
         Self {
             reports: Reports::default(),
             gossip: Gossip::new(me, members),
@@ -99,7 +104,7 @@ impl ViewChange {
             stopped_at: now,
             me,
             members,
-            deadline: now + heartbeat_timeout,
+            stretch: 1,
             complete_since: None,
             suspected_since: None,
             outlook: Outlook::Open,
@@ -121,7 +126,7 @@ impl ViewChange {
 
     pub fn pause(&self) -> Duration {
         let entries = self.members + self.reports.suspicions.len();
-        WEIGH_EVERY * entries.saturating_sub(WEIGHED_AT_ONCE) as u32
+        WEIGH_EVERY * entries.saturating_sub(WEIGHED_AT_ONCE) as u32 * self.stretch.isqrt()
     }
 
     /// Whether to weigh the reports and act on them now.
@@ -147,15 +152,16 @@ impl ViewChange {
     /// Notes the time at which the reports became as full as they are likely to get.
     pub fn observe(&mut self, view: &View, now: Duration, heartbeat_timeout: Duration) {
         if self.reports.suspicions.standing().next().is_some() {
-            // Whoever went silent with the suspects has already had its `heartbeat_timeout`.
-            self.deadline = self.deadline.min(now + heartbeat_timeout / 4);
             self.notice_healing(now, heartbeat_timeout);
         }
         if !self.reports.denials.is_empty() {
             self.denials_until.get_or_insert(now + heartbeat_timeout);
         }
         let is_full = self.may_bypass(&self.reports.missing(self.members), view);
-        if now >= self.deadline || is_full {
+        // Whoever went silent with the suspects has already had its `heartbeat_timeout`.
+        let is_late = now >= self.stopped_at + heartbeat_timeout
+            || self.suspected_since.is_some_and(|since| now >= since + heartbeat_timeout / 4);
+        if is_late || is_full {
             self.complete_since.get_or_insert(now);
         }
         let reporters = self.reports.reporters().len();
@@ -187,7 +193,7 @@ impl ViewChange {
     /// A deaf member accuses one reporter after another, which looks the same. So a ring that has
     /// enough members waits a second time only if its writers have had their turns in vain.
     fn notice_healing(&mut self, now: Duration, heartbeat_timeout: Duration) {
-        let gossip = HEAD_START + self.probe_interval();
+        let gossip = self.head_start() + self.probe_interval();
         let is_late = now >= *self.suspected_since.get_or_insert(now) + gossip;
         let (reporters, suspicions) =
             (self.reports.reporters(), self.reports.suspicions.standing());
@@ -232,11 +238,15 @@ impl ViewChange {
     /// Each probe may open a connection, and a large ring's gossip takes longer to make it
     /// needless.
     fn probe_interval(&self) -> Duration {
-        Duration::from_micros(100_000 + 400 * self.members as u64)
+        Duration::from_micros(100_000 + 400 * self.members as u64) * self.stretch
+    }
+
+    fn head_start(&self) -> Duration {
+        HEAD_START * self.stretch
     }
 
     pub fn is_stalled(&self, now: Duration) -> bool {
-        let is_overdue = self.complete_since.is_some_and(|at| now >= at + 2 * HEAD_START);
+        let is_overdue = self.complete_since.is_some_and(|at| now >= at + 2 * self.head_start());
         self.blocked.is_some() || (is_overdue && !self.is_spreading(now))
     }
 
@@ -298,14 +308,21 @@ impl ViewChange {
         let due = match self.tried_store {
             _ if self.outlook == Outlook::TooEarly && ahead >= WATCHERS => false,
             Some(at) if at >= since || !is_eager => {
-                let pause = HEAD_START + Duration::from_millis(20) * ahead;
-                let doublings = if is_eager { 0 } else { self.tries.min(MOST_DOUBLINGS) };
+                let pause = self.head_start() + Duration::from_millis(20) * ahead;
+                let doublings = match ahead {
+                    0 => 0,
+                    _ if is_eager => {
+                        self.tries.saturating_sub(EAGER_TRIES).min(MOST_EAGER_DOUBLINGS)
+                    }
+                    _ => self.tries.min(MOST_DOUBLINGS),
+                };
                 now >= at.max(since) + pause * self.fragments() * (1 << doublings)
             }
             _ => {
                 let suspected = self.reports.suspects().len() + self.reports.overdue.len();
                 let settle = if suspected == 0 { Duration::ZERO } else { SETTLE };
-                now >= since + settle + HEAD_START * (u32::BITS - ahead.leading_zeros())
+                self.tries = 0;
+                now >= since + settle + self.head_start() * head_starts(ahead)
             }
         };
         if due {
@@ -369,6 +386,14 @@ impl ViewChange {
     }
 }
 
+/// How many a writer gives to those `ahead` of it.
+fn head_starts(ahead: u32) -> u32 {
+    let group = u32::BITS - ahead.leading_zeros();
+    let is_sampled =
+        ahead < 2 * EAGER_WRITERS || ahead.is_multiple_of((1 << (group - 1)) / SAMPLED_WRITERS);
+    if is_sampled { group } else { SAMPLED_WRITERS * (ahead - 2 * EAGER_WRITERS) + group }
+}
+
 #[cfg(test)]
 mod tests {
     use std::ops::Range;
@@ -383,7 +408,7 @@ mod tests {
     /// By one member of a blocked ring of 256.
     fn reads_in_a_minute(me: usize) -> usize {
         let (members, second) = (256, Duration::from_secs(1));
-        let mut change = ViewChange::new(me, members, Duration::ZERO, 3 * second);
+        let mut change = ViewChange::new(me, members, Duration::ZERO);
         let report = Report { position: Default::default(), progress: Progress::Partial };
         change.reports.reports.insert(report, (0..members).collect());
         change.complete_since = Some(Duration::ZERO);
@@ -420,7 +445,7 @@ mod tests {
 
     /// When it reads the store in the first 12 s, and whether it may then write. `news` comes by tick.
     fn turns(me: usize, view: &View, news: impl Fn(&mut ViewChange, u32)) -> Vec<(Duration, bool)> {
-        let mut change = ViewChange::new(me, view.members.len(), Duration::ZERO, TIMEOUT);
+        let mut change = ViewChange::new(me, view.members.len(), Duration::ZERO);
         let turn = |tick| {
             let now = tick * TICK;
             news(&mut change, tick);
@@ -474,7 +499,7 @@ mod tests {
     #[test]
     fn a_member_that_is_back_from_a_cut_does_not_have_one_written_out_on_its_word_alone() {
         let (second, timeout) = (Duration::from_secs(1), Duration::from_secs(3));
-        let mut change = ViewChange::new(0, 3, Duration::ZERO, timeout);
+        let mut change = ViewChange::new(0, 3, Duration::ZERO);
         let report = Report { position: Default::default(), progress: Progress::Partial };
         change.reports.reports.insert(report, MemberSet::from_iter([0, 1]));
         change.reports.lapsed.insert(1);
@@ -489,7 +514,7 @@ mod tests {
     #[test]
     fn a_pause_before_a_fault_holds_back_a_writer_only_from_when_it_woke() {
         let (second, timeout) = (Duration::from_secs(1), Duration::from_secs(3));
-        let mut change = ViewChange::new(0, 2, 9 * second, timeout);
+        let mut change = ViewChange::new(0, 2, 9 * second);
         let report = Report { position: Default::default(), progress: Progress::Partial };
         change.reports.reports.insert(report, MemberSet::from_iter([0, 1]));
         change.reports.suspicions.raise(Suspicion { suspect: 0, observer: 1 });

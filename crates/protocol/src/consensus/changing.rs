@@ -166,8 +166,7 @@ impl Consensus {
     pub(super) fn stop(&mut self, now: Duration) -> Option<&mut ViewChange> {
         if let Phase::Stepping(_) = self.phase {
             let members = self.view.members.len();
-            let mut change =
-                ViewChange::new(self.rank, members, now, self.timing.heartbeat_timeout);
+            let mut change = ViewChange::new(self.rank, members, now);
             let report = Report { position: self.position, progress: self.progress };
             change.reports.reports.entry(report).or_default().insert(self.rank);
             if !self.proposals.is_empty() {
@@ -310,7 +309,9 @@ impl Consensus {
         suspects.merge(&change.reports.overdue);
         self.report_norms(suspects.iter().chain(is_observer.then_some(self.rank)));
 
+        let (stretch, heartbeat_timeout) = (self.stretch(), self.heartbeat_timeout());
         let Phase::Stopped(change) = &mut self.phase else { return };
+        (change.stretch, change.gossip.stretch) = (stretch, stretch.isqrt());
         let reports = &mut change.reports;
         if !self.proposals.is_empty() {
             change.gossip.has_news |= reports.proposers.insert(self.rank);
@@ -325,7 +326,7 @@ impl Consensus {
         if reports.partitions(|rank| reporters.contains(rank)).flatten().any(|r| r == self.rank) {
             change.gossip.has_news |= reports.hearing.insert(self.rank);
         }
-        change.observe(&self.view, now, self.timing.heartbeat_timeout);
+        change.observe(&self.view, now, heartbeat_timeout);
 
         let active = !change.is_winding_down() && !change.is_spreading(now);
         let mut told = change.gossip.recipients(&self.neighbours, &change.reports, now);

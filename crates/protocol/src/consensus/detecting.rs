@@ -16,6 +16,15 @@ impl Consensus {
         self.detector.next_look()
     }
 
+    /// By how much this machine's overload stretches timeouts.
+    pub fn stretch(&self) -> u32 {
+        self.detector.overload.stretch()
+    }
+
+    pub(super) fn heartbeat_timeout(&self) -> Duration {
+        self.timing.heartbeat_timeout * self.stretch()
+    }
+
     /// Takes a sample for each peer that the driver has an open connection to.
     pub fn look(&mut self, samples: &[LinkSample], now: Duration) {
         let findings = self.detector.look(samples, now);

@@ -215,7 +215,7 @@ impl Consensus {
         let Phase::Stopped(change) = &self.phase else { return };
         // Once all have left, there is nobody to make a ring of.
         let is_over = self.has_left() || change.is_winding_down();
-        if is_over || !change.may_write(now, self.timing.heartbeat_timeout) {
+        if is_over || !change.may_write(now, self.heartbeat_timeout()) {
             return;
         }
         let decision = Decision {

@@ -8,12 +8,14 @@
 
 mod group;
 mod jitter;
+mod overload;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use self::group::{Group, Heartbeat};
 use self::jitter::Jitter;
+use self::overload::Overload;
 use crate::set::MemberSet;
 use crate::view::Incarnation;
 
@@ -25,6 +27,8 @@ const HEARTBEATS_PER_TIMEOUT: u32 = 5;
 const MOST_OMITTED: u8 = 3;
 /// Every link carries something, if only a ping, this often in each `heartbeat_timeout`.
 const PINGS_PER_TIMEOUT: u32 = 10;
+/// Overload saves only so many, since the peer may have none, and keep to the plain timeout.
+const MOST_PINGS_AS_ONE: u32 = 3;
 /// However long the timeout, a peer that is silent for twice this can be named in the log.
 const LONGEST_PING_INTERVAL: Duration = Duration::from_secs(1);
 /// Silence counts in full up to this round trip. Beyond it, the default timeout lasts for four:
@@ -83,6 +87,7 @@ pub struct Detector {
     is_changing_view: bool,
     step_jitter: Jitter,
     change_jitter: Jitter,
+    pub overload: Overload,
     /// Nobody is overdue until a few seconds of steps have shown what is usual.
     warm_from: Option<Duration>,
     heartbeats_to_omit: u8,
@@ -100,6 +105,7 @@ impl Detector {
             is_changing_view: true,
             step_jitter: Jitter::default(),
             change_jitter: Jitter::default(),
+            overload: Overload::default(),
             warm_from: None,
             heartbeats_to_omit: 0,
             looked: now,
@@ -134,8 +140,9 @@ impl Detector {
         }
         let interval = self.step_jitter.timeout() / HEARTBEATS_PER_TIMEOUT;
         let looks = interval.div_duration_f32(HEARTBEAT_INTERVAL).round() as u8;
-        self.heartbeats_to_omit = looks.saturating_sub(1).min(MOST_OMITTED);
-        Some(Heartbeat { overdue, omits: self.heartbeats_to_omit })
+        let omits = looks.saturating_sub(1).min(MOST_OMITTED);
+        self.heartbeats_to_omit = omits / self.beats_a_look();
+        Some(Heartbeat { overdue, omits: (self.heartbeats_to_omit + 1) * self.beats_a_look() - 1 })
     }
 
     pub fn ping_interval(&self) -> Duration {
@@ -144,7 +151,16 @@ impl Detector {
 
     fn look_interval(&self) -> Duration {
         let pings = self.ping_interval();
-        if self.group.is_some() { pings.min(HEARTBEAT_INTERVAL) } else { pings }
+        if self.group.is_some() {
+            pings.min(HEARTBEAT_INTERVAL * self.beats_a_look().into())
+        } else {
+            pings
+        }
+    }
+
+    /// An overloaded machine does not even wake for the heartbeats that it omits.
+    fn beats_a_look(&self) -> u8 {
+        (self.overload.stretch() as u8).min(1 + MOST_OMITTED)
     }
 
     pub fn next_look(&self) -> Duration {
@@ -156,6 +172,7 @@ impl Detector {
         let own_delay = now.saturating_sub(self.next_look());
         let ran_for = now.saturating_sub(self.looked).min(2 * self.look_interval());
         (self.own_lapse, self.looked) = (self.own_lapse_at(now), now);
+        self.overload.record(own_delay);
         self.lapses.retain(|_, &mut at| now < at + self.heartbeat_timeout);
 
         // A peer may have been due to ping when it stopped, and that wait is not part of its pause.
@@ -174,7 +191,7 @@ impl Detector {
             let omits = watched.find(|&(_, other, _)| other == peer).map(|(.., beat)| beat.omits);
             let excused = omits.map(|omits| HEARTBEAT_INTERVAL * u32::from(omits) + 2 * round_trip);
             let stretch = round_trip.div_duration_f64(LONG_ROUND_TRIP).clamp(1.0, MOST_STRETCH);
-            let counted = worst_lasted.div_f64(stretch);
+            let counted = worst_lasted.div_f64(stretch.max(self.overload.stretch().into()));
             if counted >= self.heartbeat_timeout / 3 {
                 self.lapses.insert(peer, now);
             }
@@ -189,7 +206,8 @@ impl Detector {
             false => self.step_jitter.record(delay, now),
         }
 
-        let ping_if_idle_for = self.ping_interval() - self.look_interval();
+        let pings = self.ping_interval() * self.overload.stretch().min(MOST_PINGS_AS_ONE);
+        let ping_if_idle_for = pings - self.look_interval();
         Findings { silent, ping_if_idle_for, was_paused: own_delay >= jitter::LEAST_TIMEOUT }
     }
 
@@ -215,7 +233,7 @@ impl Detector {
     pub fn overdue(&self) -> MemberSet {
         let is_warm = self.warm_from.is_some_and(|from| self.looked >= from);
         let Some(group) = self.group().filter(|_| is_warm) else { return MemberSet::default() };
-        let timeout = self.timeout();
+        let timeout = self.timeout().max(jitter::LEAST_TIMEOUT * self.overload.stretch());
         let is_late = |link: &Silence| link.excused.is_some_and(|e| link.lasted >= timeout + e);
         let late = group.watched().filter(|(_, peer, _)| self.links.get(peer).is_some_and(is_late));
         late.map(|(rank, ..)| rank).collect()

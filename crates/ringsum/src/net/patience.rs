@@ -3,6 +3,7 @@
 //! That takes several round trips, and a flush can fill a slow link's queues with seconds of data.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -19,12 +20,13 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(30);
 #[derive(Clone)]
 pub struct Patience {
     least: Duration,
+    overload: Arc<AtomicU32>,
     longest_round_trip: Arc<Mutex<Option<(Duration, Instant)>>>,
 }
 
 impl Patience {
     pub fn new(least: Duration) -> Self {
-        Self { least, longest_round_trip: Arc::default() }
+        Self { least, overload: Arc::new(1.into()), longest_round_trip: Arc::default() }
     }
 
     /// Of an open link.
@@ -35,10 +37,17 @@ impl Patience {
         }
     }
 
+    /// See [`Consensus::stretch`](ringsum_protocol::Consensus::stretch).
+    pub fn note_overload(&self, stretch: u32) {
+        self.overload.store(stretch, Relaxed);
+    }
+
     pub fn get(&self) -> Duration {
         let recent = self.longest_round_trip.lock().filter(|(_, at)| at.elapsed() < REMEMBERED_FOR);
         let needed = recent.map_or(Duration::ZERO, |(round_trip, _)| ROUND_TRIPS * round_trip);
-        needed.clamp(self.least, MOST_STRETCH * self.least)
+        needed
+            .clamp(self.least, MOST_STRETCH * self.least)
+            .max(self.least * self.overload.load(Relaxed))
     }
 
     /// `None` once patience has run out. It may grow meanwhile.

@@ -67,6 +67,7 @@ impl Node {
                 links.ping(idle_for, |peer| consensus.neighbours().any(|w| w.incarnation == peer));
                 links.adapt_to_losses();
                 links.adapt_to_queues();
+                self.rpc.identity.patience.note_overload(consensus.stretch());
                 if let Some((peer, mtu)) = links.new_black_hole()
                     && let Some(rank) = consensus.view().rank_of(peer)
                 {
@@ -78,6 +79,14 @@ impl Node {
             Output::Ring { view, sinks } => {
                 self.recorder.iter().for_each(|it| it.enter_ring(&view));
                 self.pool.clear();
+                if consensus.rank().is_some_and(|r| r % 200 == 0) {
+                    eprintln!(
+                        "DBG ring {} n {} stretch {}",
+                        view.ring.number,
+                        view.members.len(),
+                        consensus.stretch()
+                    );
+                }
                 self.roster.lock().follow(consensus.view());
                 links.enter_ring(sinks.into_iter().collect());
                 state.stopped_since = None;

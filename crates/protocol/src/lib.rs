@@ -66,6 +66,7 @@ mod traffic;
 pub mod transfer;
 mod view;
 mod view_change;
+mod view_delta;
 mod work;
 mod worker;
 

@@ -11,8 +11,9 @@ use crate::lockstep::Loss;
 use crate::norms::Norm;
 use crate::reports::Reports;
 use crate::skipping::{Count, Cutoff, Generation};
-use crate::succession::Successor;
+use crate::succession::Standing;
 use crate::view::{RingId, View};
+use crate::view_delta::ViewDelta;
 
 /// The connection that carries a message vouches for its job and its sender's incarnation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,8 +66,10 @@ pub enum Body {
     WantView,
     /// One that has taken effect.
     View(Arc<View>),
+    /// The same, for one who has the view before it.
+    NextView(Arc<ViewDelta>),
     /// One that the sender acknowledges, and that may never take effect.
-    Successor(Successor),
+    Successor(Arc<ViewDelta>, Standing),
     /// Up the tree: how far the gradients of the sender and those below it have come.
     Count {
         generation: Generation,

@@ -14,7 +14,7 @@ use crate::set::MemberSet;
 use crate::view::View;
 
 /// The view that a member of a stopped ring acknowledges.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Successor {
     pub view: Arc<View>,
     pub standing: Standing,

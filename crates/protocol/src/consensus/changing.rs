@@ -15,8 +15,9 @@ use crate::set::MemberSet;
 use crate::skipping::Role;
 use crate::succession::{Standing, Successor, check_acks};
 use crate::suspicions::Suspicion;
-use crate::view::{Incarnation, Position, Reason, Split, View};
+use crate::view::{Incarnation, Position, Reason, RingId, Split, View};
 use crate::view_change::ViewChange;
+use crate::view_delta::ViewDelta;
 
 /// How long we wait for a view that we asked for, before we ask someone else.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
@@ -363,12 +364,31 @@ impl Consensus {
         change.successor.as_ref().map(|successor| &successor.view)
     }
 
+    pub(super) fn delta(&self, from: RingId, to: RingId) -> Option<Arc<ViewDelta>> {
+        self.deltas.iter().find(|delta| (delta.from, delta.to()) == (from, to)).cloned()
+    }
+
+    pub(super) fn hear_successor(
+        &mut self,
+        delta: Arc<ViewDelta>,
+        standing: Standing,
+        now: Duration,
+    ) {
+        if let Some(view) = delta.apply(&self.view).map(Arc::new) {
+            self.deltas.extend(self.successor().is_none().then_some(delta));
+            self.acknowledge(Successor { view, standing }, now);
+        }
+    }
+
     /// Acknowledges a successor, unless we acknowledge another.
     pub(super) fn acknowledge(&mut self, Successor { view, standing }: Successor, now: Duration) {
         let (me, ring) = (self.rank, view.ring);
         let follows = ring.number.checked_sub(1) == Some(self.view.ring.number);
         if view.run != self.view.run || !follows {
             return;
+        }
+        if self.successor().is_none() && self.delta(self.view.ring, ring).is_none() {
+            self.deltas.push(Arc::new(ViewDelta::between(&self.view, &view)));
         }
         // Others count a member that has closed among the dead.
         let Some(change) = self.stop(now).filter(|change| !change.reports.has_closed(me)) else {
@@ -432,6 +452,7 @@ impl Consensus {
         let last = std::mem::replace(&mut self.view, view.clone());
         (self.progress, self.ended) = (Progress::Partial, MemberSet::default());
         self.recount_leavers(&last);
+        self.deltas.retain(|delta| delta.to() == view.ring);
         self.backoff.enter_ring(rank.is_some(), now);
         (self.lateness, self.store_forgot, self.asked_for_view) = (None, None, None);
         // Some may be waiting for our acknowledgement, and we may be about to leave.

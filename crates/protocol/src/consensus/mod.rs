@@ -45,6 +45,7 @@ use crate::set::MemberSet;
 use crate::skipping::StragglerWait;
 use crate::view::{Attempt, Incarnation, Peer, Position, RingId, View};
 use crate::view_change::ViewChange;
+use crate::view_delta::ViewDelta;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
@@ -150,6 +151,8 @@ pub struct Consensus {
     me: Peer,
     timing: Timing,
     view: Arc<View>,
+    /// What led to our view, and what leads to its successor, as far as we have acknowledged those.
+    deltas: Vec<Arc<ViewDelta>>,
     /// Our rank in `view.members`, unless we are outside.
     rank: usize,
     /// Those that we gossip with: our neighbours in the schedule and in the tree of votes.
@@ -211,6 +214,7 @@ impl Consensus {
             me,
             timing,
             view: view.clone(),
+            deltas: Vec::new(),
             rank: 0,
             neighbours: BTreeSet::new(),
             phase: Phase::Outside,
@@ -420,10 +424,17 @@ impl Consensus {
                     self.reply(from, Body::Announce);
                 }
             }
+            (Body::NextView(delta), _) => {
+                if let Some(view) = delta.apply(&self.view) {
+                    self.deltas.push(delta);
+                    self.offer(Arc::new(view), now);
+                }
+            }
             (Body::Lost(loss), _) => self.hear_loss(from, loss, now),
             (Body::Norm(norm), _) => self.norms.set(from, norm),
             (Body::WantView, _) if theirs < ours => {
-                self.reply(from, Body::View(self.view.clone()));
+                let delta = self.delta(ring, self.view.ring);
+                self.reply(from, delta.map_or(Body::View(self.view.clone()), Body::NextView));
             }
             _ if theirs < ours => self.reply(from, Body::Announce),
             _ if theirs > ours => self.ask_for_view(from, now),
@@ -448,12 +459,15 @@ impl Consensus {
             }
             (Body::WantView, Some(_)) => {
                 if let Phase::Stopped(change) = &self.phase
-                    && let Some(successor) = change.successor.clone()
+                    && let Some(successor) = &change.successor
+                    && let Some(delta) = self.delta(ring, successor.view.ring)
                 {
-                    self.reply(from, Body::Successor(successor));
+                    self.reply(from, Body::Successor(delta, successor.standing.clone()));
                 }
             }
-            (Body::Successor(successor), Some(_)) => self.acknowledge(successor, now),
+            (Body::Successor(delta, standing), Some(_)) => {
+                self.hear_successor(delta, standing, now)
+            }
             (Body::Waiting(notice), Some(sender)) => self.hear_notice(sender, notice, now),
             (Body::Heartbeat(heartbeat), Some(sender)) => {
                 self.detector.hear_heartbeat(sender, heartbeat);

@@ -83,7 +83,7 @@ impl Admission {
             members.sort_by_key(|member| member.version.counted != view.start.last_sum);
             let members = members.into_iter().map(|member| member.worker.clone());
             let admit = Query::Admit { candidate, ring: view.ring };
-            self.stage = Stage::Asking(Hedge::new(admit, members));
+            self.stage = Stage::Asking(Hedge::new(admit, members.collect()));
         }
         if let Stage::Asking(hedge) = &mut self.stage
             && !hedge.advance(outbox)

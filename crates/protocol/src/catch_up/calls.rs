@@ -1,6 +1,7 @@
 //! Calls and timers without sockets or a clock, and hedged requests built on them.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::messages::{Action, CallError, CallId, Query};
@@ -45,22 +46,42 @@ impl Outbox {
 /// is slow.
 pub struct Hedge {
     query: Query,
-    unasked: VecDeque<Peer>,
+    first: Option<Peer>,
+    peers: Arc<[Peer]>,
+    next: usize,
     open: Vec<(CallId, Peer)>,
     asked: usize,
     next_at: Duration,
 }
 
 impl Hedge {
-    pub fn new(query: Query, peers: impl IntoIterator<Item = Peer>) -> Self {
-        let unasked = peers.into_iter().collect();
-        Self { query, unasked, open: Vec::new(), asked: 0, next_at: Duration::ZERO }
+    pub fn new(query: Query, peers: Arc<[Peer]>) -> Self {
+        Self {
+            query,
+            first: None,
+            peers,
+            next: 0,
+            open: Vec::new(),
+            asked: 0,
+            next_at: Duration::ZERO,
+        }
+    }
+
+    pub fn after(self, first: Option<Peer>) -> Self {
+        Self { first, ..self }
+    }
+
+    fn has_unasked(&self) -> bool {
+        self.first.is_some() || self.next < self.peers.len()
     }
 
     /// Returns whether a reply may yet come.
     pub fn advance(&mut self, outbox: &mut Outbox) -> bool {
-        while !self.unasked.is_empty() && self.asked < MOST_ASKED && outbox.is_time(self.next_at) {
-            let peer = self.unasked.pop_front().expect("it is not empty");
+        while self.has_unasked() && self.asked < MOST_ASKED && outbox.is_time(self.next_at) {
+            let peer = self.first.take().unwrap_or_else(|| {
+                self.next += 1;
+                self.peers[self.next - 1].clone()
+            });
             self.open.push((outbox.call(peer.clone(), self.query.clone()), peer));
             (self.asked, self.next_at) = (self.asked + 1, outbox.now + HEAD_START);
         }
@@ -69,7 +90,7 @@ impl Hedge {
 
     /// Whether every one of the workers has refused.
     pub fn were_all_gone(&self) -> bool {
-        self.asked == 0 && self.unasked.is_empty()
+        self.asked == 0 && !self.has_unasked()
     }
 
     /// Ends a call, and returns whom it went to, if it is one of ours.
@@ -90,7 +111,8 @@ mod tests {
     fn a_hedged_request_goes_on_past_any_number_of_dead_workers() {
         let asked_when_all_fail_with = |error| {
             let peers = (0..20).map(|id| candidate("w", id, &[]).worker);
-            let (mut hedge, mut outbox) = (Hedge::new(Query::Ping, peers), Outbox::default());
+            let (mut hedge, mut outbox) =
+                (Hedge::new(Query::Ping, peers.collect()), Outbox::default());
             while hedge.advance(&mut outbox) {
                 hedge.close(CallId(outbox.calls), Some(&error));
             }

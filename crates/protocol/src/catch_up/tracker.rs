@@ -2,6 +2,7 @@
 //! when no member answers.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -34,6 +35,8 @@ pub struct Tracker {
     stage: Stage,
     /// The member that answered last.
     pub contact: Option<Peer>,
+    /// Whom we poll in this view, after so many misses.
+    contacts: Option<(u64, Arc<[Peer]>)>,
     /// Asks the members of a view in the store for the one that they know to have taken effect.
     search: Option<Hedge>,
     /// How many polls in this view found no healthy member. It varies whom we try.
@@ -49,11 +52,12 @@ impl Tracker {
     pub fn new() -> Self {
         let stage = Stage::Resting { until: Duration::ZERO };
         let (contact, search, misses, looked_up, refused, challenge) = Default::default();
-        Self { stage, contact, search, misses, looked_up, refused, challenge }
+        Self { stage, contact, contacts: None, search, misses, looked_up, refused, challenge }
     }
 
     pub fn enter_view(&mut self) {
         (self.contact, self.search, self.misses, self.refused) = (None, None, 0, None);
+        self.contacts = None;
         self.stage = Stage::Resting { until: Duration::ZERO };
     }
 
@@ -99,8 +103,12 @@ impl Tracker {
         if let Stage::Resting { until } = self.stage
             && outbox.is_time(until)
         {
-            let members = self.contact.clone().into_iter().chain(contacts(view, me, self.misses));
-            self.stage = Stage::Polling(Hedge::new(poll, members));
+            let contacts = match self.contacts.take() {
+                Some((misses, contacts)) if misses == self.misses => contacts,
+                _ => contacts(view, me, self.misses),
+            };
+            self.contacts = Some((self.misses, contacts.clone()));
+            self.stage = Stage::Polling(Hedge::new(poll, contacts).after(self.contact.clone()));
         }
         match &mut self.stage {
             Stage::Polling(hedge) => {
@@ -169,7 +177,7 @@ impl Tracker {
 
 /// The other members, in an order that is the same for all workers of a rack, or of a machine if
 /// racks do not set it apart. They thus poll the same member, which tells them of one another.
-fn contacts(view: &View, me: &Peer, misses: u64) -> Vec<Peer> {
+fn contacts(view: &View, me: &Peer, misses: u64) -> Arc<[Peer]> {
     let leaves_rack = view.members.iter().any(|member| member.worker.rack != me.rack);
     let site = if leaves_rack { me.rack.clone() } else { me.address.ip().to_string() };
     let site = xxh3_64_with_seed(site.as_bytes(), misses);

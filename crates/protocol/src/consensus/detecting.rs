@@ -10,6 +10,8 @@ use crate::message::Body;
 use crate::set::MemberSet;
 use crate::view::{Peer, ResidualVersion, View};
 
+const ALWAYS_LOOKED_AT: usize = 64;
+
 impl Consensus {
     /// When the driver must next call [`look`](Self::look).
     pub fn next_look(&self) -> Duration {
@@ -52,11 +54,13 @@ impl Consensus {
     }
 
     /// `has_ended` must be sure, and so cannot go by a refusal. A member asks only of those that
-    /// have refused someone, which a worker outside the ring is not told.
-    pub fn look_for_deaths(&mut self, has_ended: impl Fn(&Peer) -> bool) {
+    /// have refused someone, which a worker outside the ring is not told. That one asks of a large
+    /// ring's members only if it `is_troubled`.
+    pub fn look_for_deaths(&mut self, has_ended: impl Fn(&Peer) -> bool, is_troubled: bool) {
         let doubted = match &self.phase {
             Phase::Stepping(_) => return,
             Phase::Stopped(change) => change.reports.gone.clone(),
+            Phase::Outside if self.view.members.len() > ALWAYS_LOOKED_AT && !is_troubled => return,
             Phase::Outside => (0..self.view.members.len()).collect(),
         };
         for rank in doubted.iter() {

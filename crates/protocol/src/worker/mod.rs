@@ -205,7 +205,7 @@ impl<B: Backend> Worker<B> {
         self.ticked = now;
         if now >= consensus.next_look() {
             consensus.look(&sample(consensus, self.exchange.is_flushing()), now);
-            consensus.look_for_deaths(has_ended);
+            consensus.look_for_deaths(has_ended, catch_up.trouble().is_some());
         }
         watch.complain(consensus, self.delivery.submission.is_some(), outbox, now);
         let goal = (!catch_up.needs_snapshot()).then(|| catch_up.target().step);

@@ -3,6 +3,7 @@
 //! A residual counts only in its own run, and a run ends with its last process. So the workers that
 //! a file lists are asked. Were they wrong, the run would write that residual off aloud.
 
+use std::collections::HashSet;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -14,6 +15,7 @@ use ringsum_secure::{ConnectError, connect};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
+use super::escape;
 use super::file::Backing;
 use super::folder::shared_memory;
 use super::roster::Roster;
@@ -38,16 +40,29 @@ enum Sign {
 
 /// Before this worker's own files are made, since it may need the room.
 pub fn remove_those_of_other_jobs(config: &Config) {
-    sweep(new_runtime(), config, |job, _| job != config.job);
+    let ours = format!("{}.", escape(&config.job));
+    let is_ours = |stem: &str| stem.strip_prefix(&ours).is_some_and(|name| !name.contains('.'));
+    sweep(new_runtime(), config, is_ours, |job, _| job != config.job);
 }
 
 /// After joining, so that the job's workers on this machine have first announced their own losses.
-pub fn remove_those_of_earlier_runs(config: &Config) {
+pub fn remove_those_of_earlier_runs<'a>(
+    config: &Config,
+    running_here: impl Iterator<Item = &'a str>,
+) {
+    // Or each of a machine's workers would read the files of all the others.
+    let stem = |name| format!("{}.{}", escape(&config.job), escape(name));
+    let in_use = HashSet::<String>::from_iter(running_here.map(stem));
     // Making a runtime reads the environment. On another thread, that would crash if the script set
     // a variable just then.
     let (runtime, config) = (new_runtime(), config.clone());
     _ = std::thread::Builder::new().spawn(move || {
-        sweep(runtime, &config, |job, age| job == config.job && age > config.write_off_after)
+        sweep(
+            runtime,
+            &config,
+            |stem| in_use.contains(stem),
+            |job, age| job == config.job && age > config.write_off_after,
+        )
     });
 }
 
@@ -58,11 +73,18 @@ fn new_runtime() -> std::io::Result<Runtime> {
 fn sweep(
     runtime: std::io::Result<Runtime>,
     config: &Config,
+    stays: impl Fn(&str) -> bool,
     may_go: impl Fn(&str, Duration) -> bool,
 ) {
     let folder = config.state_dir.clone().map_or_else(shared_memory, Ok);
     let entries = folder.and_then(fs::read_dir).into_iter().flatten().flatten();
-    let files = entries.filter(|entry| entry.file_name().to_string_lossy().contains(".residual."));
+    let files = entries.filter(|entry| {
+        entry
+            .file_name()
+            .to_string_lossy()
+            .split_once(".residual.")
+            .is_some_and(|(stem, _)| !stays(stem))
+    });
     let sweeping = stream::iter(files).for_each_concurrent(FILES_AT_ONCE, |file| {
         let removing = remove_if_ended(config, file.path(), &may_go);
         async { _ = removing.await }

@@ -51,7 +51,10 @@ impl Ring {
                 config.name, config.job, config.launch.id
             )));
         }
-        leftovers::remove_those_of_earlier_runs(config);
+        let view = ring.node.state.lock().worker.consensus().view().clone();
+        let members = view.members.iter().map(|member| &member.worker);
+        let here = members.filter(|worker| worker.machine == ring.node.me().machine);
+        leftovers::remove_those_of_earlier_runs(config, here.map(|worker| worker.name.as_str()));
         Ok(ring)
     }
 

@@ -95,6 +95,8 @@ class Crowd:
         self.steps: list[tuple[float, int]] = []
         """When each was first seen, and how many were in its ring."""
         self.troubles: list[str] = []
+        self.victims: set[str] = set()
+        self.evicted: set[str] = set()
         hosts = 1 + -(-(options.workers - 1) // options.per_host)
         rate = options.mbit and 1e6 * options.mbit * options.per_host
         self.fleet = Fleet(
@@ -108,6 +110,8 @@ class Crowd:
 
     def hear(self, host: str, line: str, is_error: bool) -> None:
         if is_error:
+            if found := re.search(": (.*) evicted from step", line):
+                self.evicted |= {*re.findall(r"w\d+", found[1])} - self.victims
             if self.options.verbose or "Error" in line:
                 print(f"{time.monotonic():.2f} {line}", file=sys.stderr)
             return
@@ -153,8 +157,10 @@ class Crowd:
         for fault in options.faults:
             many = dice.sample(range(len(self.hosts) - 2), options.lose // options.per_host)
             chosen = [len(self.hosts) - 1] if fault == "kill" else many
-            left = everyone - sum(len(ranks_on(host, options)) for host in chosen)
-            self.lose(fault, [self.hosts[host] for host in chosen], left)
+            names = {f"w{rank}" for host in chosen for rank in ranks_on(host, options)}
+            self.victims |= names
+            self.lose(fault, [self.hosts[host] for host in chosen], everyone - len(names))
+        self.troubles += [f"{name} was healthy, and evicted" for name in sorted(self.evicted)[:8]]
 
     def lose(self, fault: str, victims: list[Process], left: int) -> None:
         number = {"kill": signal.SIGKILL, "silence": signal.SIGSTOP, "warn": signal.SIGTERM}[fault]
@@ -188,8 +194,10 @@ def main() -> None:
         print(f"a copy takes {96 * options.values / 1e6 / options.mbit:.1f} s")
     crowd = Crowd(options)
     with crowd.fleet:
-        crowd.run()
-        kill_together(crowd.hosts)
+        try:
+            crowd.run()
+        finally:
+            kill_together(crowd.hosts)
     sys.exit("\n".join(crowd.troubles) or None)
 
 

@@ -5,6 +5,7 @@
 //! 500 ms, and `step_timeout` 3 s. With `skipping`, the last worker is always late. With `refusing`,
 //! a dial across a cut is refused. With `widening`,
 //! members of different epochs cannot read one another's frames. With `one-machine`, all share one.
+//! With `patient`, the timeouts are a real job's.
 //!
 //! ```text
 //! ring 5 min 3                 the first line; it may end in any of those words, and in `no-model`
@@ -14,6 +15,7 @@
 //! crash W                      it dies between two of its next few effects
 //! copy-files W                 its next process begins with a copy of its files as they are now
 //! pause W for 2s               the whole process
+//! crawl W for 200ms            it waits up to so long for a core each time, until the script's end
 //! hang W for 2s                its trainer
 //! stall W                      its next job on a chunk never ends
 //! stall-callback W             its next call to save or load its model never returns
@@ -62,6 +64,7 @@ pub struct Script {
     pub(crate) shares_model: bool,
     pub(crate) refuses: bool,
     pub(crate) widens: bool,
+    pub(crate) is_patient: bool,
     pub(crate) is_one_machine: bool,
     /// Each with its text.
     pub(crate) lines: Vec<(String, Line)>,
@@ -91,6 +94,7 @@ pub(crate) enum Deed {
     Crash,
     CopyFiles,
     Pause(Duration),
+    Crawl(Duration),
     Hang(Duration),
     Leave,
     Close,
@@ -233,7 +237,7 @@ impl Script {
 
 fn header(words: &[&str]) -> Option<Script> {
     let ["ring", workers, "min", min_workers, options @ ..] = words else { return None };
-    let known = ["skipping", "no-model", "refusing", "widening", "one-machine"];
+    let known = ["skipping", "no-model", "refusing", "widening", "one-machine", "patient"];
     options.iter().all(|option| known.contains(option)).then_some(Script {
         quorum: Quorum { workers: workers.parse().ok()?, min_workers: min_workers.parse().ok()? },
         skips: options.contains(&"skipping"),
@@ -241,6 +245,7 @@ fn header(words: &[&str]) -> Option<Script> {
         refuses: options.contains(&"refusing"),
         widens: options.contains(&"widening"),
         is_one_machine: options.contains(&"one-machine"),
+        is_patient: options.contains(&"patient"),
         lines: Vec::new(),
     })
 }
@@ -253,6 +258,7 @@ fn deed(verb: &str, lasts: Option<Duration>) -> Option<Deed> {
         ("crash", None) => Deed::Crash,
         ("copy-files", None) => Deed::CopyFiles,
         ("pause", Some(time)) => Deed::Pause(time),
+        ("crawl", Some(time)) => Deed::Crawl(time),
         ("hang", Some(time)) => Deed::Hang(time),
         ("leave", None) => Deed::Leave,
         ("close", None) => Deed::Close,

@@ -7,7 +7,7 @@ use crate::harm::{Cause, Harm, Ordeal, Stuck};
 
 /// What one worker has sent besides its steps, and how often its timer has woken it.
 /// A call or its reply is a message, but its bytes are left out.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Spent {
     pub messages: usize,
     pub bytes: usize,
@@ -15,6 +15,14 @@ pub struct Spent {
 }
 
 impl Spent {
+    fn with(self, other: Self, join: fn(usize, usize) -> usize) -> Self {
+        Self {
+            messages: join(self.messages, other.messages),
+            bytes: join(self.bytes, other.bytes),
+            wake_ups: join(self.wake_ups, other.wake_ups),
+        }
+    }
+
     pub fn is_within(self, budget: Self) -> bool {
         self.messages <= budget.messages
             && self.bytes <= budget.bytes
@@ -82,6 +90,9 @@ pub struct Stats {
     pub slowest_healing: Duration,
     /// From a fault that lasts to the next step of those that it spares.
     pub slowest_recovery: Duration,
+    /// At a script's budgets: by any one worker, and by all.
+    pub most_spent: Spent,
+    pub all_spent: Spent,
 }
 
 fn add_counts<K: Ord>(counts: &mut BTreeMap<K, u64>, more: BTreeMap<K, u64>) {
@@ -91,7 +102,13 @@ fn add_counts<K: Ord>(counts: &mut BTreeMap<K, u64>, more: BTreeMap<K, u64>) {
 }
 
 impl Stats {
+    pub fn note_spent(&mut self, spent: Spent) {
+        self.add(Self { most_spent: spent, all_spent: spent, ..Self::default() });
+    }
+
     pub fn add(&mut self, other: Self) {
+        self.most_spent = self.most_spent.with(other.most_spent, usize::max);
+        self.all_spent = self.all_spent.with(other.all_spent, usize::saturating_add);
         self.schedules += other.schedules;
         self.largest_ring = self.largest_ring.max(other.largest_ring);
         self.events += other.events;

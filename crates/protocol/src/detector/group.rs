@@ -21,6 +21,8 @@ pub struct Heartbeat {
     pub overdue: MemberSet,
     /// How many heartbeats the sender will leave out before its next.
     pub omits: u8,
+    /// By how much its own overload stretches its timeouts.
+    pub stretch: u8,
 }
 
 #[derive(Clone, Debug)]
@@ -61,6 +63,13 @@ impl Group {
         self.others
             .iter()
             .filter_map(|(&rank, other)| Some((rank, other.incarnation, other.last.as_ref()?)))
+    }
+
+    /// The second largest, so that one sick machine buys itself no time.
+    pub fn stretch(&self) -> Option<u8> {
+        let mut all = Vec::from_iter(self.watched().map(|(.., heartbeat)| heartbeat.stretch));
+        all.sort_unstable();
+        all.into_iter().nth_back(1)
     }
 
     /// Those of the `overdue` that all the others miss too, if with us they are half of the group.

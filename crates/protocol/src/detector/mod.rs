@@ -15,7 +15,7 @@ use std::time::Duration;
 
 pub use self::group::{Group, Heartbeat};
 use self::jitter::Jitter;
-use self::overload::Overload;
+pub use self::overload::Overload;
 use crate::set::MemberSet;
 use crate::view::Incarnation;
 
@@ -105,7 +105,7 @@ impl Detector {
             is_changing_view: true,
             step_jitter: Jitter::default(),
             change_jitter: Jitter::default(),
-            overload: Overload::default(),
+            overload: Overload::new(0),
             warm_from: None,
             heartbeats_to_omit: 0,
             looked: now,
@@ -142,7 +142,11 @@ impl Detector {
         let looks = interval.div_duration_f32(HEARTBEAT_INTERVAL).round() as u8;
         let omits = looks.saturating_sub(1).min(MOST_OMITTED);
         self.heartbeats_to_omit = omits / self.beats_a_look();
-        Some(Heartbeat { overdue, omits: (self.heartbeats_to_omit + 1) * self.beats_a_look() - 1 })
+        Some(Heartbeat {
+            overdue,
+            omits: (self.heartbeats_to_omit + 1) * self.beats_a_look() - 1,
+            stretch: self.overload.own_stretch(),
+        })
     }
 
     pub fn ping_interval(&self) -> Duration {
@@ -173,6 +177,8 @@ impl Detector {
         let ran_for = now.saturating_sub(self.looked).min(2 * self.look_interval());
         (self.own_lapse, self.looked) = (self.own_lapse_at(now), now);
         self.overload.record(own_delay);
+        let of_others = self.group.as_ref().filter(|it| it.ranks().count() > 1).map(Group::stretch);
+        self.overload.of_others = of_others.map_or(1, |it| it.unwrap_or(self.overload.of_others));
         self.lapses.retain(|_, &mut at| now < at + self.heartbeat_timeout);
 
         // A peer may have been due to ping when it stopped, and that wait is not part of its pause.
@@ -216,7 +222,7 @@ impl Detector {
     }
 
     pub fn note_commit(&mut self) {
-        self.is_changing_view = false;
+        (self.is_changing_view, self.overload.least_delay) = (false, Duration::ZERO);
         self.warm_from.get_or_insert(self.looked + WARM_UP);
     }
 
@@ -233,7 +239,7 @@ impl Detector {
     pub fn overdue(&self) -> MemberSet {
         let is_warm = self.warm_from.is_some_and(|from| self.looked >= from);
         let Some(group) = self.group().filter(|_| is_warm) else { return MemberSet::default() };
-        let timeout = self.timeout().max(jitter::LEAST_TIMEOUT * self.overload.stretch());
+        let timeout = self.timeout().max(jitter::LEAST_TIMEOUT * self.overload.stretch().pow(2));
         let is_late = |link: &Silence| link.excused.is_some_and(|e| link.lasted >= timeout + e);
         let late = group.watched().filter(|(_, peer, _)| self.links.get(peer).is_some_and(is_late));
         late.map(|(rank, ..)| rank).collect()

@@ -10,27 +10,44 @@ use std::time::Duration;
 /// first, so a member with many links waits far longer than those that judge it.
 const UNIT: Duration = Duration::from_millis(15);
 /// Keeps a bound on recovery.
-const MOST_STRETCH: u32 = 32;
+const MOST_STRETCH: u8 = 32;
 /// One delay counts as at most this multiple of the usual one, and a `UNIT`.
 const MOST_SURPRISE: u32 = 3;
 const RISES_WITHIN: u32 = 4;
 const FALLS_WITHIN: u32 = 32;
 
-#[derive(Clone, Debug, Default)]
+/// All members of a new ring dial at once, before any has measured what that does to its machine.
+const FIRST_DELAY_A_MEMBER: Duration = Duration::from_micros(50);
+
+#[derive(Clone, Debug)]
 pub struct Overload {
     usual_delay: Duration,
+    /// Until the first step.
+    pub least_delay: Duration,
+    /// The stretch that two of our watch group have. An idle machine must not judge busy ones.
+    pub of_others: u8,
 }
 
 impl Overload {
+    pub fn new(members: usize) -> Self {
+        let least_delay = FIRST_DELAY_A_MEMBER * members as u32;
+        Self { usual_delay: Duration::ZERO, least_delay, of_others: 1 }
+    }
+
     pub fn record(&mut self, delay: Duration) {
         let usual = self.usual_delay;
-        let delay = delay.min(UNIT + MOST_SURPRISE * usual);
+        let delay = delay.min(UNIT + MOST_SURPRISE * usual.max(self.least_delay));
         let samples = if delay > usual { RISES_WITHIN } else { FALLS_WITHIN };
         self.usual_delay = (usual * (samples - 1) + delay) / samples;
     }
 
     pub fn stretch(&self) -> u32 {
-        (self.usual_delay.div_duration_f32(UNIT).powi(2) as u32).clamp(1, MOST_STRETCH)
+        self.own_stretch().max(self.of_others.min(MOST_STRETCH)).into()
+    }
+
+    pub fn own_stretch(&self) -> u8 {
+        (self.usual_delay.max(self.least_delay).div_duration_f32(UNIT).powi(2) as u8)
+            .clamp(1, MOST_STRETCH)
     }
 }
 
@@ -39,7 +56,7 @@ mod tests {
     use super::*;
 
     fn stretch_after(delays_ms: &[u64]) -> u32 {
-        let mut overload = Overload::default();
+        let mut overload = Overload::new(0);
         delays_ms.iter().for_each(|&delay| overload.record(Duration::from_millis(delay)));
         overload.stretch()
     }

@@ -79,14 +79,6 @@ impl Node {
             Output::Ring { view, sinks } => {
                 self.recorder.iter().for_each(|it| it.enter_ring(&view));
                 self.pool.clear();
-                if consensus.rank().is_some_and(|r| r % 200 == 0) {
-                    eprintln!(
-                        "DBG ring {} n {} stretch {}",
-                        view.ring.number,
-                        view.members.len(),
-                        consensus.stretch()
-                    );
-                }
                 self.roster.lock().follow(consensus.view());
                 links.enter_ring(sinks.into_iter().collect());
                 state.stopped_since = None;

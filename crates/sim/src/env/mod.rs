@@ -40,6 +40,8 @@ pub struct Host {
     /// How far its latest process has come.
     pub round: u64,
     pub paused: Range<Duration>,
+    /// The longest that its process waits for a core.
+    pub crawl: Option<Duration>,
     pub file: ResidualFile,
     /// What a backup of the file would hold.
     pub old_file: ResidualFile,
@@ -150,6 +152,7 @@ impl Env {
             running: None,
             round: 0,
             paused: Range::default(),
+            crawl: None,
             file: ResidualFile::default(),
             old_file: ResidualFile::default(),
             copy: None,
@@ -233,7 +236,12 @@ impl Env {
         let is_heard = self.is_alive(peer)
             && !self.hosts[theirs].paused.contains(&now)
             && self.network.outage(theirs, host_of(us), now).is_none();
-        let silent_for = if is_heard { Duration::ZERO } else { Duration::MAX };
+        let silent_for = match &self.hosts[theirs] {
+            _ if is_heard => Duration::ZERO,
+            // It ran just before this wait.
+            Host { crawl: Some(_), paused, .. } if paused.contains(&now) => now - paused.start,
+            _ => Duration::MAX,
+        };
         LinkSample { peer, silent_for, worst_silent_for: silent_for, round_trip: Duration::ZERO }
     }
 

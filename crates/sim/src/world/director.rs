@@ -18,6 +18,9 @@ use crate::trace::note;
 /// How long a run is given to reach a mark.
 const PATIENCE: Duration = Duration::from_secs(10);
 
+/// In waits for a core.
+const OVERLOAD_IS_FORGOTTEN_IN: u32 = 30;
+
 #[derive(Default)]
 pub struct Director {
     lines: VecDeque<(String, Line)>,
@@ -68,6 +71,9 @@ impl World {
             if !self.director.is_at_work() {
                 self.env.network.heal();
                 self.env.damaged.clear();
+                let crawls = self.env.hosts.iter_mut().filter_map(|host| host.crawl.take());
+                let longest = crawls.max().unwrap_or_default();
+                self.disturb_until(self.env.now() + longest * OVERLOAD_IS_FORGOTTEN_IN);
                 // A connection that lost a message may take this long to break.
                 self.disturb_until(self.env.now() + self.env.scenario.timing.heartbeat_timeout);
             }
@@ -131,6 +137,7 @@ impl World {
             Line::Budget(budget) => {
                 for (host, spent) in self.env.hosts.iter().map(|host| host.spent).enumerate() {
                     let spent = spent.expect("`meter` comes before `budget`");
+                    self.env.stats.note_spent(spent);
                     promise!("budget", spent.is_within(budget), "w{host} is over it: {spent:?}");
                 }
             }
@@ -155,6 +162,10 @@ impl World {
                 self.env.hosts[host].copy = Some(self.env.hosts[host].file.holdings());
             }
             Deed::Pause(time) => self.inflict(Harm::Pause, host, now..now + time),
+            Deed::Crawl(time) => {
+                self.count(Harm::Pause);
+                self.env.hosts[host].crawl = Some(time);
+            }
             Deed::Hang(time) => {
                 self.count(Harm::Hang);
                 self.disturb_until(now + time);

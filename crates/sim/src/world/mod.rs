@@ -90,6 +90,11 @@ impl World {
             }
             return;
         };
+        if let Some(crawl) =
+            env.hosts[host].crawl.filter(|_| env.now() > env.hosts[host].paused.end)
+        {
+            env.hosts[host].paused = env.now()..env.now() + env.rng.up_to(crawl);
+        }
         if env.hosts[host].paused.contains(&env.now()) {
             return env.agenda.at(env.hosts[host].paused.end, Event::Process(to, input));
         }

@@ -3,7 +3,8 @@
 //! While a thousand members report, there is news all the time. Telling every neighbour of each
 //! piece swamps the links, and then the news that would end it waits behind the old. So news goes
 //! at once along the tree of votes, mended where silent members have broken it, and to the
-//! other neighbours a few at a time.
+//! other neighbours a few at a time. In a large ring, that one more member has reported or
+//! acknowledged goes only up the tree, since only the whole count matters to anyone below.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
@@ -27,6 +28,9 @@ const RETRY: Duration = Duration::from_millis(100);
 const BYTES_PER_SECOND: f64 = 40e3;
 /// News must still cross the ring well within a writer's head start.
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+/// In a larger ring, mere counts are held back from all but the parent, for so many batches.
+const SMALL_RING: usize = 64;
+const HELD_FOR: u32 = 16;
 /// Lists that are no longer than this are always sent whole.
 const SHORT_LIST_BYTES: usize = 400;
 
@@ -43,6 +47,8 @@ pub struct Gossip {
     /// Of those that we suspect though they have reported, the one that was told last, and when.
     last_retried: (usize, Duration),
     last_batch: Option<Duration>,
+    /// The [`Reports::gist`] that our children were last told, and when.
+    spread: Option<(u64, Duration)>,
     /// What each neighbour has been told over its present link, and when it was last sent all.
     told: BTreeMap<usize, (Arc<Reports>, Duration)>,
 }
@@ -59,6 +65,7 @@ impl Gossip {
             untold: 0,
             last_retried: (me, Duration::ZERO),
             last_batch: None,
+            spread: None,
             told,
         }
     }
@@ -75,6 +82,10 @@ impl Gossip {
         let last = self.told.remove(&neighbour).filter(|&(_, at)| is_long && is_recent(at));
         self.told.insert(neighbour, (reports.clone(), last.as_ref().map_or(now, |&(_, at)| at)));
         last.map_or(reports.clone(), |(known, _)| reports.beyond(&known).into())
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.members > SMALL_RING && !self.has_news && self.untold == 0
     }
 
     /// The link to this neighbour has failed, and may have lost what it was told.
@@ -103,12 +114,22 @@ impl Gossip {
             return told;
         }
         self.last_batch = Some(now);
-        if std::mem::take(&mut self.has_news) || self.untold == 0 {
+        let has_news = std::mem::take(&mut self.has_news);
+        let is_thrifty = self.members > SMALL_RING && reports.suspicions.len() == 0;
+        let gist = is_thrifty.then(|| reports.gist(self.me, self.members));
+        let is_held = self.spread.is_some_and(|(known, at)| {
+            Some(known) == gist && now < at + HELD_FOR * batch * self.stretch.pow(2)
+        });
+        if has_news && is_held {
+            let around = self.around_the_suspects(reports).into_iter();
+            told.extend(around.filter(|&rank| rank < self.me).chain(commit_tree::parent(self.me)));
+        } else if has_news || self.untold == 0 {
+            self.spread = gist.map(|gist| (gist, now));
             told.extend(
                 commit_tree::children(self.me, self.members).chain(commit_tree::parent(self.me)),
             );
             told.extend(self.around_the_suspects(reports));
-            self.untold = neighbours.len();
+            self.untold = neighbours.len().min(if has_news && is_thrifty { 1 } else { usize::MAX });
         }
         let in_turn = neighbours.range(self.last_told + 1..).chain(neighbours);
         for &neighbour in in_turn.take(FAN_OUT.min(self.untold)) {
@@ -133,13 +154,15 @@ impl Gossip {
     /// The edges that mend the tree. A member whose parent is a suspect that has not reported turns
     /// to its nearest ancestor that is not, or else to the first such member of the ring.
     fn around_the_suspects(&self, reports: &Reports) -> Vec<usize> {
-        // Deaths alone leave the reports short, and so batches follow one another fast enough.
-        if reports.suspicions.standing().next().is_none() {
+        // Deaths alone leave a small ring's reports short, and so batches follow fast enough.
+        if self.members <= SMALL_RING && reports.suspicions.standing().next().is_none() {
             return Vec::new();
         }
         let reporters = reports.reporters();
-        let suspects =
-            MemberSet::from_iter(reports.suspects().iter().filter(|&it| !reporters.contains(it)));
+        let suspects = reports.suspects();
+        let unheard =
+            suspects.iter().chain(reports.overdue.iter()).filter(|&it| !reporters.contains(it));
+        let suspects = MemberSet::from_iter(unheard);
         let first = (0..self.members).find(|&rank| !suspects.contains(rank));
         let stand_in = |orphan: usize| {
             let parent = commit_tree::parent(orphan).filter(|&rank| suspects.contains(rank))?;

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::digest;
 use crate::set::MemberSet;
 use crate::suspicions::Suspicions;
 use crate::view::{Position, Reason, ResultDigest, RingId};
@@ -164,6 +165,16 @@ impl Reports {
         news.norms.retain(|key, _| !known.norms.contains_key(key));
         news.suspicions.remove_known(&known.suspicions);
         news
+    }
+
+    /// Changes with all news that some member may act on, which one more report or acknowledgement
+    /// of another's is not.
+    pub fn gist(&self, me: usize, members: usize) -> u64 {
+        let is_full = self.missing(members).iter().all(|member| self.overdue.contains(member));
+        let marks = [&self.gone, &self.ended, &self.overdue, &self.proposers].map(MemberSet::len);
+        let kinds = [self.reports.len(), self.epochs.len(), self.acks.len(), self.excused.len()];
+        let stage = (is_full, self.acknowledged_a_successor(me), self.wanted, self.answered);
+        digest(&(marks, kinds, stage, &self.denials))
     }
 
     fn entries(&self) -> usize {

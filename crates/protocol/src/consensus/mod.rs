@@ -492,6 +492,9 @@ impl Consensus {
 
     pub fn tick_interval(&self) -> Duration {
         match &self.phase {
+            Phase::Stopped(change) if change.gossip.is_idle() => {
+                Duration::from_millis(50) * change.stretch.min(5)
+            }
             Phase::Stopped(change) => change.pause().max(Duration::from_millis(10)),
             _ => Duration::from_millis(250),
         }

@@ -26,6 +26,7 @@ impl Node {
             self.timer.notify_one();
         }
         let consensus = state.worker.consensus();
+        self.rpc.identity.patience.note_overload(consensus.stretch());
         if consensus.is_stopped() {
             let now = self.now();
             if now - *state.stopped_since.get_or_insert(now) > Duration::from_millis(5) {
@@ -67,7 +68,6 @@ impl Node {
                 links.ping(idle_for, |peer| consensus.neighbours().any(|w| w.incarnation == peer));
                 links.adapt_to_losses();
                 links.adapt_to_queues();
-                self.rpc.identity.patience.note_overload(consensus.stretch());
                 if let Some((peer, mtu)) = links.new_black_hole()
                     && let Some(rank) = consensus.view().rank_of(peer)
                 {

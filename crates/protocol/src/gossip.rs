@@ -124,12 +124,13 @@ impl Gossip {
             let around = self.around_the_suspects(reports).into_iter();
             told.extend(around.filter(|&rank| rank < self.me).chain(commit_tree::parent(self.me)));
         } else if has_news || self.untold == 0 {
-            self.spread = gist.map(|gist| (gist, now));
+            let last = std::mem::replace(&mut self.spread, gist.map(|gist| (gist, now)));
+            let tells_one = has_news && is_thrifty && last.is_some();
             told.extend(
                 commit_tree::children(self.me, self.members).chain(commit_tree::parent(self.me)),
             );
             told.extend(self.around_the_suspects(reports));
-            self.untold = neighbours.len().min(if has_news && is_thrifty { 1 } else { usize::MAX });
+            self.untold = neighbours.len().min(if tells_one { 1 } else { usize::MAX });
         }
         let in_turn = neighbours.range(self.last_told + 1..).chain(neighbours);
         for &neighbour in in_turn.take(FAN_OUT.min(self.untold)) {

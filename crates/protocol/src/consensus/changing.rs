@@ -485,6 +485,9 @@ impl Consensus {
             return;
         };
         let was_outside = self.rank().is_none();
+        if was_outside {
+            self.detector.overload.expect_from(view.members.len());
+        }
         (self.rank, self.phase) = (rank, Phase::Stepping(Votes::default()));
         self.begin_attendance(was_outside, now);
         self.meet(commit_tree::children(rank, view.members.len()).chain(commit_tree::parent(rank)));

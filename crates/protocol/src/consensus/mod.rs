@@ -34,7 +34,7 @@ use crate::blocked::Blocked;
 use crate::breaks::Breaks;
 use crate::commit_tree::{self, Summary, Votes};
 use crate::decide::{Candidate, Proposal};
-use crate::detector::{Detector, Overload};
+use crate::detector::Detector;
 use crate::lateness::Lateness;
 use crate::lockstep::{DEFAULT_PATIENCE, Lockstep, Loss};
 use crate::message::{Body, Message};
@@ -255,7 +255,6 @@ impl Consensus {
         // A job's first members may still be loading its model, or a checkpoint.
         if worker.rank().is_some() {
             worker.forbid_skipping(now, now);
-            worker.detector.overload = Overload::new(worker.view.members.len());
         }
         worker
     }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 pub use self::group::{Group, Heartbeat};
 use self::jitter::Jitter;
-pub use self::overload::Overload;
+use self::overload::Overload;
 use crate::set::MemberSet;
 use crate::view::Incarnation;
 
@@ -105,7 +105,7 @@ impl Detector {
             is_changing_view: true,
             step_jitter: Jitter::default(),
             change_jitter: Jitter::default(),
-            overload: Overload::new(0),
+            overload: Overload::default(),
             warm_from: None,
             heartbeats_to_omit: 0,
             looked: now,
@@ -222,7 +222,8 @@ impl Detector {
     }
 
     pub fn note_commit(&mut self) {
-        (self.is_changing_view, self.overload.least_delay) = (false, Duration::ZERO);
+        self.is_changing_view = false;
+        self.overload.expect_from(0);
         self.warm_from.get_or_insert(self.looked + WARM_UP);
     }
 

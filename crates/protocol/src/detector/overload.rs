@@ -16,22 +16,21 @@ const MOST_SURPRISE: u32 = 3;
 const RISES_WITHIN: u32 = 4;
 const FALLS_WITHIN: u32 = 32;
 
-/// All members of a new ring dial at once, before any has measured what that does to its machine.
+/// A new member dials before it has measured its own load, or heard of any other.
 const FIRST_DELAY_A_MEMBER: Duration = Duration::from_micros(50);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Overload {
     usual_delay: Duration,
-    /// Until the first step.
-    pub least_delay: Duration,
+    /// Until our first step.
+    least_delay: Duration,
     /// The stretch that two of our watch group have. An idle machine must not judge busy ones.
     pub of_others: u8,
 }
 
 impl Overload {
-    pub fn new(members: usize) -> Self {
-        let least_delay = FIRST_DELAY_A_MEMBER * members as u32;
-        Self { usual_delay: Duration::ZERO, least_delay, of_others: 1 }
+    pub fn expect_from(&mut self, members: usize) {
+        self.least_delay = FIRST_DELAY_A_MEMBER * members as u32;
     }
 
     pub fn record(&mut self, delay: Duration) {
@@ -56,7 +55,7 @@ mod tests {
     use super::*;
 
     fn stretch_after(delays_ms: &[u64]) -> u32 {
-        let mut overload = Overload::new(0);
+        let mut overload = Overload::default();
         delays_ms.iter().for_each(|&delay| overload.record(Duration::from_millis(delay)));
         overload.stretch()
     }

@@ -39,7 +39,7 @@ impl Consensus {
         if self.view.is_lockstep && pause >= LEAST_PAUSE {
             self.wake_in_lockstep(pause, now);
         }
-        if pause > (2 * self.timing.heartbeat_timeout).clamp(REFUSED_FOR, SILENT_FOR / 2) {
+        if pause > (2 * self.heartbeat_timeout()).clamp(REFUSED_FOR, SILENT_FOR / 2) {
             self.stop(now);
         }
         if self.lapsed_lease(now).is_some() {

@@ -166,7 +166,12 @@ impl<L: Listen> Links<L> {
     }
 
     /// Pings the open links that are idle, and closes those that are no longer needed.
-    pub fn ping(&mut self, idle_for: Duration, is_needed: impl Fn(Incarnation) -> bool) {
+    pub fn ping(
+        &mut self,
+        idle_for: Duration,
+        lingers: u32,
+        is_needed: impl Fn(Incarnation) -> bool,
+    ) {
         self.retain(|Watched { link, used, .. }| {
             if link.used.swap(false, Relaxed) || !link.is_open() || is_needed(link.peer) {
                 *used = Instant::now();
@@ -174,7 +179,7 @@ impl<L: Listen> Links<L> {
             if link.is_open() && link.idle_for() >= idle_for {
                 link.ping();
             }
-            used.elapsed() < LINGER
+            used.elapsed() < lingers * LINGER
         });
     }
 

@@ -65,7 +65,11 @@ impl Node {
             }
             Output::DropChunks => links.drop_chunks(),
             Output::Ping { idle_for } => {
-                links.ping(idle_for, |peer| consensus.neighbours().any(|w| w.incarnation == peer));
+                // A peer that is in the next ring before us may need a link that we do not.
+                let lingers = consensus.stretch() * if consensus.is_stopped() { 3 } else { 1 };
+                links.ping(idle_for, lingers, |peer| {
+                    consensus.neighbours().any(|w| w.incarnation == peer)
+                });
                 links.adapt_to_losses();
                 links.adapt_to_queues();
                 if let Some((peer, mtu)) = links.new_black_hole()

@@ -124,6 +124,13 @@ impl ViewChange {
         }
     }
 
+    /// We hold a proposal, which may be all that a blocked ring lacks.
+    pub fn note_proposal(&mut self, now: Duration) {
+        if self.reports.proposers.insert(self.me) {
+            (self.gossip.has_news, self.brightened_at) = (true, now);
+        }
+    }
+
     pub fn pause(&self) -> Duration {
         let entries = self.members + self.reports.suspicions.len();
         WEIGH_EVERY * entries.saturating_sub(WEIGHED_AT_ONCE) as u32 * self.stretch.isqrt()

@@ -313,10 +313,10 @@ impl Consensus {
         let (stretch, heartbeat_timeout) = (self.stretch(), self.heartbeat_timeout());
         let Phase::Stopped(change) = &mut self.phase else { return };
         (change.stretch, change.gossip.stretch) = (stretch, stretch.isqrt());
-        let reports = &mut change.reports;
         if !self.proposals.is_empty() {
-            change.gossip.has_news |= reports.proposers.insert(self.rank);
+            change.note_proposal(now);
         }
+        let reports = &mut change.reports;
         let round = self.handed_in.map(|_| self.position.max(self.view.start).round);
         let wanted = if self.proposals.is_empty() { round } else { Some(u64::MAX) };
         change.gossip.has_news |= reports.want(wanted);

@@ -359,6 +359,15 @@ impl ViewChange {
             && now < since + 2 * heartbeat_timeout
     }
 
+    /// A member that nobody hears would write out those that have noticed. So it lets any go first
+    /// whom nobody suspects.
+    fn may_be_unheard(&self, now: Duration) -> bool {
+        let suspects = self.reports.suspects();
+        suspects.contains(self.me)
+            && self.suspected_since.is_none_or(|since| now < since + 2 * self.head_start())
+            && self.reports.reporters().iter().any(|member| !suspects.contains(member))
+    }
+
     /// Whether to write a successor. One that is on its way to us must not be given a rival.
     pub fn may_write(&self, now: Duration, heartbeat_timeout: Duration) -> bool {
         let suspect = self.reports.suspects();
@@ -368,6 +377,7 @@ impl ViewChange {
             && self.outlook != Outlook::TooEarly
             && !self.is_healing(now, heartbeat_timeout)
             && !self.must_defer(now, heartbeat_timeout)
+            && !self.may_be_unheard(now)
             && acks.all(|b| suspect.contains(b))
     }
 
@@ -397,8 +407,8 @@ impl ViewChange {
 fn head_starts(ahead: u32) -> u32 {
     let group = u32::BITS - ahead.leading_zeros();
     let is_sampled =
-        ahead < 2 * EAGER_WRITERS || ahead.is_multiple_of((1 << (group - 1)) / SAMPLED_WRITERS);
-    if is_sampled { group } else { SAMPLED_WRITERS * (ahead - 2 * EAGER_WRITERS) + group }
+        ahead < EAGER_WRITERS || ahead.is_multiple_of((1 << (group - 1)) / SAMPLED_WRITERS);
+    if is_sampled { group } else { 2 * SAMPLED_WRITERS * (ahead - EAGER_WRITERS) + group }
 }
 
 #[cfg(test)]
@@ -428,9 +438,7 @@ mod tests {
         assert!((0..256).map(reads_in_a_minute).sum::<usize>() < 60 * 50);
     }
 
-    /// Expected to fail: see journal/bugs/heal-floods-etcd.md.
     #[test]
-    #[should_panic(expected = "reads in a minute")]
     fn a_large_ring_that_stays_blocked_reads_the_store_under_ten_times_a_second() {
         let reads = (0..256).map(reads_in_a_minute).sum::<usize>();
         assert!(reads < 60 * 10, "{reads} reads in a minute");

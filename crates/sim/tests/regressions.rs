@@ -102,9 +102,8 @@ fn a_member_whose_only_neighbour_is_cut_off_is_found_in_time() {
     assert_eq!(sweep(0..1000, Some(&script.parse().unwrap()), cores(), 1).1, []);
 }
 
-/// Expected to fail, in about one seed in 300: see journal/bugs/a-cut-evicts-a-healthy-neighbour.md.
+/// About one seed in 300 has it read the store before the others have all noticed.
 #[test]
-#[should_panic(expected = "for 1s w1-w8 member")]
 fn a_member_that_nobody_hears_does_not_write_out_a_healthy_one() {
     let script = "ring 9 min 5\nawait all counts\nmute w0 to w1-w8 for 850ms\nfor 1s w1-w8 member";
     assert_eq!(sweep(0..10_000, Some(&script.parse().unwrap()), cores(), 1).1, []);

@@ -68,7 +68,7 @@ pub enum Proposal {
 }
 
 /// What the store has of the view of the ring that has stopped.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum StoreState {
     Current,
     /// It holds the view, but may have lost a later one.

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::decide::StoreState;
 use crate::encoding::digest;
 use crate::set::MemberSet;
 use crate::suspicions::Suspicions;
@@ -79,6 +80,8 @@ pub struct Reports {
     pub acks: BTreeMap<RingId, MemberSet>,
     /// The last round for which someone has waited. A proposal waits for a ring, whatever commits.
     pub wanted: Option<u64>,
+    /// What members that are blocked have found in the store, or `Some(None)` if none reached it.
+    pub store: Option<Option<StoreState>>,
     /// In lockstep, once members have closed: the fewest collectives that any had an answer to.
     pub answered: Option<u64>,
 }
@@ -98,7 +101,7 @@ impl Reports {
         grew |= self.overdue.merge(&other.overdue) | self.lapsed.merge(&other.lapsed);
         grew |= self.hearing.merge(&other.hearing) | self.suspicions.merge(&other.suspicions);
         grew |= other.answered.is_some_and(|answered| self.note_answered(answered));
-        grew |= self.want(other.wanted);
+        grew |= self.want(other.wanted) | self.note_store(other.store);
         grew |= self.leaving.merge(&other.leaving);
         grew |= self.newborn.merge(&other.newborn) | self.ended.merge(&other.ended);
         grew |= self.without_gradient.merge(&other.without_gradient);
@@ -119,6 +122,13 @@ impl Reports {
         let is_later = round > self.wanted;
         self.wanted = self.wanted.max(round);
         is_later
+    }
+
+    /// Returns whether that is news.
+    pub fn note_store(&mut self, found: Option<Option<StoreState>>) -> bool {
+        let is_news = found > self.store;
+        self.store = self.store.max(found);
+        is_news
     }
 
     /// Whether anyone waits for the next ring. One that waited for a round which has committed
@@ -174,7 +184,7 @@ impl Reports {
         let marks = [&self.gone, &self.ended, &self.overdue, &self.proposers].map(MemberSet::len);
         let kinds = [self.reports.len(), self.epochs.len(), self.acks.len(), self.excused.len()];
         let stage = (is_full, self.acknowledged_a_successor(me), self.wanted, self.answered);
-        digest(&(marks, kinds, stage, &self.denials))
+        digest(&(marks, kinds, stage, self.store, &self.denials))
     }
 
     fn entries(&self) -> usize {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::blocked::Blocked;
+use crate::decide::StoreState;
 use crate::gossip::Gossip;
 use crate::reports::Reports;
 use crate::set::MemberSet;
@@ -90,6 +91,7 @@ pub struct ViewChange {
     tried_store: Option<Duration>,
     tries: u32,
     weighed: Option<Duration>,
+    judged: Duration,
 }
 
 impl ViewChange {
@@ -121,6 +123,7 @@ impl ViewChange {
             tried_store: None,
             tries: 0,
             weighed: None,
+            judged: now,
         }
     }
 
@@ -336,6 +339,23 @@ impl ViewChange {
             (self.tried_store, self.tries) = (Some(now), self.tries.saturating_add(1));
         }
         due
+    }
+
+    /// What blocked members have found in the store, if it is time to go by that. One that is far back
+    /// in line has yet to read it, and must still tell its caller why the ring waits.
+    pub fn hearsay(&mut self, now: Duration) -> Option<Option<StoreState>> {
+        let since = self.complete_since?.max(self.brightened_at).max(self.judged);
+        let is_due = self.tried_store.is_none()
+            && self.outlook != Outlook::TooEarly
+            && now >= since + EAGER_TURNS * self.stretch;
+        self.reports.store.filter(|_| is_due).inspect(|_| self.judged = now)
+    }
+
+    /// We are blocked, and have found this in the store.
+    pub fn note_store(&mut self, found: Option<StoreState>) {
+        if self.members > EAGER_WRITERS as usize {
+            self.gossip.has_news |= self.reports.note_store(Some(found));
+        }
     }
 
     /// Into how many groups like ours the ring may have broken, if ours is too small to go on. Each

@@ -116,6 +116,12 @@ fn workers_that_miss_the_last_commit_end_though_the_others_have_closed() {
     assert_eq!(sweep(0..SEEDS, Some(&script.parse().unwrap()), cores(), 1).1, []);
 }
 
+/// Of 22 members, some are too far back in line to read the store that has forgotten them.
+#[test]
+fn every_member_of_a_blocked_ring_says_why() {
+    assert_eq!(sweep(4295667392..4295667393, None, 1, 1).1, []);
+}
+
 /// A namesake takes its place in a ring that it never sees, and has left by the next.
 #[test]
 fn a_worker_that_has_missed_a_ring_is_not_named_for_a_gradient_of_that_ring() {

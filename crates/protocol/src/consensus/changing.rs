@@ -348,6 +348,9 @@ impl Consensus {
         if try_store {
             self.read_store(now);
         }
+        if active {
+            self.judge_by_hearsay(now);
+        }
         self.enter_if_acknowledged(now);
     }
 

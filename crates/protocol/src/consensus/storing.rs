@@ -12,6 +12,8 @@ use crate::set::MemberSet;
 use crate::succession::{Standing, Successor};
 use crate::view::{View, fingerprint};
 
+const OUT_OF_REACH: &str = "the ring's first members cannot reach it, and their logs say why";
+
 impl Consensus {
     pub(super) fn read_store(&mut self, now: Duration) {
         if self.store_call.is_none() {
@@ -212,11 +214,26 @@ impl Consensus {
     }
 
     fn write_next_view(&mut self, version: u64, memory: StoreState, now: Duration) {
-        let Phase::Stopped(change) = &self.phase else { return };
+        if let Some(view) = self.decide(memory, now) {
+            self.swap_store(version, Arc::new(view));
+        }
+    }
+
+    pub(super) fn judge_by_hearsay(&mut self, now: Duration) {
+        match self.stop(now).and_then(|change| change.hearsay(now)) {
+            Some(Some(memory)) => _ = self.decide(memory, now),
+            Some(None) => self.block(Blocked::StoreUnreachable(OUT_OF_REACH.to_owned())),
+            None => {}
+        }
+    }
+
+    /// The next view, if one may be written now.
+    fn decide(&mut self, memory: StoreState, now: Duration) -> Option<View> {
+        let Phase::Stopped(change) = &self.phase else { return None };
         // Once all have left, there is nobody to make a ring of.
         let is_over = self.has_left() || change.is_winding_down();
         if is_over || !change.may_write(now, self.heartbeat_timeout()) {
-            return;
+            return None;
         }
         let decision = Decision {
             view: &self.view,
@@ -227,10 +244,13 @@ impl Consensus {
             memory,
             absent_had_time: change.absent_had_time(now),
         };
-        match decision.next_view() {
-            Ok(view) => self.swap_store(version, Arc::new(view)),
-            Err(blocked) => self.block(blocked),
-        }
+        let blocked = match decision.next_view() {
+            Ok(view) => return Some(view),
+            Err(blocked) => blocked,
+        };
+        self.stop(now)?.note_store(Some(memory));
+        self.block(blocked);
+        None
     }
 
     fn nonce(&self, now: Duration) -> u32 {
@@ -239,6 +259,9 @@ impl Consensus {
 
     pub(super) fn block(&mut self, why: Blocked) {
         let Phase::Stopped(change) = &mut self.phase else { return };
+        if let Blocked::StoreUnreachable(_) = why {
+            change.note_store(None);
+        }
         // A worker that is cut off from everyone should blame the partition, and not the store.
         let present = change.reports.reporters();
         let too_few = (present.len() < self.view.quorum.min_workers).then(|| {

@@ -66,7 +66,7 @@ impl Node {
             Output::DropChunks => links.drop_chunks(),
             Output::Ping { idle_for } => {
                 // A peer that is in the next ring before us may need a link that we do not.
-                let lingers = consensus.stretch() * if consensus.is_stopped() { 3 } else { 1 };
+                let lingers = if consensus.is_stopped() { 3 * consensus.stretch() } else { 1 };
                 links.ping(idle_for, lingers, |peer| {
                     consensus.neighbours().any(|w| w.incarnation == peer)
                 });

@@ -178,7 +178,7 @@ impl Scenario {
             shares_model: script.shares_model,
             timing: Timing {
                 heartbeat_timeout: milliseconds(if script.is_patient { 3_000 } else { 500 }),
-                step_timeout: milliseconds(if script.is_patient { 600_000 } else { 3_000 }),
+                step_timeout: milliseconds(3_000),
                 straggler_wait: match script.skips {
                     true => StragglerWait::After(milliseconds(10)),
                     false => StragglerWait::Forever,

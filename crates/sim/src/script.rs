@@ -5,7 +5,7 @@
 //! 500 ms, and `step_timeout` 3 s. With `skipping`, the last worker is always late. With `refusing`,
 //! a dial across a cut is refused. With `widening`,
 //! members of different epochs cannot read one another's frames. With `one-machine`, all share one.
-//! With `patient`, the timeouts are a real job's.
+//! With `patient`, `heartbeat_timeout` is 3 s.
 //!
 //! ```text
 //! ring 5 min 3                 the first line; it may end in any of those words, and in `no-model`

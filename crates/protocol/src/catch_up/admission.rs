@@ -12,6 +12,7 @@ use crate::view::{Incarnation, Peer, View};
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const CHECK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
+#[expect(clippy::large_enum_variant, reason = "a worker has only one")]
 enum Stage {
     Idle {
         until: Duration,

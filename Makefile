@@ -100,6 +100,10 @@ kernel: toolchain
 # The codec on the emulated device: more seeds, and the tests that were written for the CPU's.
 gpu-emulated: everything
 	SEEDS=2000 cargo test --release -p ringsum-gpu
+	mkdir -p build/driver
+	c++ -shared -fPIC -O1 -U_FORTIFY_SOURCE -ffp-contract=off -fno-strict-aliasing \
+		crates/gpu/tests/driver.cpp -o build/driver/libcuda.so
+	LD_LIBRARY_PATH=$(CURDIR)/build/driver RINGSUM_TEST_ON_CUDA=1 cargo test --release -p ringsum-gpu
 	$(PYTHON) -m pytest -m long tests/pytorch/test_parity.py
 	RINGSUM_SIMULATED_DEVICE=1e10 RINGSUM_GPU_CODEC=cache $(PYTHON) -m pytest -n $(TEST_JOBS) \
 		tests/job/test_job_*faults.py tests/replicas/test_replica_faults.py \

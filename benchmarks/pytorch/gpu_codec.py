@@ -67,7 +67,9 @@ def main(
     """A codec such as cache:8 has so many threads."""
     if "RANK" not in os.environ:
         command = [sys.executable, "-m", "benchmarks.pytorch.gpu_codec", *sys.argv[1:]]
-        with Fleet(command, workers, env={simulated.VARIABLE: "1e11"}) as fleet:
+        with Fleet(
+            command, workers, env={simulated.VARIABLE: "1e11", "OMP_NUM_THREADS": "1"}
+        ) as fleet:
             fleet.start()
             raise typer.Exit(fleet.wait())
 
@@ -83,13 +85,22 @@ def main(
 
     alone = measure(trainer, module, steps, dict)
     names = [f"{each.replace('_', ' ')} a value" for each in COUNTS]
-    say(f"{values:.3g} parameters", "first, s", "ms", "more", "core-s", *names, "waits")
+    say(
+        f"{values:.3g} parameters",
+        "first, s",
+        "ms",
+        "more",
+        "core-s",
+        "of that, the driver",
+        *names,
+        "waits",
+    )
     say(
         "alone",
         f"{alone['first']:.1f}",
         f"{1e3 * alone['period']:.0f}",
         "",
-        f"{alone['cores']:.2f}",
+        f"{alone['cores']:.3f}",
     )
     for index, codec in enumerate(codecs.split(",")):
         os.environ[coding.VARIABLE], _, os.environ["RINGSUM_THREADS"] = codec.partition(":")
@@ -102,8 +113,9 @@ def main(
         found = measure(trainer, model, steps, lambda it=gpus: it.counts()[0] if it else {})
         model.close()
         times = f"{found['first']:.1f}", f"{1e3 * found['period']:.0f}"
-        costs = f"{found['period'] / alone['period'] - 1:.1%}", f"{found['cores']:.2f}"
-        counts = [*(f"{found[each] / values:.3g}" for each in COUNTS), f"{found['waits']:.0f}"]
+        costs = f"{found['period'] / alone['period'] - 1:.1%}", f"{found['cores']:.3f}"
+        counts = [f"{found['driver_nanoseconds'] / 1e9:.3f}"]
+        counts += [*(f"{found[each] / values:.3g}" for each in COUNTS), f"{found['waits']:.0f}"]
         say(codec, *times, *costs, *(counts if gpus else []))
 
 

@@ -37,7 +37,7 @@ fn deliver(to: Scaled<'_>, mut batch: Batch<'_>, job: DeliverSpan<'_>) -> Result
         patch_of: batch.input(job.patch_of),
         patches: batch.input(job.patches),
         tally: job.tally,
-        ..Span::known(to, &job.span, &mut batch)
+        ..Span::known(to, &job.span, Kernel::Deliver, &mut batch)
     };
     let sides = job.span.scales.as_ref().map(|it| (it.rows[0].len(), it.columns[0].len()));
     let ((row_count, column_count), (first, window)) =

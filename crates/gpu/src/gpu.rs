@@ -1,5 +1,6 @@
 //! One device as a worker uses it: its lanes, the host memory that it can reach, and its counts.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -29,9 +30,25 @@ pub struct Counts {
     pub bytes_down: AtomicU64,
     /// Times that a thread has waited for the device.
     pub waits: AtomicU64,
+    /// Of a core, inside the driver. For the emulated device that is all its work.
+    pub driver_nanoseconds: AtomicU64,
     /// Values that have been encoded or decoded there, and those that the CPU has had to do.
     pub values_on_device: AtomicU64,
     pub values_on_host: AtomicU64,
+}
+
+impl Counts {
+    pub fn by_name(&self) -> BTreeMap<&'static str, u64> {
+        let counts = [
+            ("bytes_up", &self.bytes_up),
+            ("bytes_down", &self.bytes_down),
+            ("waits", &self.waits),
+            ("driver_nanoseconds", &self.driver_nanoseconds),
+            ("values_on_device", &self.values_on_device),
+            ("values_on_host", &self.values_on_host),
+        ];
+        counts.map(|(name, count)| (name, count.load(Relaxed))).into()
+    }
 }
 
 pub(crate) fn count(counter: &AtomicU64, more: usize) {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytemuck::Pod;
 use memmap2::{Advice, MmapMut};
 use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::device::{Address, Fault, Kernel, Op, Stream};
 use crate::gpu::{Buffer, Bus, Gpu, Pinned, addresses, count};
@@ -140,8 +141,11 @@ impl<'a> Batch<'a> {
             }
         }
         count(&counts.waits, 1);
+        let began = nanoseconds_of_thread();
         // SAFETY: the lane is ours, and our caller vouches for the rest.
-        unsafe { self.lane.stream.run(&std::mem::take(&mut self.ops)) }
+        let outcome = unsafe { self.lane.stream.run(&std::mem::take(&mut self.ops)) };
+        count(&counts.driver_nanoseconds, nanoseconds_of_thread() - began);
+        outcome
     }
 
     /// Runs the batch, and then the reverse of [`Batch::send`].
@@ -160,4 +164,9 @@ impl<'a> Batch<'a> {
         through.inspect(|room| to.copy_from_slice(self.host(room)));
         Ok(())
     }
+}
+
+fn nanoseconds_of_thread() -> usize {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as usize * 1_000_000_000 + time.tv_nsec as usize
 }

@@ -4,7 +4,7 @@ use bytemuck::{Pod, Zeroable};
 use ringsum_codec::BLOCK_LEN;
 use ringsum_codec::offload::{self, Rules, TallyRules};
 
-use crate::device::Address;
+use crate::device::{Address, Kernel};
 use crate::lane::Batch;
 use crate::tensor::Scaled;
 
@@ -103,7 +103,12 @@ impl Span {
 
     /// With what every member knows of it, which is put in the `batch`. The device keeps none of
     /// that, so it is never stale, and costs a few percent of a residual's bytes.
-    pub fn known(tensor: Scaled<'_>, span: &offload::Span<'_>, batch: &mut Batch<'_>) -> Self {
+    pub fn known(
+        tensor: Scaled<'_>,
+        span: &offload::Span<'_>,
+        kernel: Kernel,
+        batch: &mut Batch<'_>,
+    ) -> Self {
         let start = span.values.start;
         let known = Self {
             tables: batch.input(std::slice::from_ref(&tensor.tensor.shard(start).gpu.tables)),
@@ -113,7 +118,10 @@ impl Span {
         };
         let Some(scales) = &span.scales else { return known };
         let (first, len) = column_window(span);
-        let column_weights = scales.columns.map(|columns| {
+        let [sizes, inverses] = scales.columns;
+        let needed =
+            [(sizes, len), (inverses, if matches!(kernel, Kernel::Sum) { len } else { 0 })];
+        let column_weights = needed.map(|(columns, len)| {
             let room = batch.room::<f32>(len);
             let mut rest = batch.host_mut::<f32>(&room);
             let mut from = &columns[first..];

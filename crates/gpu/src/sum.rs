@@ -112,7 +112,7 @@ impl Reading<'_> {
     fn sum_in(&self, mut batch: Batch<'_>, job: SumSpan<'_>) -> Result<Summed, Fault> {
         let (values, blocks) = (&job.span.values, job.span.blocks());
         let place @ (_, shard) = (job.span.tensor, self.scaled.tensor.shard(values.start));
-        let known = Span::known(self.scaled, &job.span, &mut batch);
+        let known = Span::known(self.scaled, &job.span, Kernel::Sum, &mut batch);
         let children = Vec::from_iter(job.children.iter().map(|child| Child {
             message: batch.input(child.bytes),
             masks: batch.input(&child.masks),

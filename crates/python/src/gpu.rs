@@ -1,14 +1,14 @@
 //! The codec on a GPU: devices, and tensors that lie on them.
 
+use std::collections::BTreeMap;
 use std::os::fd::RawFd;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use numpy::PyArrayDescr;
 use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
-use ringsum_gpu::{Address, Counts, Cuda, Emulated, Fault, Shard, Tensor, check};
+use ringsum_gpu::{Address, Cuda, Emulated, Fault, Shard, Tensor, check};
 
 use crate::arrays::dtype;
 use crate::fork::Threaded;
@@ -93,15 +93,8 @@ impl Gpus {
     }
 
     /// For each GPU.
-    fn counts(&self) -> Vec<std::collections::BTreeMap<&'static str, u64>> {
-        let named =
-            |Counts { bytes_up, bytes_down, waits, values_on_device, values_on_host }: &_| {
-                let counts = [bytes_up, bytes_down, waits, values_on_device, values_on_host];
-                let names =
-                    ["bytes_up", "bytes_down", "waits", "values_on_device", "values_on_host"];
-                names.into_iter().zip(counts.map(|count| count.load(Relaxed))).collect()
-            };
-        self.0.iter().map(|gpu| named(&gpu.counts)).collect()
+    fn counts(&self) -> Vec<BTreeMap<&'static str, u64>> {
+        self.0.iter().map(|gpu| gpu.counts.by_name()).collect()
     }
 }
 

@@ -25,13 +25,15 @@ ROWS = {
     "unshaped-flush": "-n 2 --values 300e6 --bits 32",
     "tiny": "-n 16 --values 1024 --steps 500",
 }
+USUAL = "--warmup=4", "--steps=7"
 STAGES = "finish", "encode", "ready", "commit", "exposed"
 
 
 def bench(*options):
-    command = [sys.executable, "-m", "ringsum", "bench", "--json", "--steps=7", *options]
-    lines = subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout.splitlines()
-    results = [json.loads(line) for line in lines]
+    command = [sys.executable, "-m", "ringsum", "bench", "--json", *USUAL, *options]
+    if (run := subprocess.run(command, capture_output=True, text=True)).returncode:
+        sys.exit(run.stderr)
+    results = [json.loads(line) for line in run.stdout.splitlines()]
     assert not any(result["wrong"] for result in results), results
     return results
 
@@ -46,7 +48,7 @@ def stages(events):
             step["computed"] = event["ts"]
         if name in ("encode", "decode"):
             codec[event["pid"], event["args"]["step"]] += event["dur"]
-    steps = [*ends.values()][3:]
+    steps = [*ends.values()][4:]
     late = {name: median(step[name] - step["computed"] for step in steps) for name in STAGES}
     return late | {"in the codec": median(codec.values())}
 

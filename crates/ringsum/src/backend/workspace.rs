@@ -134,6 +134,8 @@ pub struct Workspace {
     last_fates: Option<(u64, Vec<Fate>)>,
     /// Of the chunks whose residual this attempt has left in place.
     waiting_energy: Mutex<f64>,
+    /// The result of a flush that has just committed, for some other thread to let go of.
+    pub spent: Mutex<Vec<Frame>>,
     /// How many may decode a step that is replayed.
     pub threads: usize,
     /// The other processes of a replica, and their part in the attempt under way.
@@ -160,6 +162,7 @@ impl Workspace {
             discard: Mutex::default(),
             last_fates: None,
             waiting_energy: Mutex::default(),
+            spent: Mutex::default(),
             threads: 1,
             shares: None,
             sharing: None,
@@ -402,6 +405,9 @@ impl Backend for Workspace {
     fn commit(&mut self, at: Position, sums: &mut Sums, result: &[Frame], is_partial: bool) {
         failpoint::reach("decided", at.step);
         sums.result = self.keep(at, result, self.delivers);
+        if self.codec.layout().is_flush() {
+            *self.spent.get_mut() = result.to_vec();
+        }
         self.overflows = 0;
         let fates = self.codec.fates();
         self.last_fates = fates.contains(&Fate::Discarded).then(|| (at.step, fates.to_vec()));

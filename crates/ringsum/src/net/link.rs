@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsRawFd, BorrowedFd};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use ringsum_protocol::{Fault, Frame, Incarnation, Message, Pool};
 use ringsum_secure::Stream;
@@ -29,13 +31,22 @@ const RECORD_OVERHEAD_BYTES: usize = 22;
 /// acknowledgements and votes pass the host's own queued data.
 const URGENT: u32 = 6;
 
+/// Chunks that have come together are handed over together, up to so many, or [`BATCH_BYTES`].
+const BATCH_CHUNKS: usize = 64;
+/// A link that has read this much lets the others, and the heartbeats, have its thread.
+const TURN_BYTES: usize = 512 << 10;
+/// A link that sends this much so quickly, and never catches up, is held back by its one thread
+/// rather than by the wire. That is 3 Gbit/s.
+const STRAIN_BYTES: usize = 6 << 20;
+const STRAIN_WITHIN: Duration = Duration::from_millis(16);
+
 /// Whoever a link reports to.
 pub trait Listen: Send + Sync + 'static {
     /// Something to hold while working for it, which tells it if the work panics.
     fn alarm(&self) -> impl Send + '_;
     fn pool(&self) -> &Arc<Pool>;
     fn on_message(&self, from: Incarnation, message: Message);
-    fn on_chunk(&self, from: Incarnation, frame: Frame);
+    fn on_chunks(&self, from: Incarnation, frames: impl Iterator<Item = Frame>);
     fn on_sent(&self, bytes: usize);
     fn on_end(&self, link: &Arc<Link>, fault: Fault);
 }
@@ -67,6 +78,8 @@ pub struct Link {
     spoke: Mutex<Instant>,
     /// Set by all traffic but pings, and cleared by whoever watches the link.
     pub(super) used: AtomicBool,
+    /// Set when a second connection would send more, and cleared by whoever opens one.
+    pub(super) is_strained: AtomicBool,
 }
 
 impl Link {
@@ -81,6 +94,7 @@ impl Link {
             heard: Mutex::new(Instant::now()),
             spoke: Mutex::new(Instant::now()),
             used: AtomicBool::new(true),
+            is_strained: AtomicBool::new(false),
         }
     }
 
@@ -108,6 +122,10 @@ impl Link {
     pub(super) fn send_chunk(&self, frame: Frame) {
         self.queue.lock().chunks.push_back(frame);
         self.wake.notify_one();
+    }
+
+    pub(super) fn queued_chunks(&self) -> usize {
+        self.queue.lock().chunks.len()
     }
 
     /// Forgets the chunks of an attempt that has failed.
@@ -155,13 +173,32 @@ impl Link {
         listener: &impl Listen,
     ) -> io::Result<()> {
         let hear = || *self.heard.lock() = Instant::now();
+        let (mut chunks, mut bytes, mut turn_bytes) = (Vec::new(), 0, 0);
         loop {
-            let incoming = frame::read(&mut reader, listener.pool(), hear).await?;
+            let mut reading = pin!(frame::read(&mut reader, listener.pool(), hear));
+            let has_room = chunks.len() < BATCH_CHUNKS && bytes < BATCH_BYTES;
+            let at_hand =
+                (has_room && bytes > 0).then(|| reading.as_mut().now_or_never()).flatten();
+            if bytes > 0 && !matches!(at_hand, Some(Ok(Incoming::Chunk(_)))) {
+                listener.on_chunks(self.peer, chunks.drain(..));
+                turn_bytes += std::mem::take(&mut bytes);
+            }
+            if turn_bytes >= TURN_BYTES {
+                turn_bytes = 0;
+                tokio::task::yield_now().await;
+            }
+            let incoming = match at_hand {
+                Some(incoming) => incoming?,
+                None => reading.await?,
+            };
             hear();
             match incoming {
                 Incoming::Ping => continue,
                 Incoming::Message(message) => listener.on_message(self.peer, message),
-                Incoming::Chunk(frame) => listener.on_chunk(self.peer, frame),
+                Incoming::Chunk(frame) => {
+                    bytes += frame.wire().len();
+                    chunks.push(frame);
+                }
             }
             self.used.store(true, Relaxed);
         }
@@ -174,6 +211,7 @@ impl Link {
         listener: &impl Listen,
     ) -> io::Result<()> {
         let (mut batch, mut priority) = (Vec::new(), None);
+        let (mut busy_since, mut busy_bytes) = (Instant::now(), 0);
         loop {
             let closing = self.take_batch(&mut batch);
             if batch.is_empty() {
@@ -183,6 +221,7 @@ impl Link {
                     return std::future::pending().await;
                 }
                 self.wake.notified().await;
+                (busy_since, busy_bytes) = (Instant::now(), 0);
                 continue;
             }
             *self.spoke.lock() = Instant::now();
@@ -199,9 +238,14 @@ impl Link {
                 let written = writer.write_vectored(rest).await?;
                 listener.on_sent(written + written.div_ceil(RECORD_BYTES) * RECORD_OVERHEAD_BYTES);
                 IoSlice::advance_slices(&mut rest, written);
+                busy_bytes += written;
             }
             writer.flush().await?;
             batch.clear();
+            if busy_bytes >= STRAIN_BYTES {
+                self.is_strained.store(busy_since.elapsed() < STRAIN_WITHIN, Relaxed);
+                (busy_since, busy_bytes) = (Instant::now(), 0);
+            }
         }
     }
 

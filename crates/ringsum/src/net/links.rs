@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use ringsum_protocol::{Fault, Frame, Incarnation, LinkSample, Message, View};
+use ringsum_protocol::{Fault, Frame, Incarnation, LinkSample, Message, Peer, View};
 use ringsum_secure::Stream;
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
@@ -25,11 +25,15 @@ const DIAL_IS_STALE_AFTER: Duration = Duration::from_millis(300);
 const READ_ROUND_TRIPS_AFTER: Duration = Duration::from_millis(400);
 /// Long enough for a peer to report that a packet was resent needlessly.
 const COUNT_LOSSES_EVERY: Duration = Duration::from_millis(250);
+/// A thread encrypts and sends about 10 Gbit/s, and a connection has one thread at a time.
+const MOST_LANES: usize = 4;
 
 struct Watched {
     link: Arc<Link>,
     task: AbortHandle,
     used: Instant,
+    /// We opened it beside a strained link, to send chunks on. Those may arrive in any order.
+    is_lane: bool,
 }
 
 impl Drop for Watched {
@@ -69,7 +73,7 @@ impl<L: Listen> Links<L> {
     }
 
     pub fn accept(&mut self, peer: Incarnation, stream: Stream) {
-        self.start(peer, async { Ok(stream) });
+        self.start(peer, false, async { Ok(stream) });
     }
 
     /// Opens a link to this worker if it is a member, unless there is one.
@@ -77,14 +81,19 @@ impl<L: Listen> Links<L> {
         if !self.peers.contains_key(&to)
             && let Some(rank) = view.rank_of(to)
         {
-            let (identity, worker) = (self.identity.clone(), view.members[rank].worker.clone());
-            self.start(to, async move { identity.dial(&worker, Purpose::Link).await });
+            self.dial(view.members[rank].worker.clone(), false);
         }
+    }
+
+    fn dial(&mut self, worker: Peer, is_lane: bool) {
+        let (identity, peer) = (self.identity.clone(), worker.incarnation);
+        self.start(peer, is_lane, async move { identity.dial(&worker, Purpose::Link).await });
     }
 
     fn start(
         &mut self,
         peer: Incarnation,
+        is_lane: bool,
         opening: impl Future<Output = Result<Stream, DialError>> + Send + 'static,
     ) {
         let Some(listener) = self.listener.upgrade() else { return };
@@ -102,7 +111,7 @@ impl<L: Listen> Links<L> {
             };
             listener.on_end(&carried, fault);
         });
-        let watched = Watched { link, task: task.abort_handle(), used: Instant::now() };
+        let watched = Watched { link, task: task.abort_handle(), used: Instant::now(), is_lane };
         self.peers.entry(peer).or_default().push(watched);
     }
 
@@ -121,10 +130,25 @@ impl<L: Listen> Links<L> {
         }
     }
 
-    pub fn send_chunk(&self, to: Incarnation, frame: Frame) {
-        if let Some(link) = self.link(to) {
-            link.send_chunk(frame);
-            self.tail_probe.note_send(link);
+    /// The links that we send chunks to this peer on: the first, and any open lanes.
+    fn carriers(&self, peer: Incarnation) -> impl Iterator<Item = &Arc<Link>> {
+        let links = self.peers.get(&peer).into_iter().flatten().enumerate();
+        links.filter(|(at, it)| *at == 0 || it.is_lane && it.link.is_open()).map(|(_, it)| &it.link)
+    }
+
+    pub fn send_chunk(&mut self, to: Incarnation, frame: Frame, view: &View) {
+        self.connect(to, view);
+        let Some(link) = self.carriers(to).min_by_key(|link| link.queued_chunks()) else { return };
+        link.send_chunk(frame);
+        self.tail_probe.note_send(link);
+        if link.is_strained.swap(false, Relaxed)
+            && let Some(rank) = view.rank_of(to)
+        {
+            // Half the threads are for what we receive.
+            let most = MOST_LANES.min(self.runtime.metrics().num_workers() / 2);
+            if 1 + self.peers[&to].iter().filter(|it| it.is_lane).count() < most {
+                self.dial(view.members[rank].worker.clone(), true);
+            }
         }
     }
 
@@ -150,11 +174,11 @@ impl<L: Listen> Links<L> {
         self.peers.remove(&peer);
     }
 
-    /// Forgets a link that has ended. Returns whether it was still one of ours.
+    /// Forgets a link that has ended. Returns whether it was still one of ours, and was relied on.
     pub fn remove(&mut self, link: &Arc<Link>) -> bool {
         let mut found = false;
         self.retain(|watched| {
-            found |= Arc::ptr_eq(&watched.link, link);
+            found |= Arc::ptr_eq(&watched.link, link) && (link.is_open() || !watched.is_lane);
             !Arc::ptr_eq(&watched.link, link)
         });
         found
@@ -162,7 +186,10 @@ impl<L: Listen> Links<L> {
 
     /// What has been sent to each of our sinks since the last call.
     pub fn readings(&self) -> impl Iterator<Item = (Incarnation, Reading)> {
-        self.sinks.iter().filter_map(|&peer| Some((peer, self.link(peer)?.meter.take()?)))
+        self.sinks.iter().filter_map(|&peer| {
+            let readings = self.carriers(peer).filter_map(|link| link.meter.take());
+            Some((peer, readings.reduce(Reading::beside)?))
+        })
     }
 
     /// Pings the open links that are idle, and closes those that are no longer needed.
@@ -267,3 +294,6 @@ impl<L: Listen> Links<L> {
         self.peers.clear();
     }
 }
+
+#[cfg(test)]
+mod tests;

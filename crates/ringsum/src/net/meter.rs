@@ -20,6 +20,13 @@ pub struct Reading {
     pub busy_us: u64,
 }
 
+impl Reading {
+    /// Of two connections that were busy at the same time.
+    pub fn beside(self, other: Self) -> Self {
+        Self { bytes: self.bytes + other.bytes, busy_us: self.busy_us.max(other.busy_us) }
+    }
+}
+
 #[derive(Default)]
 pub struct Meter {
     socket: Mutex<Option<(RawFd, Reading)>>,

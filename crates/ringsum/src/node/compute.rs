@@ -29,14 +29,28 @@ const LIGHT_BURST: Duration = Duration::from_millis(10);
 const BACKLOG_VALUES: usize = 1 << 19;
 /// A model smaller than this for each thread would never keep them busy.
 const VALUES_PER_THREAD: usize = 1 << 22;
-/// More than this gain nothing, since memory is by then the limit.
-const MOST_THREADS: usize = 8;
 /// These mostly sleep, while their kernels wait for a gap between those of the backward pass.
 const MOST_GPU_THREADS: usize = 16;
 const VALUES_PER_GPU_THREAD: usize = 1 << 20;
+/// Threads beyond these serve only bursts, and each needs a larger part of the model.
+const USUAL_THREADS: usize = 8;
+const VALUES_PER_FURTHER_THREAD: usize = 1 << 25;
+/// Up to so much of a result, one network thread sends and receives it in a short time.
+const RESULT_BYTES_PER_NETWORK_THREAD: usize = 32 << 20;
+const MOST_NETWORK_THREADS: usize = 8;
+/// A job is short if it takes less than handing it to another thread would. After a streak of
+/// those we expect more, and whichever thread has them does a batch of them by itself.
+const SHORT_JOB: Duration = Duration::from_micros(15);
+const SHORT_STREAK: usize = 4;
+const SHORT_JOBS: usize = 256;
 
 pub fn thread_count(config: &Config, layout: &Layout) -> usize {
     threads_of(1, cores(), config, layout)
+}
+
+pub fn network_threads(layout: &Layout) -> usize {
+    let wanted = layout.result_len(0..layout.block_count()) / RESULT_BYTES_PER_NETWORK_THREAD;
+    wanted.clamp(1, (cores() / 2).clamp(2, MOST_NETWORK_THREADS))
 }
 
 fn cores() -> usize {
@@ -49,7 +63,8 @@ fn threads_of(processes: usize, cores: usize, config: &Config, layout: &Layout) 
         (None, ..=INLINE_VALUES) => 0,
         // Half the cores are left to the trainer.
         (None, values) => {
-            values.div_ceil(VALUES_PER_THREAD).min(cores / 2).clamp(1, MOST_THREADS * processes)
+            let most = (USUAL_THREADS * processes).max(values / VALUES_PER_FURTHER_THREAD);
+            values.div_ceil(VALUES_PER_THREAD).min(cores / 2).clamp(1, most)
         }
     }
 }
@@ -66,8 +81,7 @@ impl Node {
 
     fn wake_if_behind(&self, state: &mut State) {
         let jobs = state.worker.jobs_due();
-        let behind =
-            jobs > 0 && jobs * self.chunk_values(state) >= state.computing * BACKLOG_VALUES;
+        let behind = jobs > 0 && jobs * self.job_values(state) >= state.computing * BACKLOG_VALUES;
         if behind && self.work.notify_one() {
             state.computing += 1;
         }
@@ -81,16 +95,21 @@ impl Node {
         state.worker.advance(now);
         self.carry_out(state);
         let began = Instant::now();
-        let is_light = state.computing == 0 && self.chunk_values(state) <= LIGHT_CHUNK_VALUES;
+        let is_light = state.computing == 0 && self.job_values(state) <= LIGHT_CHUNK_VALUES;
         if is_light && !self.has_gpus() && began + LIGHT_BURST >= state.pitch_in_from {
-            _ = (0..LIGHT_JOBS).all(|_| self.do_job(state));
+            _ = (0..LIGHT_JOBS)
+                .all(|_| self.job_values(state) <= LIGHT_CHUNK_VALUES && self.do_job(state));
             state.pitch_in_from =
                 state.pitch_in_from.max(began) + began.elapsed().div_f32(LIGHT_SHARE);
         }
         self.hand_out_work(state);
     }
 
-    fn chunk_values(&self, state: &State) -> usize {
+    /// How many values we expect the next job to work on.
+    fn job_values(&self, state: &State) -> usize {
+        if state.short_jobs >= SHORT_STREAK {
+            return 0;
+        }
         self.layout.buffer_len() / state.worker.routing().map_or(1, |routing| routing.chunks.len())
     }
 
@@ -151,7 +170,18 @@ impl Node {
         true
     }
 
+    /// One, or a batch of short ones. Returns whether there was any.
     fn do_job(&self, state: &mut MutexGuard<'_, State>) -> bool {
+        if !self.perform_job(state) {
+            return false;
+        }
+        _ = (1..SHORT_JOBS).all(|_| state.short_jobs >= SHORT_STREAK && self.perform_job(state));
+        state.worker.advance(self.now());
+        self.carry_out(state);
+        true
+    }
+
+    fn perform_job(&self, state: &mut MutexGuard<'_, State>) -> bool {
         let Some(job) = state.worker.next_job() else { return false };
         if state.computing > 0 {
             self.wake_if_behind(state);
@@ -159,13 +189,14 @@ impl Node {
         let (workspace, chunk) = (self.workspace.read(), job.chunk);
         let activity =
             if job.encodes() { Activity::Encode { chunk } } else { Activity::Decode { chunk } };
-        let done = MutexGuard::unlocked(state, move || {
-            self.timeline.span(activity, || job.perform(&workspace, &self.pool, &self.config.name))
+        let (done, took) = MutexGuard::unlocked(state, move || {
+            let (began, name) = (Instant::now(), &self.config.name);
+            let done = self.timeline.span(activity, || job.perform(&workspace, &self.pool, name));
+            (done, began.elapsed())
         });
+        state.short_jobs = if took < SHORT_JOB { state.short_jobs + 1 } else { 0 };
         let (State { worker, links, recent_steps, .. }, now) = (&mut **state, self.now());
         worker.complete(done, |consensus| self.traffic(consensus, links, recent_steps), now);
-        worker.advance(now);
-        self.carry_out(state);
         true
     }
 }

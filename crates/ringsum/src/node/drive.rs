@@ -15,6 +15,8 @@ use crate::net::{Link, Listen, has_ended_on};
 use crate::timeline::Activity;
 use crate::{Error, failpoint, requeues};
 
+const MOST_WAIT_TO_TIDY: Duration = Duration::from_millis(50);
+
 impl Node {
     pub(super) fn carry_out(&self, state: &mut State) {
         while let Some(output) = state.worker.poll() {
@@ -60,8 +62,7 @@ impl Node {
             }
             Output::SendChunk { to, frame } => {
                 self.timeline.mark(Activity::send(frame.label));
-                links.connect(to, consensus.view());
-                links.send_chunk(to, frame);
+                links.send_chunk(to, frame, consensus.view());
             }
             Output::DropChunks => links.drop_chunks(),
             Output::Ping { idle_for } => {
@@ -188,11 +189,7 @@ impl Node {
                 self.note_commit(consensus);
                 self.recorder.iter().for_each(|it| it.commit(&record, state.worker.numbering()));
                 state.recent_steps.note(record, self.now());
-                // While the caller computes. A small model's codec is not worth a thread's waking.
-                if self.compute_threads > 1 {
-                    let workspace = self.workspace.clone();
-                    self.runtime.spawn_blocking(move || _ = workspace.read().codec.force());
-                }
+                self.tidy_up(state);
             }
             Output::Reached(Milestone::Sent, step) => self.die_soon_at("sent", step),
             Output::Reached(Milestone::Voted, step) => {
@@ -205,6 +202,26 @@ impl Node {
                 self.exit_if_lost(state.worker.failure());
                 self.stop(state);
             }
+        }
+    }
+
+    /// Leaves what is slow about a commit to another thread, while the caller computes.
+    fn tidy_up(&self, state: &mut State) {
+        // To unmap a flush's gigabytes under our lock would hold up the heartbeats.
+        let spent = std::mem::take(&mut *self.workspace.read().spent.lock());
+        if !spent.is_empty() {
+            self.runtime.spawn_blocking(move || drop(spent));
+        }
+        state.committed = self.now();
+        // A small model's codec is not worth a thread's waking.
+        if self.compute_threads > 1 {
+            // For now the cores must pass the decision on, and give the caller its sums.
+            let wait = MOST_WAIT_TO_TIDY.min(state.respite / 4);
+            self.spawn(|node| async move {
+                tokio::time::sleep(wait).await;
+                let workspace = node.workspace.clone();
+                spawn_blocking(move || _ = workspace.read().codec.force());
+            });
         }
     }
 
@@ -266,10 +283,14 @@ impl Listen for Node {
         self.update(|state, now| state.worker.receive(from, message, now));
     }
 
-    fn on_chunk(&self, from: Incarnation, frame: Frame) {
-        self.timeline.mark(Activity::receive(frame.label));
-        self.bytes_received.fetch_add(frame.wire().len() as u64, Relaxed);
-        self.pitch_in(|state, now| state.worker.receive_chunk(from, frame, now));
+    fn on_chunks(&self, from: Incarnation, frames: impl Iterator<Item = Frame>) {
+        self.pitch_in(|state, now| {
+            for frame in frames {
+                self.timeline.mark(Activity::receive(frame.label));
+                self.bytes_received.fetch_add(frame.wire().len() as u64, Relaxed);
+                state.worker.receive_chunk(from, frame, now);
+            }
+        });
     }
 
     fn on_sent(&self, bytes: usize) {

@@ -25,6 +25,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
+pub use self::compute::network_threads;
 use self::inbox::Inbox;
 use self::metrics::RecentSteps;
 pub use self::run_note::last_closed;
@@ -94,6 +95,12 @@ pub struct State {
     computing: usize,
     /// When the network threads will have made up for the time that they spent on jobs.
     pitch_in_from: Instant,
+    /// How many jobs in a row have taken next to no time, as those of empty chunks do.
+    short_jobs: usize,
+    /// When the last round committed.
+    pub committed: Duration,
+    /// How long the caller last took from a commit to the next round, which needs the codec.
+    pub respite: Duration,
     stopped_since: Option<Duration>,
     transfer: TransferLines,
     recent_steps: RecentSteps,
@@ -162,6 +169,9 @@ impl Node {
                 deadline: Duration::ZERO,
                 computing: 0,
                 pitch_in_from: Instant::now(),
+                short_jobs: 0,
+                committed: Duration::ZERO,
+                respite: Duration::ZERO,
                 stopped_since: None,
                 transfer: TransferLines::default(),
                 recent_steps: RecentSteps::default(),

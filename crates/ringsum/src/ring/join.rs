@@ -18,15 +18,13 @@ use crate::config::Config;
 use crate::descriptors;
 use crate::failpoint;
 use crate::net::{Acceptor, Identity, Patience, machine};
-use crate::node::{Node, Parts};
+use crate::node::{Node, Parts, network_threads};
 use crate::occupancy;
 use crate::registry::Registry;
 use crate::rendezvous::{find_job, must_be_dialled};
 use crate::residual::leftovers;
 use crate::rpc::RpcClient;
 
-/// Above this many values, sending and receiving each need a thread to fill a fast link.
-const TWO_NETWORK_THREADS_ABOVE: usize = 1 << 28;
 const HALF_LOADED: &str = "the job ended while this worker was loading its model, and the new job \
     would start from that half-loaded model; restart this worker";
 const DEAD_COPY: &str = "the job ended just after this worker had loaded its model, and a new run \
@@ -107,9 +105,8 @@ impl Ring {
         caller: &mut dyn Caller,
     ) -> Result<Self, Error> {
         let workspace = Workspace::open(config).map_err(|error| no_workspace(config, &error))?;
-        let large = workspace.codec.layout().buffer_len() > TWO_NETWORK_THREADS_ABOVE;
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(1 + usize::from(large))
+            .worker_threads(network_threads(workspace.codec.layout()))
             .thread_name("ringsum-network")
             .enable_all()
             .build()

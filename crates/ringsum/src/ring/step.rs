@@ -34,16 +34,19 @@ impl Ring {
 
     fn begin_with(&self, gradients: Vec<(usize, Gradient)>) -> Result<(), Error> {
         gradients.iter().for_each(|(tensor, gradient)| self.admit(*tensor, gradient));
-        self.node.update(|state, now| {
+        // The last result is freed outside the lock, since a flush's takes long.
+        let begun = self.node.update(|state, now| {
             self.node.inbox.collect(state, now);
             self.give_up_finishing(state);
             state.worker.begin(now)?;
-            *self.last_result.lock() = None;
+            state.respite = now.saturating_sub(state.committed);
+            let last_result = self.last_result.lock().take();
             for (tensor, gradient) in gradients {
                 state.worker.supply(tensor, gradient, now);
             }
-            Ok(())
-        })
+            Ok(last_result)
+        });
+        begun.map(drop)
     }
 
     /// Hands in a tensor, once. It must not change until [`Ring::finish`] has returned.

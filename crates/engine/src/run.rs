@@ -12,6 +12,8 @@ use crate::window::Window;
 /// Nobody can then be ready before every caller has, and a caller can refuse its input, or ask for a
 /// flush, up to the last.
 pub const HELD_CHUNK: usize = 0;
+/// A message under this share of its usual length is as good as empty.
+const EMPTY_BELOW_ONE_IN: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pass {
@@ -238,8 +240,13 @@ impl<F: Clone> Run<F> {
         Some((chunk, Due::Decode { result: self.chunks[chunk].result.clone()?, room }))
     }
 
-    /// Takes our message for a chunk, and returns whether it was the last.
-    pub fn encoded(&mut self, chunk: usize, frame: F, now: Duration) -> bool {
+    /// Takes our message for a chunk, of so many `bytes`, and returns whether it was the last.
+    pub fn encoded(&mut self, chunk: usize, frame: F, bytes: usize, now: Duration) -> bool {
+        let Chunk { message_bytes, priority, .. } = self.routing.chunks[chunk];
+        // It fills no queue. Any member that has more to send counts it in a window of its own.
+        if bytes < message_bytes / EMPTY_BELOW_ONE_IN {
+            self.window.close(priority, now);
+        }
         match self.routing.chunks[chunk].route.parent {
             Some(parent) => self.outgoing.push((parent.member, frame)),
             None => self.take_result(chunk, frame, now),
@@ -260,5 +267,47 @@ impl<F: Clone> Run<F> {
     /// By chunk, once it is finished.
     pub fn into_results(self) -> Vec<F> {
         self.chunks.into_iter().map(|chunk| chunk.result.expect("it is finished")).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ringsum_plan::{Hop, Route};
+
+    use super::*;
+
+    /// How many chunks a member starts before any result is back, if each message has `bytes`.
+    fn started(bytes: usize) -> usize {
+        let chunk = |index: usize| Chunk {
+            route: Route { parent: Some(Hop { member: 1, extra_bits: 0 }), ..Route::default() },
+            blocks: index..index + 1,
+            tensors: 0..1,
+            values: 1 << 18,
+            message_bytes: 1 << 16,
+            result_bytes: 1 << 16,
+            children: 0..0,
+            child_bytes: Vec::new(),
+            priority: index,
+        };
+        let routing = Routing {
+            schedule: Default::default(),
+            warning: None,
+            chunks: (0..100).map(chunk).collect(),
+            window: 10,
+            chunks_of: vec![(0..100).collect()],
+            divisor: None,
+            is_flush: false,
+        };
+        let mut run = Run::new(Arc::new(routing), Duration::ZERO);
+        run.release(Duration::ZERO);
+        while let Some((chunk, _)) = run.next_job(|_| Some(())) {
+            run.encoded(chunk, (), bytes, Duration::ZERO);
+        }
+        run.outgoing.len()
+    }
+
+    #[test]
+    fn only_empty_messages_pass_the_window() {
+        assert_eq!([4, 1 << 10, 1 << 16].map(started), [100, 10, 10]);
     }
 }

@@ -310,7 +310,8 @@ impl<B: Backend> Reduction<B> {
             Made::Message { frame, checksum, non_finite } => {
                 running.non_finite |= non_finite;
                 running.checksum = running.checksum.wrapping_add(checksum);
-                is_last = running.run.encoded(chunk, frame, now);
+                let bytes = frame.payload().len();
+                is_last = running.run.encoded(chunk, frame, bytes, now);
             }
             Made::Sums { digest, refusal } => {
                 running.digests[chunk] = digest;

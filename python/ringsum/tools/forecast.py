@@ -20,7 +20,7 @@ _SECONDS_PER_MESSAGE = 45e-6
 _SECONDS_PER_TENSOR = 8e-6
 # To hand a chunk to another of a replica's processes, and hear back. See journal/shares.md.
 _SECONDS_PER_SHARED_JOB = 100e-6
-_TWO_NETWORK_THREADS_ABOVE = 1 << 28
+_RESULT_BITS_PER_NETWORK_THREAD, _MOST_NETWORK_THREADS = 1 << 28, 8
 _VOTE_FAN_OUT = 16
 
 
@@ -94,7 +94,8 @@ def forecast(fleet: FleetSpec) -> Forecast:
         + fleet.tensors * _SECONDS_PER_TENSOR
         + 2 * cost.chunks * (1 - 1 / (fleet.processes or 1)) * _SECONDS_PER_SHARED_JOB
     )
-    network_threads = 1 + (fleet.values > _TWO_NETWORK_THREADS_ABOVE)
+    wanted = fleet.values * fleet.bits // _RESULT_BITS_PER_NETWORK_THREAD
+    network_threads = min(max(wanted, 1), _MOST_NETWORK_THREADS)
     uplink_links = fleet.rack_size / fleet.oversubscription
     limits = {
         "links": cost.busiest_bytes * seconds_per_byte,

@@ -50,7 +50,7 @@ pub fn thread_count(config: &Config, layout: &Layout) -> usize {
 
 pub fn network_threads(layout: &Layout) -> usize {
     let wanted = layout.result_len(0..layout.block_count()) / RESULT_BYTES_PER_NETWORK_THREAD;
-    wanted.clamp(1, (cores() / 2).clamp(2, MOST_NETWORK_THREADS))
+    wanted.clamp(1, cores().clamp(2, MOST_NETWORK_THREADS))
 }
 
 fn cores() -> usize {

@@ -17,7 +17,7 @@ from job_scripts import (
     history,
     variant,
 )
-from replica_crews import LAYOUTS, Full, check_full, replicas  # noqa: F401
+from replica_crews import LAYOUTS, Full, OnReplicas, check_full, replicas  # noqa: F401
 from ringsum.core.errors import BROKEN
 from ringsum.torch import Batches, Stream
 from support import until
@@ -52,11 +52,24 @@ def test_a_carried_batch_counts_once_as_its_difference_from_the_mean(launch, dat
 
 @LAYOUTS
 def test_replicas_carry_through_sums_scores_and_unfreezing(replicas, layout):
-    script = variant(Full, carry=True, micro_batches=3, data=Carrying.data)
+    def loss(self, items):
+        return Full.loss(self, items)[0], 2 + items[0].item() % 3
+
+    script = variant(Full, carry=True, micro_batches=3, data=Carrying.data, loss=loss)
     crew = replicas(script, layout, 2).ends()
     assert max(carried(crew).values()) == 4
     check_each_item_once(crew, 2)
     check_full(crew)
+
+
+def test_a_sharded_replica_carries_nothing_when_its_only_batch_has_been_dropped(replicas):
+    def loss(self, items):
+        assert 24 not in items
+        return OnReplicas.loss(self, items)
+
+    in_order = Batches(range(26), 2, shuffle=False)
+    script = variant(OnReplicas, carry=True, micro_batches=3, loss=loss, data=lambda _: in_order)
+    check_each_item_once(replicas(script, "sharded", 2).ends(), 3, range(24))
 
 
 def test_a_step_commits_while_a_worker_computes_the_batch_that_it_carries(launch):

@@ -29,7 +29,8 @@ class Carried:
     """What must not have changed by the time that it is handed in."""
     loss: Tensor
     weight: float
-    scale: float
+    units: float
+    """How many times a mean its gradients are, on average."""
     gradients: dict[Tensor, Tensor]
     changes: dict[str, Tensor]
     added: dict[str, Tensor]
@@ -43,4 +44,4 @@ class Carried:
         for parameter, gradient in self.gradients.items():
             mean = means.get(parameter)
             if mean is not None and not (mean.is_sparse or gradient.is_sparse):
-                private.local(gradient).sub_(private.local(mean), alpha=self.weight * self.scale)
+                private.local(gradient).sub_(private.local(mean), alpha=self.units)

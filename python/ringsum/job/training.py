@@ -117,7 +117,9 @@ class Training:
             batches = self._draw(name, loaders, note)
             note.is_idle = batches is None
             if batches is not None:
-                if self._recipe.carry and not self._all(self._counts(carried, batches)):
+                if not (
+                    batches and self._recipe.carry and self._all(self._counts(carried, batches))
+                ):
                     carried = None
                 loss = self._compute(exchange, batches, carried)
                 if batches:
@@ -157,8 +159,9 @@ class Training:
             loss, weight = self._backward(batches[0], read, scale, 0.0, None)
             summed: list[Tensor] = [*self._recipe.parameters.values()]
             gradients = {each: each.grad for each in summed if each.grad is not None}
+            units = scale * self._weight_in_gradients(weight)
             results = gradients, dict(self._buffers.changes), self.sums.added
-            self.carried = Carried(batches[0], self._terms(), loss, weight, scale, *results)
+            self.carried = Carried(batches[0], self._terms(), loss, weight, units, *results)
         self._clear_gradients()
 
     def _may_carry(self, exchange: Exchange, batches: Mapping[BatchId, Read]) -> bool:
@@ -175,6 +178,9 @@ class Training:
 
     def _terms(self) -> object:
         return self._course.loss_scale, self._modes.state_dict()
+
+    def _weight_in_gradients(self, weight: float) -> float:
+        return weight
 
     def _all(self, holds: bool) -> bool:
         """On all the processes that must make the same passes."""

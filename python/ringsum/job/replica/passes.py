@@ -9,6 +9,7 @@ import copy
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
+from statistics import fmean
 from typing import Any
 
 import torch
@@ -178,6 +179,10 @@ class ShardedTraining(Training):
         self._lenders = {}
         with suppress(_Abandoned):
             super().work_ahead(loaders)
+
+    def _weight_in_gradients(self, weight: float) -> float:
+        """FSDP has averaged all the processes' gradients."""
+        return fmean(self._passes.processes.gather("a carried batch's weight", weight))
 
     def _all(self, holds: bool) -> bool:
         return all(self._passes.processes.gather("a carried batch", holds))

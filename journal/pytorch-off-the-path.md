@@ -39,6 +39,9 @@ The second is all threads' CPU for a step of 10,000 small tensors in a ring of o
 
 The native hook knows only the usual case. A sparse or strided gradient, a parameter with a hook of the script's, and a second gradient in one pass all go to the Python that was there.
 
+**Its first form had a bug.** It took a pass for over only when autograd let go of its callback. A reentrant checkpoint's graph keeps that, so after such a pass inside `no_sync()`, a second with no forward pass through the wrapper was not summed.
+The optimizer's guard would have refused that `.grad`. The end of every pass now closes the hook's bucket.
+
 ## A device
 
 A device's buckets still pass through Python, once for each bucket, and so does the event that follows each gradient. Two gradients may have been queued on different streams, so one event for a bucket would not be safe.

@@ -15,6 +15,7 @@ from ringsum.torch.bridges.simulated import SimulatedDevice
 from support import until
 from threaded_job import crash
 from torch import nn
+from torch.utils.checkpoint import checkpoint
 
 WIDTH = 256
 ACCELERATORS = [SIMULATED, pytest.param("cuda", marks=NEEDS_GPU)]
@@ -336,5 +337,23 @@ def test_gradients_of_every_layout_count_once_beside_plain_ones(job, wrap):
             expected[7] *= 2
             assert_identical([backward(model, gradients(model, rank, step)), expected])
             model.zero_grad()
+
+    job.each(range(2), train)
+
+
+def test_a_pass_is_summed_though_an_accumulating_ones_reentrant_graph_is_still_held(job, wrap):
+    models = wrap(Given(), 2, bits=32)
+
+    def train(rank):
+        model, own = models[rank], gradients(models[rank], rank)
+
+        def loss(x):
+            return x * sum((p * g).sum() for p, g in zip(model.parameters(), own, strict=True))
+
+        first = checkpoint(loss, torch.ones((), requires_grad=True), use_reentrant=True)
+        with model.no_sync():
+            first.backward()
+        twice = [2 * each for each in average(model, range(2))]
+        assert_identical([backward(model.module, own), twice])
 
     job.each(range(2), train)

@@ -208,16 +208,16 @@ class Exchange:
         self._hooks.refresh()
         self._is_handing_in = True
         try:
-            self._hooks.collect(self.bucket(tuple))
+            self._hooks.collect(bucket := self.bucket(tuple))
             yield
-            self._hooks.send_the_rest()
+            bucket.send()
         finally:
             self._is_handing_in = False
             self._hooks.collect(None)
         for parameter in self.lacking():
             self.add(parameter, parameter.grad)
 
-    def bucket(self, running: Callable[[], object]) -> _core.Bucket | None:
+    def bucket(self, running: Callable[[], object]) -> _core.Bucket:
         """For `GradientHooks.collect`. It does what `add` does, until `running` gives None."""
         self._expects_all = bool(self._weight) and self.bridge.expect_all(self._by_name)
         if not isinstance(self.bridge, HostBridge):

@@ -362,9 +362,8 @@ class DataParallel(nn.Module):
         if torch.is_grad_enabled() and not private.is_running():
             if private.compiles_autograd():
                 raise Unsupported(NO_COMPILED_AUTOGRAD)
-            self._pass = None
+            self._end_pass()
             self._forward_syncs, self._is_called = self.require_backward_grad_sync, True
-            self._gradient_hooks.collect(None)
             self._gradient_hooks.refresh()
             if self._replica.is_checked:
                 self._buffer_sync.note_forward()
@@ -403,15 +402,22 @@ class DataParallel(nn.Module):
             weight = self._weight
         self._exchange.begin(weight, self._scaling.loss_scale())
 
+    def _end_pass(self) -> _core.Bucket | None:
+        """A graph or a traceback that the script holds may make it look as if it went on."""
+        hook = self._gradient_hooks.hook
+        bucket, hook.bucket, self._pass = hook.bucket, None, None  # Ctrl-C cannot part them.
+        return bucket
+
     @torch.compiler.disable
     def _finish_accumulating(self) -> None:
-        self._pass = None
+        self._end_pass()
         self.follower.after_accumulating()
 
     @torch.compiler.disable
     def _finish(self) -> None:
-        self._pass, outcome = None, self.ring.last_outcome
-        self._gradient_hooks.send_the_rest()
+        if bucket := self._end_pass():
+            bucket.send()
+        outcome = self.ring.last_outcome
         for parameter in () if self._is_repeat else self._exchange.lacking():
             self._exchange.add(parameter, parameter.grad)  # As from a pass inside no_sync().
         ours = self._fingerprint()

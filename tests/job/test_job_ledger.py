@@ -145,6 +145,15 @@ def test_duration_buckets_hold_every_item_once_within_the_limit_and_pad_little()
     assert len({*map(frozenset, epochs[0])} & {*map(frozenset, epochs[1])}) < 10
 
 
+@pytest.mark.parametrize("kind", ["batches", "stream", "mix"])
+def test_a_worker_that_is_always_late_starves_no_data_though_the_job_has_no_last_epoch(kind):
+    table, crew = Table(data_of(kind), epochs=None), ["w0", "w1", "w2"]
+    counted = Counter(table.play(crew, crew))
+    for _ in range(400):
+        counted.update(table.play(crew, crew[1:]))
+    assert table.ledger.epoch >= 3 and set(counted.values()) == {1}
+
+
 def test_an_epoch_of_thirty_million_utterances_starts_within_a_second():
     began, crew = time.process_time(), [f"w{rank}" for rank in range(1000)]
     table = Table(Batches(range(30_000_000), 16), draws=4)

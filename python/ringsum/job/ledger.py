@@ -28,6 +28,8 @@ _NONE = 1 << 62
 """The epoch of an empty slot, which therefore sorts last."""
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)
 _MOST_SHARDS_A_STEP = 8
+_MOST_ROUNDS_UNREAD = 64
+"""A shard then goes to another worker, which must read past its first part."""
 _SAVED = ("seats", "present", "epoch", "to_skip", "hands", "pool", "cursors", "orders", "lineage")
 
 
@@ -67,6 +69,8 @@ class Ledger:
         """The digest of each epoch that has cards out, by source and epoch."""
         self.lineage = 0
         """A digest of all the orders so far."""
+        self._unread: dict[str, int] = {}
+        """By seat: the rounds that lacked its shards, less those that had them."""
         self.epochs_dealt = 0.0
         """For the progress bar."""
         self._seat_of: dict[str, int] = {}
@@ -74,7 +78,7 @@ class Ledger:
         """How many batches slow seats have drawn, in the round that is being applied."""
 
     def state_dict(self) -> dict[str, Any]:
-        return {key: getattr(self, key) for key in (*_SAVED, "_seats_each")}
+        return {key: getattr(self, key) for key in (*_SAVED, "_seats_each", "_unread")}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
@@ -192,6 +196,8 @@ class Ledger:
             hands, seats, step, turn, lambda draw, rows, _: ended[rows, draw], most, checksums
         )
         self.hands[seats] = hands
+        if len(seats) and not self._is_indexed:
+            self._note_unread(seats)
         self.to_skip = max(0, self.to_skip - len(drawn))
         self.epoch = min(map(self._oldest_epoch, self._finite), default=0)
         return drawn[np.argsort(drawn[:, 0], kind="stable")]
@@ -224,6 +230,10 @@ class Ledger:
 
         Shuffle after a loss, or workers that are lost in order would all be holding the same card.
         """
+        if stuck := [name for name, count in self._unread.items() if count >= _MOST_ROUNDS_UNREAD]:
+            self._unread = {k: v for k, v in self._unread.items() if k not in stuck}
+            if seated := [name for name in stuck if name in self._seat_of]:
+                self.pass_on(seated)
         for source in np.flatnonzero((self.hands[..., _EPOCH] == _NONE).any(axis=0).any(axis=1)):
             hands = self.hands[:, source]
             self._tidy(hands)
@@ -287,6 +297,14 @@ class Ledger:
                 flat[places[is_due & is_last]] = _NONE
             drawn.append(batches.compress(is_due, axis=0))
         return np.concatenate(drawn)
+
+    def _note_unread(self, played: Integers) -> None:
+        """Or a worker that is too slow ever to count would keep its shards, and so their epoch."""
+        holds = (self.hands[:, :, 0, _EPOCH] != _NONE).any(axis=1)
+        holds[played] = False
+        names, before = [self.seats[seat] for seat in np.flatnonzero(holds)], self._unread
+        self._unread = {name: count - 1 for name, count in before.items() if count > 1}
+        self._unread |= {name: before.get(name, 0) + 1 for name in names}
 
     def _most(self) -> Integers:
         most = np.full(len(self.seats), self._draws)

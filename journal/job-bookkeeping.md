@@ -39,3 +39,25 @@ In CPU time the large model takes 374 and 381 ms.
   Small ones are now joined by type, and only large ones travel alone.
 - The unused room for `job.add` cost 0.8 ms a round under the profiler, because `np.zeros` cleared 4 MB of used memory.
 - About 3.5 ms a step remain. The largest part is the two checks, which hash a window of each object before and after the work. That is 0.2% of the reference job's step, so it stays.
+
+## A second look
+
+`time_steps` of `benchmarks/job.py`, three runs in turn on an idle 32-core EPYC, in ms a step. The aim of matching `DataParallel` on the small model was missed.
+
+| model | `DataParallel`, all six runs | `Job` at 0958bccf | `Job` at 57076d2f |
+|---|--:|--:|--:|
+| small | 3.3 (3.1 to 4.1) | 9.2 (8.8 to 9.8) | 8.7 (8.5 to 8.7) |
+| large | 244 (215 to 280) | 252 (224 to 298) | 215 (215 to 223) |
+
+The large model's earlier gap is within this noise. Each change by itself, as the calling thread's CPU time in one run on a busy machine, in ms:
+
+| | small | deep |
+|---|--:|--:|
+| `DataParallel` | 4.0 | 82 |
+| before | 7.4 | 95 |
+| the checks copy their window, and make no view of each tensor | 7.1 | 83 |
+| buffers are joined and written natively | 6.7 | 83 |
+| a shuffle is computed 1,024 places ahead, and a read seeds once | 6.8 | 88 |
+
+The last gained nothing that one run can show. No large part is left. Under the profiler, reading a batch, the two checks, the buffers and the ledger each take 0.7 to 1.5 ms of a step's 10,
+and `DataParallel`'s loop has no data at all. The empty chunks of `job.add`'s room cost the ring's threads up to 0.7 ms.

@@ -38,7 +38,7 @@ class Row:
     @property
     def is_gated(self) -> bool:
         """Whether it runs ringsum as `DataParallel` would set it up."""
-        has_defaults = self.run.settings == _defaults(self.run.optimizer)
+        has_defaults = self.run.settings == _defaults(self.run.optimizer) and not self.run.carried
         return (
             self.run.method == "ringsum" and has_defaults and self.run.rate == self.reference.rate
         )

@@ -196,8 +196,8 @@ class Job:
         epochs: int | None = None,
         update: Callable[[], object] | Sequence[Callable[[], object]] | None = None,
         micro_batches: int = 1,
-        # Hides the sum behind a whole micro-batch more. Off since it changes what a step computes,
-        # and holds a second gradient. Turn it on when `wait_seconds` is a large part of a step.
+        # Left a quarter of the exposed time. Off since it raised a speech model's loss by 0.6%, and
+        # holds a second gradient. Turn it on when `wait_seconds` is well over a tenth of a step.
         # See journal/hiding-the-sum.md.
         carry: bool = False,
     ) -> None:

@@ -42,7 +42,6 @@ class Wide(Script):
 
 
 def check_mixed(crew, gpus):
-    """Two launches differ in their rotations, so only `tests/gpu` can compare one with another."""
     check_against_plain_pytorch(crew.ends(), tolerance=TOLERANCE)
     counts = [each for event in crew.events("counts") for each in event["each"]]
     assert len(counts) == gpus
@@ -62,6 +61,16 @@ class Mixed(Wide):
         if not self.name.startswith("w0"):
             os.environ[coding.VARIABLE] = "off"
         super().main()
+
+
+@DEVICES
+def test_a_job_ends_with_the_bits_that_the_cpus_codec_gives(launch, device):
+    def train(mode):
+        options = {"bits": 2, "checkpoints": mode, "job": "same", "straggler_wait": torch.inf}
+        crew = launch(variant(Wide, device=device, options=options), 2, **switched(mode))
+        return crew.ends().result()
+
+    torch.testing.assert_close(train("off"), train("cache"), rtol=0, atol=0)
 
 
 @DEVICES

@@ -81,7 +81,9 @@ impl Node {
 
     fn wake_if_behind(&self, state: &mut State) {
         let jobs = state.worker.jobs_due();
-        let behind = jobs > 0 && jobs * self.job_values(state) >= state.computing * BACKLOG_VALUES;
+        // A thread that waits for a GPU counts as awake, and is no reason to keep a job waiting.
+        let backlog = if self.has_gpus() { 1 } else { BACKLOG_VALUES };
+        let behind = jobs > 0 && jobs * self.job_values(state) >= state.computing * backlog;
         if behind && self.work.notify_one() {
             state.computing += 1;
         }

@@ -72,3 +72,10 @@ It would be worth another look with the codec on the GPU.
 Each note has its worker's time for a batch, in seven bits. One that has held the median worker up for three rounds, by a tenth and by 0.1 s, draws the number of batches that gives the job the most in a second.
 It decides that itself, since a late worker's note is dropped, and so it needs no signal from the ring. Its cards stay in order, and at an epoch's end idle workers take those beyond its number.
 A worker that is too slow even for one batch is skipped, and after 64 such rounds its shards go to another.
+
+Four workers on loopback slept for eight micro-batches of 0.125 s, and counted 31.2 batches a second when healthy. These are single runs on a busy machine, from the seventh step on.
+
+| one worker is slower | batches a second, if it is waited for | with fewer | its batches | of what the machines could do |
+|---|--:|--:|--:|--:|
+| 1.8 times | 17.5 | 27.1 | 4 | 98% |
+| 5 times | 6.4 | 24.3 | 1 | 97% |

@@ -17,9 +17,12 @@ use super::snapshot::{SMALL_STATE_BYTES, Snapshot};
 use super::{Call, Context, Reply, Task};
 use crate::view::{Peer, View};
 
-/// A second snapshot serves a worker that died after the first was taken. A third has to wait.
-const MOST_SNAPSHOTS: usize = 2;
-/// While two snapshots are held, a spare above this size is not, so that memory stays at two slices.
+/// A worker needs a snapshot from after its death, and waits if so many are held.
+const FEW_SNAPSHOTS: usize = 2;
+/// A larger ring has smaller slices, and holds as many as come to a quarter of the state.
+const MEMBERS_A_SNAPSHOT: usize = 8;
+const MOST_SNAPSHOTS: usize = 8;
+/// While several snapshots are held, a spare above this size is not.
 const SMALL_SPARE_BYTES: u64 = 64 << 20;
 /// A joiner that has not been heard from for this long has gone.
 const LEASE: Duration = Duration::from_secs(10);
@@ -34,6 +37,7 @@ pub struct Donor {
     /// In the order in which they were offered their snapshots.
     joiners: Vec<Joiner>,
     snapshots: Vec<Snapshot>,
+    members: usize,
     /// Those that our caller has yet to reach.
     due: Vec<Due>,
     /// The caller's state, for as long as it stays in its call.
@@ -123,6 +127,7 @@ impl Donor {
     pub fn tick(&mut self, context: &Context) {
         let now = context.now;
         self.link.observe(context.is_exchanging, now);
+        self.members = context.view.members.len();
         self.joiners.retain(|joiner| now < joiner.heard + LEASE);
         self.failure.take_if(|(at, _)| now >= *at + REFUSE_FOR);
         self.last_request.take_if(|at| now >= *at + HISTORY_FOR);
@@ -142,7 +147,9 @@ impl Donor {
     }
 
     fn has_room(&self) -> bool {
-        self.snapshots.len() + self.due.len() < MOST_SNAPSHOTS
+        let are_slices = self.snapshots.iter().all(Snapshot::is_a_slice);
+        let most = if are_slices { self.members / MEMBERS_A_SNAPSHOT } else { 0 };
+        self.snapshots.len() + self.due.len() < most.clamp(FEW_SNAPSHOTS, MOST_SNAPSHOTS)
     }
 
     /// The wishes that nothing held or due will meet, if there is room for another snapshot.
@@ -433,7 +440,7 @@ impl Donor {
         let rank = view.rank_of(context.me.incarnation);
         let [own, mut spare] = rank.map(|rank| slices.chunks_of(rank)).unwrap_or_default();
         let mut to_hash = Vec::new();
-        if let [earlier] = &mut self.snapshots[..]
+        if let [.., earlier] = &mut self.snapshots[..]
             && chunks.total_bytes / slices.count() as u64 > SMALL_SPARE_BYTES
         {
             to_hash = std::mem::take(&mut spare);

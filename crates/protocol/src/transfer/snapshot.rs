@@ -46,6 +46,10 @@ impl Snapshot {
         self.effort == Effort::Alone
     }
 
+    pub fn is_a_slice(&self) -> bool {
+        self.effort < Effort::Whole
+    }
+
     pub fn has_all_digests(&self) -> bool {
         self.digests.len() == self.manifest.outline.chunks().count()
     }

@@ -59,7 +59,7 @@ def test_servers_of_eight_are_sized_whole_or_sharded() -> None:
     assert sharded["sent_bytes"] == single["sent_bytes"] == pytest.approx(7e9 / 2, rel=0.1)
     assert sharded["memory_bytes"] - single["memory_bytes"] == pytest.approx(4 * 7e9)
     assert single["core_seconds"] < sharded["core_seconds"] < 1.3 * single["core_seconds"]
-    assert (single["limited_by"], sharded["limited_by"]) == ("cores", "network threads")
+    assert (single["limited_by"], sharded["limited_by"]) == ("cores", "links")
     text = subprocess.check_output([*command, "--processes=8", "--sharded"], text=True)
     assert "8.75e+08 values, and has 14 GB on its GPU" in text
     refused = subprocess.run([*command, "--sharded"], capture_output=True, text=True)

@@ -91,6 +91,6 @@ So the goal of one core-second is likely to be missed by a little. Larger chunks
 - The host's build gives the CPU's messages, residuals, holdbacks, checksums, sums and state, at every width and type, and on 1,500 seeds of zeros, outliers, spikes and extreme sizes, over one to three shards.
 - The same tests pass through `cuda.rs` and the GPU's half of the source, against a stand-in for the driver that runs each lane as a fiber (`crates/gpu/tests/driver.cpp`).
 - The lab's checker passes on mixed rings, through kills at each stage of the commit, flushes, pauses, rollbacks and damaged files. The fault tests of `Job`, of lockstep and of replicas pass with the switch on.
-- **Nothing has run on a GPU.** Untested are the driver's compilation of the PTX, the pinning of residual files, whether 16 streams get past the backward pass's, NCCL, and every time.
+- **Nothing has run on a GPU:** three requests got no machine. Untested are the driver's compilation of the PTX, the pinning of residual files, whether 16 streams get past the backward pass's, NCCL, and every time.
 
 Two launches of a `Job`, with the switch on and off, at first differed. The device was innocent: 6 to 11 idle rounds came before the first step, and each advanced the rotations' seed. They no longer do.

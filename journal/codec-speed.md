@@ -2,6 +2,7 @@
 
     cargo run --release -p ringsum-codec --example speed -- values=3e8 threads=4
 
+([Later work](halving-a-step.md) has newer figures.) That command
 encodes the values with one child, as on a ring, decodes them and commits. Below is the range of
 three alternating runs, each a median of five steps, before (`f774aae`) and after (`dd7ab09`)
 [fusing the passes](#fusing-the-passes). The Xeon (Emerald Rapids) was shared with other work. The

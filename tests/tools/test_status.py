@@ -132,7 +132,9 @@ def test_a_job_is_seen_forming_running_and_ended(job: Job) -> None:
 def test_a_paused_worker_is_told_from_a_hung_one(
     store: StoreKind, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    job = scene.RecordedJob(5, store, topology=None, heartbeat_timeout=600, step_timeout=600)
+    job = scene.RecordedJob(
+        5, store, topology=None, heartbeat_timeout=600, step_timeout=600, straggler_wait="inf"
+    )
     with Scene(job, tmp_path, seed=0) as stage:
         stage.fleet.start()
         stage.until_steps()

@@ -176,6 +176,25 @@ def test_small_rings_wait_by_default_and_so_does_inf(job: Job, straggler_wait: o
     assert all(future.result().skipped == () for future in early)
 
 
+def test_by_default_a_slow_worker_of_four_counts_at_its_turns_and_always_once_it_is_well(
+    job: Job,
+) -> None:
+    def train(ring: ringsum.Ring) -> str:
+        """An x for each of its gradients that counted, and a dot for each that did not."""
+        counted = ""
+        while True:
+            is_ill = ring.name == "w1" and counted.count(".x") < 2
+            time.sleep(1.0 if is_ill else 0.05)
+            is_over = ring.name == "w1" and not is_ill and counted.endswith("x" * 5)
+            step = ring.allreduce(gradient_of(ring), note=b"over" * is_over)
+            counted += ".x"[ring.name in step.members]
+            if step.notes.get("w1") or any(missed.notes.get("w1") for missed in ring.catch_up()):
+                return counted
+
+    counted = job.each(job.found(4), train)[1]
+    assert counted.startswith("xx") and counted.count(".x") >= 2, counted
+
+
 def test_a_ring_of_34_skips_by_default(job: Job) -> None:
     rings = job.found(34, {"g": (100,)}, heartbeat_timeout=60)
     job.step(rings)

@@ -2,7 +2,7 @@
 
 import time
 from pathlib import Path
-from signal import SIGCONT, SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import pytest
 import torch
@@ -133,6 +133,23 @@ def test_a_late_worker_is_skipped_and_its_batches_still_count_once(launch):
     check_against_plain_pytorch(crew.ends())
     check_each_item_once(crew)
     assert any(e["ringsum"]["late"] for e in crew.events("log") if "ringsum" in e)
+
+
+def test_a_slow_worker_of_three_is_left_out_and_can_still_say_that_it_leaves(launch):
+    class Sick(Script):
+        micro_batches = 1
+
+        def loss(self, items):
+            time.sleep(1.0 if self.name == "w2" and self.job.step >= 12 else 0)
+            return super().loss(items)
+
+    crew = launch(variant(Sick, **OPEN_ENDED))
+    crew.wait_for(lambda: "the ring next waits for it" in crew.output("w2"))
+    crew.signal("w2", SIGTERM)
+    crew.wait_for(lambda: "the job goes on without w2" in crew.output("w2"))
+    crew.release()
+    check_against_plain_pytorch(crew.ends(0, 0, 128 + SIGTERM))
+    check_each_item_once(crew)
 
 
 @pytest.mark.parametrize(("workers", "micro_batches"), [(3, 2), (2, 3), (4, 1)])

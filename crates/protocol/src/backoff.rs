@@ -4,6 +4,9 @@ use std::time::Duration;
 
 /// A worker that is evicted again within this time of its return waits longer each time.
 const FLAPPING_WITHIN: Duration = Duration::from_secs(60);
+/// About what it costs a ring to lose a member. One that relapses stays out until its gradients are
+/// worth that, which is long in a large ring.
+const STALL: Duration = Duration::from_millis(300);
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
 /// Each pause or outage starts the wait again, but a worker is not kept from its share of the data for ever.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(60);
@@ -40,8 +43,9 @@ impl Backoff {
         }
     }
 
-    pub fn is_over(&self, now: Duration) -> bool {
+    pub fn is_over(&self, members: usize, now: Duration) -> bool {
         let wait = Duration::from_secs((1 << self.evictions.saturating_sub(1).min(8)) - 1);
+        let wait = wait.max(STALL * members as u32 * u32::from(self.evictions > 1));
         now >= self.evicted.max(self.paused) + wait.min(LONGEST_WAIT)
             || now >= self.evicted + LONGEST_ABSENCE
     }
@@ -65,7 +69,7 @@ mod tests {
                 stalls.extend(std::mem::take(&mut is_member).then_some(now.as_secs()));
             } else {
                 run(&mut backoff, now);
-                is_member |= backoff.is_over(now);
+                is_member |= backoff.is_over(3, now);
             }
             backoff.enter_ring(is_member, now);
         }

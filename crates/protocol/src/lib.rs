@@ -16,6 +16,7 @@
 //! - `backoff`: how long a worker that keeps being evicted stays away.
 //! - `lateness`: who has yet to hand in a gradient.
 //! - `non_finite`: whose gradients are NaN round after round.
+//! - `worth`: whether the ring gains by going on without some members.
 //! - `skipping`: closing a round without the latest of them.
 //! - `roll`: who added no gradient to a round, and whether the next step is a flush.
 //! - `notes`: what each member's caller tells the others in a round.
@@ -69,6 +70,7 @@ mod view_change;
 mod view_delta;
 mod work;
 mod worker;
+mod worth;
 
 pub use backend::{Backend, BadValue, Encoded, Keeper, Sums};
 pub use blocked::Blocked;

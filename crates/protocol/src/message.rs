@@ -1,6 +1,7 @@
 //! What members say to one another, apart from the gradients themselves.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -82,4 +83,9 @@ pub enum Body {
     },
     /// To every neighbour, in whichever ring: the run is over.
     Lost(Loss),
+    /// What the sender sent us has held this round up, by so long.
+    HeldUp {
+        round: u64,
+        delay: Duration,
+    },
 }

@@ -1,71 +1,104 @@
 //! Decides that this worker's link is slow, and later that it has recovered.
 //!
-//! The ring's own traffic points at a flow that holds steps up, but cannot say which end is at
-//! fault, if either. So each end probes its link, and compares that with another member's. Only a
-//! worker itself ever concludes that it is slow, and it then asks to be evicted.
+//! A flow that holds a round up has two ends. A worker suspects its own link if most of the flows that
+//! it sends do so, or most of those that it receives, so all slow links are found in the same round.
+//! It then probes its link, and compares that with another member's. Only a worker itself ever
+//! concludes that it is slow, and it then asks to be evicted.
 //!
 //! Workers that share a machine never do. Each would measure only its share of the link, and the
 //! ring gains nothing until all of them are out. They stay, and the status names their machine.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::consensus::Consensus;
 use crate::decide::Proposal;
-use crate::traffic::Flow;
-use crate::view::{Incarnation, Member, Reason};
+use crate::view::Reason;
 
-/// Shares of the usual rate. The gap between them keeps a middling link from flapping.
-const SLOW_BELOW: f64 = 0.25;
-const HEALTHY_ABOVE: f64 = 0.5;
-/// A probe costs the ring about a second. So after one that finds nothing, bottlenecks that are no
-/// worse are looked into again only once rounds that had one have lasted this long.
-const INQUIRE_EVERY: Duration = Duration::from_secs(60);
-/// A few lost packets can keep a flow busy for less than this, but seldom in two rounds running.
-const CHANCE_BUSY_S: f32 = 1.0;
+/// Shares of the usual rate that a probe can tell from a healthy link's. The gap between them keeps a
+/// middling link from flapping.
+const SLOW_BELOW: f64 = 0.6;
+const HEALTHY_ABOVE: f64 = 0.75;
+/// Above this share a healthy neighbour's probe may have been disturbed, so it takes two, a few rounds
+/// apart at most. None will do if the verdict may end a job in lockstep, or a worker with no state.
+const SURELY_SLOW_BELOW: f64 = 0.25;
+const DOUBT_LASTS: Duration = Duration::from_secs(10);
+/// A probe costs the ring up to a second. So after one that finds nothing, delays that are no worse
+/// are looked into again only once they have added up to this.
+const INQUIRE_EVERY: Duration = Duration::from_secs(30);
 const RETEST_EVERY: Duration = Duration::from_secs(2);
+/// Each retest takes some of its partners' bandwidth, so a lasting fault gets fewer.
+const LONGEST_RETEST: Duration = Duration::from_secs(8);
 /// A worker that is slow again within this time must pass four times as many probes in a row.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
 const RETESTS_IN_LOCKSTEP: u32 = 4;
 const MOST_PASSES: u32 = 64;
-/// The usual rate is measured again at this age, in case the whole network has changed.
-const USUAL_RATE_KEPT: Duration = Duration::from_secs(60);
+/// The usual rate is measured again at this age, in case the whole network has changed. That fills
+/// healthy members' links, and so costs the ring about a second.
+const USUAL_RATE_KEPT: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct SlowLink {
-    /// The last bottleneck that anyone looked into. All members know it, so few probe at a time.
+    /// Going on without this worker would end it, or its job.
+    pub is_fatal: bool,
+    evidence: Evidence,
     inquiry: Option<Inquiry>,
-    last_round: Duration,
-    had_bottleneck: bool,
-    /// Whether the last round's bottleneck began or ended with us.
-    implicated: bool,
+    /// The round and the time of a probe that was slow, but not surely so.
+    doubted: Option<(u64, Duration)>,
     /// Set for as long as we hold our link to be slow.
     finding: Option<Finding>,
     /// When we last recovered, and how many probes that took.
     recovered: Option<(Duration, u32)>,
 }
 
-struct Inquiry {
-    ends: [Incarnation; 2],
-    flow: Flow,
-    /// How long the rounds with a bottleneck have lasted since.
-    held_up: Duration,
+/// What our flows have added to one round.
+#[derive(Default)]
+struct Evidence {
+    round: u64,
+    /// One for each flow that we sent, once the round has committed. We receive about as many.
+    sent: Vec<Option<Duration>>,
+    /// By sender.
+    received: BTreeMap<usize, Duration>,
+    least_rate: f64,
+    implicates_us: bool,
 }
 
-impl Inquiry {
-    /// A flush keeps a flow busy for longer at the same rate.
-    fn covers(&self, flow: Flow) -> bool {
-        let rate = |flow: Flow| flow.bytes / flow.busy_s;
-        let is_worse = flow.busy_s >= 2.0 * self.flow.busy_s && 2.0 * rate(flow) <= rate(self.flow);
-        self.held_up < INQUIRE_EVERY && !is_worse
+impl Evidence {
+    fn is_clean(&self) -> bool {
+        self.received.is_empty() && self.sent.iter().all(Option::is_none)
     }
+
+    /// The delay that most flows of one direction have reached.
+    fn delay(&self) -> Option<Duration> {
+        let of_most = |mut delays: Vec<Duration>| {
+            delays.sort_unstable();
+            delays.into_iter().nth_back(self.sent.len() / 2)
+        };
+        let sent = of_most(self.sent.iter().flatten().copied().collect());
+        sent.max(of_most(self.received.values().copied().collect()))
+            .filter(|_| !self.sent.is_empty())
+    }
+}
+
+/// The last probe that a delay set off.
+#[derive(Default)]
+struct Inquiry {
+    began: Duration,
+    least_rate: f64,
+    delay: Duration,
+    delays_since: Duration,
+    has_cleared_us: bool,
 }
 
 struct Finding {
     since: Duration,
     /// Its last probe was not slow, though it may not have been healthy.
     has_eased: bool,
-    usual_rate: f64,
-    compared: Duration,
+    /// And when it was measured.
+    usual_rate: Option<(f64, Duration)>,
+    /// Its last probe was below `least_rate`, so a comparison would tell nothing.
+    is_hopeless: bool,
+    least_rate: f64,
     tested: Duration,
     passes: u32,
     passes_needed: u32,
@@ -84,65 +117,102 @@ impl SlowLink {
         self.finding.is_some()
     }
 
-    /// Takes the bottleneck, if any, of a round that has just committed. Returns whether to probe
-    /// both links.
-    pub fn note_round(
+    /// What each flow that we sent has added to `round`, which has just committed. Any link that is fit
+    /// for this ring has the `least_rate`. Returns whether to probe both links.
+    pub fn note_sent(
         &mut self,
-        worker: &Consensus,
-        bottleneck: Option<Flow>,
+        round: u64,
+        delays: Vec<Option<Duration>>,
+        least_rate: f64,
         now: Duration,
     ) -> bool {
-        let (view, Some(rank)) = (worker.view(), worker.rank()) else { return false };
-        self.implicated = bottleneck.is_some_and(|flow| [flow.from, flow.to].contains(&rank));
-        let period = now - std::mem::replace(&mut self.last_round, now);
-        // An inquiry that was right says nothing of the next bottleneck.
-        let is_healthy = |end| view.rank_of(end).is_some_and(|rank| !view.members[rank].slow);
-        self.inquiry.take_if(|inquiry| !inquiry.ends.into_iter().all(is_healthy));
-        // A ring's first round also waits for its connections to open.
-        let is_first = worker.position().round <= view.start.round + 1;
-        let is_repeated = std::mem::replace(&mut self.had_bottleneck, bottleneck.is_some());
-        let counts = |flow: &Flow| !is_first && (is_repeated || flow.busy_s >= CHANCE_BUSY_S);
-        let Some(flow) = bottleneck.filter(counts) else { return false };
-        let is_known = |rank| view.members.get(rank).is_none_or(|member: &Member| member.slow);
-        self.inquiry.iter_mut().for_each(|inquiry| inquiry.held_up += period);
-        let is_stale = self.inquiry.as_ref().is_some_and(|inquiry| inquiry.covers(flow));
-        if is_known(flow.from) || is_known(flow.to) || is_stale {
-            return false;
+        if let Some(evidence) = self.evidence_of(round) {
+            (evidence.sent, evidence.least_rate) = (delays, least_rate);
         }
-        let ends = [flow.from, flow.to].map(|end| view.members[end].worker.incarnation);
-        self.inquiry = Some(Inquiry { ends, flow, held_up: Duration::ZERO });
-        let machine = view.members[rank].worker.address.ip();
-        let neighbours = view.members.iter().filter(|m| m.worker.address.ip() == machine);
-        self.implicated && neighbours.count() == 1 && !self.is_slow()
+        self.weigh(now)
     }
 
-    /// Takes a probe's rates, in bits a second. Returns the usual rate that ours was held against.
+    /// The same for one that we received, of which we may hear before or after the commit.
+    pub fn note_received(
+        &mut self,
+        round: u64,
+        sender: usize,
+        delay: Duration,
+        now: Duration,
+    ) -> bool {
+        self.evidence_of(round).map(|evidence| evidence.received.insert(sender, delay));
+        self.weigh(now)
+    }
+
+    fn evidence_of(&mut self, round: u64) -> Option<&mut Evidence> {
+        if round > self.evidence.round {
+            self.evidence = Evidence { round, ..Evidence::default() };
+        }
+        (round == self.evidence.round).then_some(&mut self.evidence)
+    }
+
+    fn weigh(&mut self, now: Duration) -> bool {
+        let Some(delay) = self.evidence.delay() else { return false };
+        if std::mem::replace(&mut self.evidence.implicates_us, true) || self.is_slow() {
+            return false;
+        }
+        let is_due = self.inquiry.as_mut().is_none_or(|last| {
+            last.delays_since = last.delays_since.saturating_add(delay);
+            match last.has_cleared_us {
+                true => last.delays_since >= INQUIRE_EVERY || delay / 2 >= last.delay,
+                false => now >= last.began + RETEST_EVERY,
+            }
+        });
+        if is_due {
+            let least_rate = self.evidence.least_rate;
+            self.inquiry = Some(Inquiry { began: now, delay, least_rate, ..Inquiry::default() });
+        }
+        is_due
+    }
+
+    /// Takes a probe's rates, in bits a second. Returns the rate that ours was held against.
     pub fn measured(&mut self, rate: f64, usual_rate: Option<f64>, now: Duration) -> Option<f64> {
+        let compared = usual_rate.map(|rate| (rate, now));
         let Some(finding) = &mut self.finding else {
-            let usual_rate = usual_rate?;
+            let inquiry = self.inquiry.get_or_insert_default();
+            let (least_rate, round) = (inquiry.least_rate, self.evidence.round);
+            let is_slow = match usual_rate.map(|usual| rate / usual) {
+                None => rate < least_rate && !self.is_fatal,
+                Some(..SURELY_SLOW_BELOW) => true,
+                Some(SURELY_SLOW_BELOW..SLOW_BELOW) if !self.is_fatal => {
+                    let last = self.doubted.replace((round, now));
+                    last.is_some_and(|(then, at)| round <= then + 2 || now < at + DOUBT_LASTS)
+                }
+                Some(_) => {
+                    (inquiry.has_cleared_us, self.doubted) = (true, None);
+                    false
+                }
+            };
+            if !is_slow {
+                return usual_rate;
+            }
             let relapse = self.recovered.filter(|&(at, _)| now < at + RELAPSE_WITHIN);
             let passes_needed = relapse.map_or(1, |(_, passes)| (4 * passes).min(MOST_PASSES));
             let finding = Finding {
                 since: now,
                 has_eased: false,
-                usual_rate,
-                compared: now,
+                is_hopeless: rate < least_rate,
+                least_rate,
+                usual_rate: compared,
                 tested: now,
                 passes: 0,
                 passes_needed,
             };
-            self.finding = (rate < SLOW_BELOW * usual_rate).then_some(finding);
-            return Some(usual_rate);
+            (self.finding, self.inquiry) = (Some(finding), None);
+            return usual_rate.or(Some(least_rate));
         };
-        if let Some(usual_rate) = usual_rate {
-            (finding.usual_rate, finding.compared) = (usual_rate, now);
-        }
-        let usual_rate = finding.usual_rate;
+        (finding.usual_rate, finding.tested) = (compared.or(finding.usual_rate), now);
+        finding.is_hopeless = rate < finding.least_rate;
+        let (usual_rate, _) = finding.usual_rate?;
         finding.passes = if rate >= HEALTHY_ABOVE * usual_rate { finding.passes + 1 } else { 0 };
-        (finding.tested, finding.has_eased) = (now, rate >= SLOW_BELOW * usual_rate);
+        finding.has_eased = rate >= SURELY_SLOW_BELOW * usual_rate;
         if finding.passes >= finding.passes_needed {
-            self.recovered = Some((now, finding.passes));
-            (self.finding, self.inquiry) = (None, None);
+            (self.recovered, self.finding) = (Some((now, finding.passes)), None);
         }
         Some(usual_rate)
     }
@@ -170,37 +240,32 @@ impl SlowLink {
     /// ring that cannot go on, which a probe would only slow.
     pub fn tick(&self, worker: &mut Consensus, is_awaited: bool, now: Duration) -> Option<Probe> {
         let member = worker.rank().map(|rank| worker.view().members[rank].clone());
-        match &member {
-            Some(member) if self.is_slow() && !member.slow => worker.excuse(Reason::Slow, now),
-            Some(member) if !self.is_slow() && member.slow => {
-                worker.propose(Proposal::Recovered { of: member.worker.incarnation })
-            }
-            _ => {}
+        worker.plead_slow(self.is_slow() && member.as_ref().is_some_and(|it| !it.slow), now);
+        if let Some(member) = member.as_ref().filter(|it| it.slow && !self.is_slow()) {
+            worker.propose(Proposal::Recovered { of: member.worker.incarnation });
         }
-        let may_probe = member.map_or(!is_awaited, |member| member.slow && !self.implicated);
-        let finding =
-            self.finding.as_ref().filter(|f| may_probe && now >= f.tested + RETEST_EVERY)?;
-        Some(if now < finding.compared + USUAL_RATE_KEPT {
+        let may_probe =
+            member.map_or(!is_awaited, |member| member.slow && self.evidence.is_clean());
+        let finding = self.finding.as_ref().filter(|_| may_probe)?;
+        let has_failed =
+            finding.is_hopeless || (finding.passes == 0 && finding.usual_rate.is_some());
+        let lasted = if has_failed { now - finding.since } else { Duration::ZERO };
+        let knows_usual = finding.usual_rate.is_some_and(|(_, at)| now < at + USUAL_RATE_KEPT);
+        let probe = if knows_usual || (finding.is_hopeless && lasted < USUAL_RATE_KEPT) {
             Probe::OurLink
         } else {
             Probe::BothLinks
-        })
+        };
+        (now >= finding.tested + (lasted / 4).clamp(RETEST_EVERY, LONGEST_RETEST)).then_some(probe)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use super::*;
-    use crate::consensus::Timing;
-    use crate::decide::bootstrap;
-    use crate::decide::tests::candidate;
-    use crate::message::{Body, Message};
-    use crate::view::{Quorum, View};
-    use crate::{Roll, StragglerWait, Summary, Vote};
 
     const USUAL: f64 = 100e6;
+    const SECOND: Duration = Duration::from_secs(1);
 
     /// How many probes in a row at this share of the usual rate clear a link that was found slow.
     fn probes_to_recover(link: &mut SlowLink, share: f64, now: Duration) -> Option<usize> {
@@ -209,71 +274,72 @@ mod tests {
         (1..100).find(|_| link.measured(share * USUAL, None, now).is_some() && !link.is_slow())
     }
 
-    /// The seconds at which member 1 of four probes, in an hour of steps that take one each. The
-    /// view changes every tenth, and `busy_s` says how long member 1's flow holds each step up.
-    fn probes(busy_s: impl Fn(u64) -> Option<f32>, change: impl Fn(u64, &mut View)) -> Vec<u64> {
-        let founders = [("a", 0), ("b", 1), ("c", 2), ("d", 3)].map(|(name, id)| {
-            let address = ([10, 0, 0, id as u8], 1).into();
-            crate::Peer { address, ..candidate(name, id, &[]).worker }.into()
-        });
-        let mut view = bootstrap(&founders, Quorum { workers: 4, min_workers: 1 }, 0);
-        let (forever, straggler_wait) = (Duration::from_secs(9999), StragglerWait::Forever);
-        let timing = Timing { heartbeat_timeout: forever, step_timeout: forever, straggler_wait };
-        let me = founders[1].worker.clone();
-        let mut worker = Consensus::new(me, timing, Arc::new(view.clone()), Duration::ZERO);
+    /// The seconds at which a healthy link is probed, in an hour of steps that take one each.
+    /// `delay` says how long its flows hold each step up.
+    fn probes(delay: impl Fn(u64) -> Option<Duration>) -> Vec<u64> {
         let mut link = SlowLink::default();
         Vec::from_iter((0..3600).filter(|&round| {
-            let (now, vote) = (
-                Duration::from_secs(round),
-                Vote { result: Default::default(), summary: Summary::default() },
-            );
-            if round % 10 == 9 {
-                (view.ring.number, view.start) = (view.ring.number + 1, worker.position());
-                change(round, &mut view);
-                worker.offer(Arc::new(view.clone()), now);
-            }
-            worker.contributed();
-            worker.ready(vote, &Roll::default(), now);
-            let body = Body::Commit { round, vote, norm: 0.0 };
-            let commit = Message { run: view.run, ring: view.ring, body };
-            worker.receive(founders[0].worker.incarnation, commit, now);
-            let flow = busy_s(round).map(|busy_s| Flow { from: 1, to: 2, bytes: 1e6, busy_s });
-            link.note_round(&worker, flow, now)
+            let now = Duration::from_secs(round);
+            link.note_sent(round, vec![delay(round); 5], 0.0, now)
+                && link.measured(USUAL, Some(USUAL), now).is_some()
         }))
     }
 
     /// A probe takes about a second.
     #[test]
-    fn healthy_links_are_probed_for_under_two_percent_of_the_time_however_views_change() {
-        let always = probes(|_| Some(0.5), |_, _| {}).len();
-        let now_and_then = probes(|round| (round % 7 == 0).then_some(0.5), |_, _| {}).len();
+    fn healthy_links_are_probed_for_under_two_percent_of_the_time() {
+        let always = probes(|_| Some(SECOND / 2)).len();
+        let now_and_then = probes(|round| (round % 7 == 0).then_some(SECOND / 2)).len();
         assert!(always <= 3600 / 50 && now_and_then <= 3600 / 300, "{always}, {now_and_then}");
     }
 
     #[test]
-    fn one_round_that_is_held_up_briefly_is_not_worth_a_probe() {
-        assert_eq!(probes(|round| (round == 25).then_some(0.5), |_, _| {}), []);
-        assert_eq!(probes(|round| (round >= 25).then_some(0.5), |_, _| {})[0], 26);
-    }
-
-    #[test]
     fn a_bottleneck_that_gets_much_worse_is_looked_into_at_once() {
-        let busy_s = |round| Some(if round < 25 { 0.5 } else { 5.0 });
-        assert_eq!(probes(busy_s, |_, _| {})[..2], [1, 25]);
+        let delay = |round| Some(if round < 25 { SECOND / 2 } else { 5 * SECOND });
+        assert_eq!(probes(delay)[..2], [0, 25]);
     }
 
     #[test]
-    fn the_next_bottleneck_is_looked_into_at_once_if_the_last_cost_a_member_its_place() {
-        let evict = |round, view: &mut View| _ = (round == 19).then(|| view.members.remove(2));
-        assert_eq!(probes(|_| Some(5.0), evict)[..2], [1, 20]);
+    fn the_neighbour_of_two_slow_links_does_not_suspect_its_own() {
+        let mut link = SlowLink::default();
+        assert!(!link.note_sent(
+            7,
+            vec![Some(SECOND), Some(SECOND), None, None, None],
+            0.0,
+            SECOND
+        ));
+        assert!(!(0..2).any(|sender| link.note_received(7, sender, SECOND, SECOND)));
+    }
+
+    #[test]
+    fn a_link_that_is_slow_only_inwards_is_probed_once_on_the_word_of_its_senders() {
+        let mut link = SlowLink::default();
+        assert!(
+            !link.note_received(7, 0, SECOND, SECOND)
+                && !link.note_sent(7, vec![None; 5], 0.0, SECOND)
+        );
+        let probes = [0, 1, 2, 3].map(|sender| link.note_received(7, sender, SECOND, SECOND));
+        assert_eq!(probes, [false, false, true, false]);
+    }
+
+    #[test]
+    fn one_probe_at_half_the_usual_rate_convicts_nobody_and_two_do() {
+        let mut link = SlowLink::default();
+        let verdicts = [0.5, 1.0, 0.5, 0.5].map(|share| {
+            link.measured(share * USUAL, Some(USUAL), SECOND);
+            link.is_slow()
+        });
+        assert_eq!(verdicts, [false, false, false, true]);
     }
 
     #[test]
     fn a_middling_link_is_neither_found_slow_nor_cleared() {
-        let mut link = SlowLink::default();
-        link.measured(0.4 * USUAL, Some(USUAL), Duration::ZERO);
-        assert!(!link.is_slow());
-        assert_eq!(probes_to_recover(&mut link, 0.4, Duration::ZERO), None);
+        for (is_fatal, share) in [(false, 0.7), (true, 0.4)] {
+            let mut link = SlowLink { is_fatal, ..SlowLink::default() };
+            link.measured(share * USUAL, Some(USUAL), Duration::ZERO);
+            assert!(!link.is_slow());
+            assert_eq!(probes_to_recover(&mut link, share, Duration::ZERO), None);
+        }
     }
 
     #[test]

@@ -3,11 +3,17 @@
 //! When one link is slow every member's step is slow, so throughput tells nothing. But the flows
 //! that cross that link have data outstanding all the time, while all the others are mostly idle.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
+
+use crate::worth::Stakes;
 
 /// A flow is a bottleneck if it was busy this many times longer than the typical one. In a ring of
 /// four, half the flows cross the slow link, and a tenth of the rate makes this ratio about 3.
 const STANDS_OUT: f32 = 2.5;
+/// One flow may come to this by chance, but not most of a member's.
+const SUSPECT_ABOVE: f32 = 1.6;
 /// Less than this can be a few delayed acknowledgements, or one retransmission.
 const LEAST_BUSY_S: f32 = 0.3;
 
@@ -33,6 +39,7 @@ pub struct Traffic {
     /// For a geometric mean of busy time, weighted by bytes, which a few slow flows hardly move.
     weight: f32,
     weighted_log_busy: f32,
+    weighted_log_busy_squared: f32,
 }
 
 impl Traffic {
@@ -49,6 +56,7 @@ impl Traffic {
             weight: flow.bytes,
             // The kernel counts busy time in ticks, so it may well be zero.
             weighted_log_busy: flow.bytes * flow.busy_s.max(1e-3).ln(),
+            weighted_log_busy_squared: flow.bytes * flow.busy_s.max(1e-3).ln().powi(2),
         });
         let disturbed = background_bytes > sent_bytes / 4;
         each.fold(Self { sent_bytes, disturbed, ..Self::default() }, Self::add)
@@ -62,6 +70,8 @@ impl Traffic {
             busiest: flows.max_by(|a, b| a.busy_s.total_cmp(&b.busy_s)),
             weight: self.weight + other.weight,
             weighted_log_busy: self.weighted_log_busy + other.weighted_log_busy,
+            weighted_log_busy_squared: self.weighted_log_busy_squared
+                + other.weighted_log_busy_squared,
         }
     }
 
@@ -72,6 +82,25 @@ impl Traffic {
 
     fn typical_s(&self) -> f32 {
         (self.weighted_log_busy / self.weight).exp()
+    }
+
+    /// What `flow` has added to a round that waited `exposed_s` for the network, if the ring would
+    /// gain by going on without all the members whose flows are as slow.
+    pub(crate) fn delay(&self, flow: Flow, exposed_s: f32, stakes: Stakes) -> Option<Duration> {
+        let (typical_s, mean) = (self.typical_s(), self.weighted_log_busy / self.weight);
+        let delay = Duration::try_from_secs_f32(exposed_s.min(flow.busy_s - typical_s)).ok()?;
+        // Cantelli's inequality bounds the share of such flows, and each has two ends.
+        let variance = (self.weighted_log_busy_squared / self.weight - mean * mean).max(0.0);
+        let share = variance / (variance + (flow.busy_s.ln() - mean).powi(2));
+        let absent = ((1.0 - (1.0 - share).sqrt()) * stakes.members as f32) as usize;
+        let stands_out = flow.busy_s >= SUSPECT_ABOVE * typical_s;
+        (stands_out && stakes.gains(absent.max(1), delay)).then_some(delay)
+    }
+
+    /// Bits a second. Below this, a member's `bytes` take longer than a whole usual round, and four
+    /// times as long as the typical flow.
+    pub(crate) fn least_rate(&self, bytes: f32, period: Duration) -> f64 {
+        (8.0 * bytes / period.as_secs_f32().max(4.0 * self.typical_s())).into()
     }
 
     /// The flow that held up a round in which even the last member to hand in waited `exposed_s`.
@@ -101,6 +130,16 @@ mod tests {
             let traffic = ring(members, |from| [0.5, 4.9, 5.0, 0.5][from.min(3)]);
             assert_eq!(traffic.bottleneck(5.0).map(|flow| flow.from), Some(2));
         }
+    }
+
+    #[test]
+    fn links_at_a_third_of_the_rate_are_worth_leaving_out_only_if_they_are_few() {
+        let stakes = Stakes { members: 100, period: Duration::from_secs(4) };
+        let are_left_out = [2, 20, 50, 100].map(|slow_flows| {
+            let traffic = ring(100, |from| if from < slow_flows { 1.5 } else { 0.5 });
+            traffic.delay(traffic.busiest.unwrap(), 1.5, stakes).is_some()
+        });
+        assert_eq!(are_left_out, [true, true, false, false]);
     }
 
     #[test]

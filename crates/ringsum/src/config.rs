@@ -48,6 +48,8 @@ pub struct Config {
     pub shares_model: bool,
     /// The job's first members, too, start from a copy of one member's model.
     pub same_start: bool,
+    /// The caller computes a batch again if it is skipped.
+    pub repeats_work: bool,
     /// At least this many rounds are kept for an evicted worker, whatever their size.
     pub history: Option<u64>,
     /// Where the residual outlives this process. By default shared memory, if it has room.

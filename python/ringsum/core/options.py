@@ -49,8 +49,8 @@ class Timeouts(TypedDict, total=False):
     """In lockstep, how long a pause, a cut or a slow link is waited out. By default 60."""
     straggler_wait: float | str | None
     """How long a step waits for its latest workers once the rest have begun, before it skips them.
-    `inf` always waits, and makes runs reproducible. The default, `auto`, skips at most 3% of the
-    workers, so a ring of fewer than 34 always waits."""
+    `inf` always waits, and makes runs reproducible. The default, `auto`, waits for as long as
+    their gradients are worth."""
     step_timeout: float | None
     """To wait for a live worker's gradient. By default 600."""
     join_timeout: float | None
@@ -85,6 +85,10 @@ class Recovery(TypedDict, total=False):
     # journal/state-transfer.md.
     same_start: bool
     """The first workers, too, all hold one worker's state when `join` returns."""
+    # Gains up to 2% beside a slow worker, and more in a small ring. Off since only the script knows
+    # that no worker has data of its own. `Job` turns it on. See journal/one-rule.md.
+    repeats_work: bool
+    """The script computes a skipped batch again, so a slow worker's data need not be waited for."""
 
 
 class Options(Compression, Network, Timeouts, Recovery, total=False):

@@ -55,6 +55,7 @@ class Settings:
     tuning: list[tuple[str, str]]
     shares_model: bool
     same_start: bool
+    repeats_work: bool
     lockstep: bool
     patience: float
     exit_on_loss: bool
@@ -165,6 +166,7 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         tuning=[(key, str(v).lower()) for key, v in (given.get("tuning") or {}).items()],
         shares_model=shares_model,
         same_start=given.get("same_start", False),
+        repeats_work=bool(given.get("repeats_work")),
         lockstep=lockstep,
         patience=patience,
         exit_on_loss=setting("exit_on_loss", _switch, True),

@@ -36,6 +36,8 @@ _MOST_COPIES = 2
 """That a worker takes because its state was wrong. The next time it leaves."""
 _ROUNDS_TO_FLUSH = 2
 """One agrees on it, and the next is it."""
+_MOST_TRIES = 3
+"""The ring waits for a batch's third try, unless it has found the worker slow."""
 _SECONDS_IDLE = 0.005
 _SECONDS_TO_LEAVE = 15.0
 _SIGNALLED = 128 + signal.SIGTERM
@@ -63,6 +65,8 @@ class Rounds:
         """For the round under way."""
         self._is_new = True
         """It says so before it works, since its batch may be what killed its forerunner."""
+        self._unheard = 0
+        """Its tries at a batch since one was last on time, and its reports between them."""
         self._copies = 0
         self._save_began = time.monotonic()
         self._ending: str | None = None
@@ -103,7 +107,7 @@ class Rounds:
             stack.enter_context(self._watchdog)
             stack.callback(self._machine.log.close)
             own = {"state": self, "same_start": True, "cancel": self._watchdog.gives_up}
-            own["desk"] = self._requests.desk
+            own |= {"desk": self._requests.desk, "repeats_work": True}
             if options.get("record") is None and not os.getenv("RINGSUM_RECORD"):
                 own["record"] = f"{self._checkpoints.folder.location}/"
             if (replica.is_alone and not replica.rank) if replica else _is_alone(options):
@@ -148,10 +152,13 @@ class Rounds:
 
     def _work(self, exchange: Exchange) -> Outcome:
         note, exact, may_carry = Note(), {}, False
+        # A slow worker's signals and slices would go unheard, so every other note comes alone.
+        is_slow = self._unheard >= _MOST_TRIES and self._purpose == "training"
+        only_reports = is_slow and (self._unheard - _MOST_TRIES) % 2 == 0
         if self._checkpoints.is_ready:
             if self._is_new:
                 note.details["new"] = True
-            is_held = self._is_held or self._is_new
+            is_held = self._is_held or self._is_new or only_reports
             may_carry = self._recipe.carry and not (is_held or self._course.agenda)
             with self._watchdog.working():
                 exact = self._machine.work(exchange, self._loaders, note, is_held=is_held)
@@ -170,7 +177,10 @@ class Rounds:
             exchange.submit(lambda: exact, lambda: self._note)
             with self._watchdog.working():
                 self._machine.work_ahead(self._loaders)
-        return exchange.finish(lambda: exact, lambda: self._note)
+        outcome = exchange.finish(lambda: exact, lambda: self._note)
+        is_heard = exchange.ring.name in outcome.notes and not only_reports
+        self._unheard = 0 if is_heard else self._unheard + 1
+        return outcome
 
     # ---- Apply: the same on every worker, whether it took part in the round or replays it
 

@@ -15,7 +15,7 @@ _LEAST_HISTORY_BYTES = 16 << 20
 _LEAST_SKIPPED_BYTES = 64 << 20
 # Threads, connections, and what a returning worker fetches ahead.
 _FIXED_BYTES = 96 << 20
-_FEWEST_WORKERS_THAT_SKIP = 34
+_FEWEST_WORKERS_THAT_SKIP = 3
 _MOST_DONORS = 256
 
 ADAMW_STATE_BYTES_PER_VALUE = 12

@@ -4,17 +4,22 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::{Consensus, Phase};
-use crate::commit_tree;
+use crate::commit_tree::{self, Summary};
 use crate::message::Body;
 use crate::reports::Progress;
 use crate::set::MemberSet;
 use crate::skipping::{
-    Attendance, Count, Cutoff, Generation, LAST_STALL, Pace, Participation, Role,
+    Attendance, Count, Cutoff, Generation, LAST_STALL, Pace, Participation, Role, StragglerWait,
+    Waiting,
 };
 use crate::view::Reason;
+use crate::worth::Stakes;
 
 /// A caller waits for a round that has yet to start for two usual rounds, and this much more.
 const SLACK: Duration = Duration::from_secs(1);
+/// Release 0.1.0 promised that a smaller ring waits by default, so its scripts may be unable to
+/// catch up. They still get that.
+const FEWEST_THAT_NEED_NO_CONSENT: usize = 34;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Skipping {
@@ -25,6 +30,12 @@ pub(super) struct Skipping {
     early: Option<(Generation, Cutoff)>,
     /// The last round skipped some members, so they may be abstaining from this one already.
     some_may_rest: bool,
+    /// Our caller has asked for the rounds that it missed, and so can get back in step.
+    catches_up: bool,
+    /// And it can load a model, so that no absence is too long for it.
+    can_always_return: bool,
+    /// Of the attempt that we are ready with: how long our gradient has waited, and how many it has.
+    pub voted: (f32, usize),
 }
 
 impl Consensus {
@@ -34,8 +45,48 @@ impl Consensus {
     }
 
     fn most_skipped(&self) -> usize {
-        let (members, min_workers) = (self.view.members.len(), self.view.quorum.min_workers);
-        self.timing.straggler_wait.most_skipped(members, min_workers)
+        let spare = self.view.members.len().saturating_sub(self.view.quorum.min_workers);
+        if self.timing.straggler_wait == StragglerWait::Forever { 0 } else { spare }
+    }
+
+    /// Whether a frozen member may be evicted before `heartbeat_timeout`.
+    pub(super) fn may_bypass(&self) -> bool {
+        self.may_skip() && (self.skipping.can_always_return || !self.needs_consent())
+    }
+
+    pub(crate) fn needs_consent(&self) -> bool {
+        self.timing.straggler_wait == StragglerWait::Auto
+            && self.view.members.len() < FEWEST_THAT_NEED_NO_CONSENT
+    }
+
+    /// Our caller has asked for the rounds that it missed, if any.
+    pub fn note_catching_up(&mut self, shares_model: bool, now: Duration) {
+        let could_bypass = self.may_bypass();
+        (self.skipping.catches_up, self.skipping.can_always_return) = (true, shares_model);
+        if self.may_bypass() && !could_bypass && self.rank().is_some() {
+            self.join_watch_group(now);
+        }
+    }
+
+    pub(crate) fn stakes(&self) -> Stakes {
+        Stakes { members: self.view.members.len(), period: self.skipping.pace.period() }
+    }
+
+    /// Our caller computes a batch again if it is skipped.
+    pub fn set_repeats_work(&mut self) {
+        self.skipping.participation.slowness.repeats_work = true;
+    }
+
+    /// Our caller has finished a gradient for `round`, which may be over.
+    pub fn note_gradient(&mut self, round: u64, now: Duration) {
+        let stakes = self.stakes();
+        self.skipping.participation.slowness.note_gradient(round, stakes, now);
+    }
+
+    /// If our trainer is slow: how late it is, and in how many rounds the ring will wait for it.
+    pub fn slowness(&self) -> Option<(Duration, u64)> {
+        let slowness = &self.skipping.participation.slowness;
+        slowness.delay().zip(slowness.turn().map(|it| it.saturating_sub(self.position.round)))
     }
 
     /// The driver starts an attempt only once this is decided: with the caller's gradient, or with
@@ -50,7 +101,11 @@ impl Consensus {
 
     /// Says whether the driver could run an attempt without the caller, and keep its result.
     pub fn set_can_abstain(&mut self, can_abstain: bool) {
-        self.skipping.participation.can_abstain = can_abstain;
+        // A small ring skips only in a run of steps, and not while its loaders start.
+        let participation = &self.skipping.participation;
+        let consents =
+            participation.is_weighed || participation.is_resting() || !self.needs_consent();
+        self.skipping.participation.can_abstain = can_abstain && consents;
     }
 
     /// The driver can keep no more skipped rounds, and could be sent a copy of the model instead. If
@@ -117,16 +172,17 @@ impl Consensus {
     pub fn deadline(&self) -> Option<Duration> {
         let Phase::Stepping(_) = self.phase else { return None };
         let Skipping { participation, attendance, .. } = &self.skipping;
-        let deadlines = [
-            attendance.deadline(self.straggler_wait()),
-            participation.abstain_at(),
-            self.give_up_at(),
-        ];
+        let deadlines =
+            [attendance.deadline(self.waiting()), participation.abstain_at(), self.give_up_at()];
         deadlines.into_iter().flatten().min()
     }
 
-    fn straggler_wait(&self) -> Duration {
-        self.timing.straggler_wait.duration(self.skipping.pace.period())
+    fn waiting(&self) -> Waiting {
+        Waiting {
+            setting: self.timing.straggler_wait,
+            stakes: self.stakes(),
+            step_timeout: self.timing.step_timeout,
+        }
     }
 
     pub(super) fn tick_skipping(&mut self, now: Duration) {
@@ -147,13 +203,15 @@ impl Consensus {
             } else if self.is_in_the_way(now) {
                 self.restart(self.generation().after_stalls(LAST_STALL));
             }
-            let (rank, wait, attempt) = (self.rank, self.straggler_wait(), self.attempt());
+            let (rank, waiting, attempt) = (self.rank, self.waiting(), self.attempt());
+            let is_cheap = waiting.setting != StragglerWait::Auto
+                || waiting.stakes.patience(1) <= waiting.stakes.noise();
             let Skipping { participation, attendance, .. } = &mut self.skipping;
             if attempt.is_some() {
                 participation.decide(&attendance.cutoff, now);
             }
-            attendance.hear_own(&participation.count(rank), now);
-            if !attendance.announce(wait, now) {
+            attendance.hear_own(&participation.count(rank, is_cheap), now);
+            if !attendance.announce(waiting, now) {
                 break;
             }
             self.send_cutoff(commit_tree::children(rank, self.view.members.len()));
@@ -180,7 +238,7 @@ impl Consensus {
             && self.progress == Progress::Partial
             && self.attempt().is_some()
             && self.is_awaited()
-            && participation.stalled_at(self.straggler_wait()).is_some_and(|at| at <= now)
+            && participation.stalled_at(self.waiting().duration(1, 0)).is_some_and(|at| at <= now)
     }
 
     /// Starts the attempt over. Only a member that has yet to send all its part sets this off, so
@@ -271,7 +329,12 @@ impl Consensus {
     }
 
     /// Ends the count of the round that has committed, and returns who abstained from it.
-    pub(super) fn close_attendance(&mut self, now: Duration) -> MemberSet {
+    pub(super) fn close_attendance(
+        &mut self,
+        summary: Option<&Summary>,
+        now: Duration,
+    ) -> MemberSet {
+        summary.inspect(|summary| self.weigh_our_trainer(summary, now));
         let Skipping { participation, attendance, pace, some_may_rest, .. } = &mut self.skipping;
         let skipped = attendance.cutoff.skipped.take().expect("we were ready");
         let round = attendance.generation.round;
@@ -279,11 +342,31 @@ impl Consensus {
         pace.note_commit(now);
         *some_may_rest = skipped.len() > 0;
         self.open_attendance(Generation { round: round + 1, restarts: 0 });
-        if !self.skipping.some_may_rest {
-            self.skipping.attendance.hold_off =
-                self.timing.straggler_wait.hold_off(self.straggler_wait());
+        let spread_s = summary.map_or(0.0, |it| it.longest_wait_s - it.shortest_wait_s);
+        if !self.skipping.some_may_rest && spread_s < self.stakes().noise().as_secs_f32() {
+            self.skipping.attendance.hold_off = self.waiting().hold_off();
         }
         skipped
+    }
+
+    fn weigh_our_trainer(&mut self, summary: &Summary, now: Duration) {
+        let (stakes, round) = (self.stakes(), self.generation().round);
+        let Skipping { participation, catches_up, voted, .. } = &mut self.skipping;
+        let (wait_s, gradients) = *voted;
+        participation.is_weighed = self.timing.straggler_wait == StragglerWait::Auto
+            && *catches_up
+            && self.view.members.len() > self.view.quorum.min_workers
+            && 2 * gradients >= stakes.members;
+        match participation.role {
+            _ if !participation.is_weighed => {}
+            Role::Abstains if !participation.is_resting() => {
+                participation.slowness.note_skipped(round, summary, stakes, now);
+            }
+            Role::Contributes if wait_s.is_finite() => {
+                participation.slowness.note_counted(round, summary, *voted, stakes);
+            }
+            _ => {}
+        }
     }
 
     pub(super) fn begin_attendance(&mut self, was_outside: bool, now: Duration) {

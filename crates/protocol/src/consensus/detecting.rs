@@ -8,7 +8,11 @@ use crate::decide::{Candidate, Proposal};
 use crate::detector::{Group, LinkSample};
 use crate::message::Body;
 use crate::set::MemberSet;
-use crate::view::{Peer, ResidualVersion, View};
+use crate::skipping::StragglerWait;
+use crate::view::{Peer, Reason, ResidualVersion, View};
+
+/// Outlasts a probe. After one, a slow link's queues would hold a call to the store up for seconds.
+const STORE_SEEN_FOR: Duration = Duration::from_secs(2);
 
 const ALWAYS_LOOKED_AT: usize = 64;
 
@@ -29,6 +33,9 @@ impl Consensus {
 
     /// Takes a sample for each peer that the driver has an open connection to.
     pub fn look(&mut self, samples: &[LinkSample], now: Duration) {
+        if self.timing.straggler_wait == StragglerWait::Auto {
+            self.detector.patience = self.stakes().patience_with_silence();
+        }
         let findings = self.detector.look(samples, now);
         if findings.was_paused {
             self.backoff.note_pause(now);
@@ -111,6 +118,24 @@ impl Consensus {
         }
     }
 
+    /// While our link `is_slow`, we ask to be evicted. A ring that stopped with the store down would
+    /// be slower still, so we first see that it is up.
+    pub fn plead_slow(&mut self, is_slow: bool, now: Duration) {
+        self.pleads_slow = is_slow;
+        match self.phase {
+            Phase::Stepping(_) if is_slow && now >= self.store_seen + STORE_SEEN_FOR => {
+                self.check_store_is_up(now)
+            }
+            _ => self.leave_if_slow(now),
+        }
+    }
+
+    pub(super) fn leave_if_slow(&mut self, now: Duration) {
+        if std::mem::take(&mut self.pleads_slow) {
+            self.excuse(Reason::Slow, now);
+        }
+    }
+
     /// Tells the ring if we know that we were out of touch, so that no neighbour goes in our place.
     pub(super) fn report_lapse(&mut self, now: Duration) {
         let lapse = self.detector.last_lapse(self.neighbours().map(|p| p.incarnation), now);
@@ -129,7 +154,7 @@ impl Consensus {
 
     pub(super) fn join_watch_group(&mut self, now: Duration) {
         let members = Vec::from_iter(self.view.members.iter().map(|m| m.worker.incarnation));
-        let group = self.may_skip().then(|| Group::new(self.rank, &members));
+        let group = self.may_bypass().then(|| Group::new(self.rank, &members));
         self.meet(Vec::from_iter(group.iter().flat_map(Group::ranks)));
         self.detector.enter_view(group, now);
     }

@@ -115,6 +115,12 @@ pub enum Output {
     /// The members loaded a checkpoint just as we were admitted. Take back the caller's gradient,
     /// and call [`CatchUp::missed_rollback`](crate::CatchUp::missed_rollback).
     StaleCopy,
+    /// What this member sent us has held a round up.
+    HeldUp {
+        sender: usize,
+        round: u64,
+        delay: Duration,
+    },
     /// Leave this in the run's note, unless that has one. Answer with [`Consensus::loss_noted`].
     NoteLoss(Loss),
     /// The run is over, and our neighbours have been told. This worker must end.
@@ -178,6 +184,9 @@ pub struct Consensus {
     loading_moved: Duration,
     breaks: Breaks,
     detector: Detector,
+    pleads_slow: bool,
+    /// When the store last answered.
+    store_seen: Duration,
     skipping: Skipping,
     pub(crate) backoff: Backoff,
     non_finite: NonFinite,
@@ -230,6 +239,8 @@ impl Consensus {
             loading_moved: Duration::ZERO,
             breaks: Breaks::default(),
             detector: Detector::new(timing.heartbeat_timeout, now),
+            pleads_slow: false,
+            store_seen: Duration::ZERO,
             skipping: Skipping::default(),
             backoff: Backoff::default(),
             non_finite: NonFinite::default(),
@@ -300,7 +311,7 @@ impl Consensus {
 
     /// Whether we have stayed away for long enough to ask a ring that is not stalled for admission.
     pub fn is_rested(&self, now: Duration) -> bool {
-        self.backoff.is_over(now)
+        self.backoff.is_over(self.view.members.len(), now)
     }
 
     /// The attempt that we may send gradients for. The driver must send none while this is `None`.
@@ -472,6 +483,10 @@ impl Consensus {
             (Body::Heartbeat(heartbeat), Some(sender)) => {
                 self.detector.hear_heartbeat(sender, heartbeat);
             }
+            (Body::HeldUp { round, delay }, Some(sender)) => {
+                let is_recent = round.abs_diff(self.position.round) <= 1;
+                self.outputs.extend(is_recent.then_some(Output::HeldUp { sender, round, delay }));
+            }
             (Body::Refute, Some(sender)) => self.hear_refutation(sender),
             (Body::Stopped(reports), Some(sender)) => self.hear_reports(sender, &reports, now),
         }
@@ -505,7 +520,7 @@ impl Consensus {
         self.neighbours.iter().copied().find(is_it).or_else(|| self.view.rank_of(peer))
     }
 
-    fn send(&mut self, rank: usize, body: Body) {
+    pub(crate) fn send(&mut self, rank: usize, body: Body) {
         self.reply(self.view.members[rank].worker.incarnation, body);
     }
 

@@ -88,6 +88,8 @@ impl Consensus {
     pub fn ready(&mut self, vote: Vote, roll: &Roll, now: Duration) {
         assert!(self.attempt().is_some() && self.progress == Progress::Sent);
         self.skipping.attendance.close(roll.late.clone());
+        let gradients = self.view.members.len().saturating_sub(roll.abstained.len());
+        self.skipping.voted = (vote.summary.shortest_wait_s, gradients);
         self.progress = Progress::Ready(vote.result);
         self.non_finite.is_ours = vote.summary.non_finite > 0;
         if !vote.result.refused {
@@ -164,7 +166,7 @@ impl Consensus {
         if let Some((sent, fate @ None)) = &mut self.sent {
             *fate = Some(*sent == attempt && !result.refused);
         }
-        let skipped = self.close_attendance(now).iter().collect();
+        let skipped = self.close_attendance(summary.as_ref(), now).iter().collect();
         self.outputs.push_back(Output::Commit(Commit { attempt, skipped, summary, keep_history }));
 
         if !self.is_stopped() {
@@ -264,7 +266,7 @@ impl Consensus {
         self.rank().is_some_and(|rank| rank < STORE_WATCHERS || self.lease.is_needed)
     }
 
-    pub(super) fn check_store_is_up(&mut self, now: Duration) {
+    pub(crate) fn check_store_is_up(&mut self, now: Duration) {
         if now >= self.store_watched + TRY_STORE_EVERY {
             self.read_store(now);
         }

@@ -143,6 +143,8 @@ impl Consensus {
             self.alibi.note_view_in_store(self.store_watched);
         }
         self.bypass_the_overdue(now);
+        self.store_seen = now;
+        self.leave_if_slow(now);
         let ours = self.view.ring;
         match view {
             Some(view) if view.run != self.view.run => self.outputs.push_back(Output::Replaced),

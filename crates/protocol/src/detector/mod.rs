@@ -75,6 +75,8 @@ pub struct Findings {
 
 #[derive(Clone, Debug)]
 pub struct Detector {
+    /// A shorter silence costs the ring less than the member's absence would.
+    pub patience: Duration,
     heartbeat_timeout: Duration,
     links: BTreeMap<Incarnation, Silence>,
     /// When each peer was last found to have been silent for a third of the timeout.
@@ -97,6 +99,7 @@ pub struct Detector {
 impl Detector {
     pub fn new(heartbeat_timeout: Duration, now: Duration) -> Self {
         Self {
+            patience: Duration::ZERO,
             heartbeat_timeout,
             links: BTreeMap::new(),
             lapses: BTreeMap::new(),
@@ -138,7 +141,7 @@ impl Detector {
             self.heartbeats_to_omit -= 1;
             return None;
         }
-        let interval = self.step_jitter.timeout() / HEARTBEATS_PER_TIMEOUT;
+        let interval = self.step_jitter.timeout().max(self.patience) / HEARTBEATS_PER_TIMEOUT;
         let looks = interval.div_duration_f32(HEARTBEAT_INTERVAL).round() as u8;
         let omits = looks.saturating_sub(1).min(MOST_OMITTED);
         self.heartbeats_to_omit = omits / self.beats_a_look();
@@ -241,7 +244,8 @@ impl Detector {
         let is_warm = self.warm_from.is_some_and(|from| self.looked >= from);
         let Some(group) = self.group().filter(|_| is_warm) else { return MemberSet::default() };
         let timeout = self.timeout().max(jitter::LEAST_TIMEOUT * self.overload.stretch().pow(2));
-        let is_late = |link: &Silence| link.excused.is_some_and(|e| link.lasted >= timeout + e);
+        let limit = |excused| self.patience.max(timeout + excused);
+        let is_late = |link: &Silence| link.excused.is_some_and(|it| link.lasted >= limit(it));
         let late = group.watched().filter(|(_, peer, _)| self.links.get(peer).is_some_and(is_late));
         late.map(|(rank, ..)| rank).collect()
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::Waiting;
 use crate::commit_tree;
 use crate::set::MemberSet;
 
@@ -16,7 +17,7 @@ use crate::set::MemberSet;
 /// be noticed while the others still compute, which hides most of the cost of starting over.
 pub const STAGES: usize = 4;
 /// Every fall of a count is reported from here down.
-const EXACT_UP_TO: u32 = 32;
+const EXACT_UP_TO: u32 = 24;
 /// Arrivals within this time go into one report.
 const BATCH: Duration = Duration::from_millis(20);
 
@@ -57,6 +58,8 @@ pub struct Count {
     pub pending: [u32; STAGES],
     /// Those yet to begin, less those that already know that they will be late.
     pub awaited: u32,
+    /// How late the soonest of the others expects to be, in milliseconds, if any can tell.
+    pub least_delay_ms: Option<u32>,
     pub abstained: MemberSet,
     /// Some member forbids skipping in this round.
     pub needs_all: bool,
@@ -68,6 +71,9 @@ impl Count {
     }
 
     fn update(&mut self, later: &Self) {
+        if later.pending[0] <= self.pending[0] && later.awaited <= self.awaited {
+            self.least_delay_ms = later.least_delay_ms;
+        }
         self.pending = from_fn(|stage| self.pending[stage].min(later.pending[stage]));
         self.awaited = self.awaited.min(later.awaited);
         self.abstained.merge(&later.abstained);
@@ -77,6 +83,7 @@ impl Count {
     fn add(&mut self, other: &Self) {
         self.pending = from_fn(|stage| self.pending[stage] + other.pending[stage]);
         self.awaited += other.awaited;
+        self.least_delay_ms = self.least_delay_ms.into_iter().chain(other.least_delay_ms).min();
         self.abstained.merge(&other.abstained);
         self.needs_all |= other.needs_all;
     }
@@ -211,11 +218,14 @@ impl Attendance {
     }
 
     /// Returns whether `cutoff` has changed, and so must be passed down. The root decides it here.
-    pub fn announce(&mut self, wait: Duration, now: Duration) -> bool {
+    pub fn announce(&mut self, waiting: Waiting, now: Duration) -> bool {
         if self.rank == 0 && self.most_skipped > 0 {
-            let is_due = |&stage: &usize| self.cutoff_at(stage, wait).is_some_and(|at| at <= now);
+            let is_due =
+                |&stage: &usize| self.cutoff_at(stage, waiting).is_some_and(|at| at <= now);
             let stages = (0..STAGES).rfind(is_due).map_or(0, |stage| stage + 1);
             let skipped = (self.total.pending[0] == 0).then(|| self.total.abstained.clone());
+            let late = self.total.pending[stages.saturating_sub(1)] as usize;
+            let wait = waiting.duration(late, self.total.abstained.len());
             self.cutoff.merge(Cutoff { stages, wait, skipped });
         }
         let is_news = self.cutoff != self.announced;
@@ -226,13 +236,21 @@ impl Attendance {
     }
 
     /// When to stop waiting for those that have yet to reach `stage`, unless more of them do.
-    fn cutoff_at(&self, stage: usize, wait: Duration) -> Option<Duration> {
-        let Count { pending, awaited, abstained, needs_all } = &self.total;
+    fn cutoff_at(&self, stage: usize, waiting: Waiting) -> Option<Duration> {
+        let Count { pending, awaited, least_delay_ms, abstained, needs_all } = &self.total;
         let short_of_earlier = stage.checked_sub(1).map_or(0, |earlier| pending[earlier]);
         let is_few = pending[stage] as usize + abstained.len() <= self.most_skipped;
         let matters = stage >= self.cutoff.stages && pending[stage] > short_of_earlier;
+        let (late, abstained) = (pending[stage] as usize, abstained.len());
+        let delay = least_delay_ms.map_or(Duration::MAX, |it| Duration::from_millis(it.into()));
+        let wait = waiting.duration(late, abstained);
         let wait = match stage {
-            0 if *awaited == 0 => Duration::ZERO,
+            0 if *awaited == 0 && waiting.is_in_vain(late, abstained, delay) => Duration::ZERO,
+            // Those that are away will add no gradient however long we wait.
+            0 if least_delay_ms.is_none() => {
+                let (awaited, away) = (*awaited as usize, late.saturating_sub(*awaited as usize));
+                waiting.duration(awaited, abstained + away).saturating_sub(self.hold_off)
+            }
             0 => wait.saturating_sub(self.hold_off),
             _ => wait,
         };
@@ -240,9 +258,9 @@ impl Attendance {
     }
 
     /// When `report` or `announce` will next have something, if nothing is heard meanwhile.
-    pub fn deadline(&self, wait: Duration) -> Option<Duration> {
+    pub fn deadline(&self, waiting: Waiting) -> Option<Duration> {
         let decide_at = match self.rank {
-            0 => (0..STAGES).filter_map(|stage| self.cutoff_at(stage, wait)).min(),
+            0 => (0..STAGES).filter_map(|stage| self.cutoff_at(stage, waiting)).min(),
             _ => self.report_at,
         };
         decide_at.into_iter().chain(self.speak_at).min()

@@ -7,9 +7,11 @@
 //! - `attendance`: the root of the commit tree counts who has begun, calls a cutoff when only a few
 //!   have not, and announces when all the others have. The result's `roll` says who abstained.
 //! - `participation`: whether this member contributes or abstains, and how it gets back in step.
+//! - `slowness`: whether its trainer is always late, and when the ring must wait for it even so.
 
 mod attendance;
 mod participation;
+mod slowness;
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -19,46 +21,57 @@ use serde::{Deserialize, Serialize};
 
 pub use self::attendance::{Attendance, Count, Cutoff, Generation, LAST_STALL};
 pub use self::participation::{Participation, Role};
+use crate::worth::Stakes;
 
-const AUTO_MOST_SKIPPED_PERCENT: usize = 3;
-/// A skip costs up to two batches, so it is not worth saving less than this part of a round.
-const AUTO_WAIT_SHARE: f64 = 0.15;
-/// Less than this is within the jitter of a busy machine's scheduler.
-const AUTO_LEAST_WAIT: Duration = Duration::from_millis(200);
 const PERIODS_KEPT: usize = 9;
 
 /// How long a round waits for its latest members, from when the last of the others began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StragglerWait {
-    /// A part of the usual round, and only 3% of the members may be skipped.
+    /// For as long as their gradients are worth.
     Auto,
-    /// As many may be skipped as `min_workers` allows.
     After(Duration),
     Forever,
 }
 
-impl StragglerWait {
-    pub(crate) fn most_skipped(self, members: usize, min_workers: usize) -> usize {
-        let spare = members.saturating_sub(min_workers);
-        match self {
-            Self::Auto => spare.min(members * AUTO_MOST_SKIPPED_PERCENT / 100),
-            Self::After(_) => spare,
-            Self::Forever => 0,
+/// What decides how long a round waits.
+#[derive(Clone, Copy, Debug)]
+pub struct Waiting {
+    pub setting: StragglerWait,
+    pub stakes: Stakes,
+    pub step_timeout: Duration,
+}
+
+impl Waiting {
+    /// For so many `late` members, besides those that have `abstained` already. If that comes near
+    /// `step_timeout`, to skip them would only put off the eviction that the user has asked for.
+    pub fn duration(self, late: usize, abstained: usize) -> Duration {
+        let patience = self.without(abstained).patience(late);
+        match self.setting {
+            StragglerWait::After(wait) => wait,
+            _ if patience > (self.step_timeout / 10).max(self.stakes.noise()) => Duration::MAX,
+            _ => patience,
         }
     }
 
-    /// How much of `wait` members spend before they say that they have begun. A round that commits
+    /// Whether not to wait at all for `late` members, of which the soonest expects this `delay`.
+    pub fn is_in_vain(self, late: usize, abstained: usize, delay: Duration) -> bool {
+        self.without(abstained).gains(late, delay)
+    }
+
+    /// How much of the wait members spend before they say that they have begun. A round that commits
     /// by then costs no message, which matters where rounds are short and the processor is the
     /// limit. The root is blind to the latest arrivals, so a wait that was asked for has none.
-    pub(crate) fn hold_off(self, wait: Duration) -> Duration {
-        if self == Self::Auto { wait * 3 / 4 } else { Duration::ZERO }
+    pub fn hold_off(self) -> Duration {
+        if self.setting == StragglerWait::Auto {
+            self.stakes.noise() * 3 / 4
+        } else {
+            Duration::ZERO
+        }
     }
 
-    pub(crate) fn duration(self, period: Duration) -> Duration {
-        match self {
-            Self::After(wait) => wait,
-            Self::Auto | Self::Forever => period.mul_f64(AUTO_WAIT_SHARE).max(AUTO_LEAST_WAIT),
-        }
+    fn without(self, abstained: usize) -> Stakes {
+        Stakes { members: self.stakes.members.saturating_sub(abstained), ..self.stakes }
     }
 }
 

@@ -6,12 +6,14 @@
 //! commit. Only members that the last round skipped may rest, so they are never too many.
 //!
 //! A member that keeps being skipped *insists*: it ignores the cutoff, and the ring waits for it.
+//! One whose `slowness` has been weighed does so only at its turns.
 //! That lasts while its caller is about as slow as it has been, so that a hang still costs little.
 //! A ring's first round does not wait for a caller that is rounds behind, which would slow recovery.
 
 use std::time::Duration;
 
 use super::attendance::{Count, Cutoff, STAGES};
+use super::slowness::Slowness;
 
 /// After this many of its gradients in a row have been skipped, a member insists.
 const MOST_SKIPPED_IN_A_ROW: u32 = 2;
@@ -35,6 +37,10 @@ pub struct Participation {
     pub role: Role,
     /// The driver could run an attempt without the caller, and keep its result.
     pub can_abstain: bool,
+    pub slowness: Slowness,
+    /// Most members had gradients in the last round, and the wait is `auto`. Other work has no known
+    /// worth, so the ring may be getting nowhere without us.
+    pub is_weighed: bool,
     round: ThisRound,
     /// We may abstain from this attempt without a cutoff.
     rests: bool,
@@ -44,6 +50,7 @@ pub struct Participation {
     backlog: u64,
     rest: Option<Rest>,
     skipped_in_a_row: u32,
+    next_round: u64,
     /// The caller is not getting back in step by itself.
     is_overdue: bool,
     /// When the caller last handed in or took anything, or was given a round that it waited for.
@@ -175,27 +182,39 @@ impl Participation {
         if self.role == Role::Abstains {
             self.skipped_in_a_row += u32::from(self.rest.is_none());
             self.backlog += 1;
-            let rest = self.rest.unwrap_or(Rest {
-                first_round: round + 1,
-                last_round: None,
-                stepped_aside: false,
-            });
+            let fresh = Rest { first_round: round + 1, last_round: None, stepped_aside: false };
+            let rest = self.rest.unwrap_or(fresh);
             self.rest = (!self.round.caller_waits).then_some(rest);
             self.is_overdue |= self.rest.is_some() && rest.last_round.is_some_and(|at| round >= at);
+            if self.rest.is_none() && self.is_weighed && self.slowness.would_miss_turn(round + 1) {
+                self.rest = Some(fresh);
+            }
         } else {
             (self.rest, self.skipped_in_a_row, self.is_overdue) = (None, 0, false);
-            self.longest_absence = Duration::ZERO;
+            if self.slowness.delay().is_none() {
+                self.longest_absence = Duration::ZERO;
+            }
         }
         if self.round.caller_waits {
             self.active_at = now;
         }
         (self.role, self.rests, self.cut_off_at) = (Role::Undecided, self.rest.is_some(), None);
         self.round = ThisRound { began_at: now, ..ThisRound::default() };
+        self.next_round = round + 1;
+    }
+
+    /// Whether we sit this round out since our caller was late for an earlier one.
+    pub fn is_resting(&self) -> bool {
+        self.rest.is_some()
     }
 
     /// Whether the ring must wait for us in this round, since we have been skipped too often.
     pub fn insists(&self) -> bool {
-        let is_starved = self.rest.is_none() && self.skipped_in_a_row >= MOST_SKIPPED_IN_A_ROW;
+        let is_due = match self.slowness.turn().filter(|_| self.is_weighed) {
+            Some(turn) => self.next_round >= turn,
+            None => self.skipped_in_a_row >= MOST_SKIPPED_IN_A_ROW,
+        };
+        let is_starved = self.rest.is_none() && is_due;
         let would_delay_recovery = self.round.opens_view && self.backlog > 0;
         is_starved || (self.is_overdue && !would_delay_recovery)
     }
@@ -256,18 +275,20 @@ impl Participation {
         self.rest.map_or(Duration::ZERO, |_| self.round.began_at.saturating_sub(self.active_at))
     }
 
-    /// Our own part of the attendance.
-    pub fn count(&self, rank: usize) -> Count {
+    /// Our own part of the attendance. `is_cheap`: one gradient is worth no noticeable wait.
+    pub fn count(&self, rank: usize, is_cheap: bool) -> Count {
         let reached = match self.role {
             Role::Undecided => 0,
             Role::Contributes => self.round.stages.max(1),
             Role::Abstains => STAGES,
         };
-        let expects_to_be_late =
-            self.rest.is_some() || self.round.is_stalled || self.round.is_first;
+        let is_away =
+            self.rest.is_some() || self.round.is_stalled || (self.round.is_first && is_cheap);
+        let delay = self.slowness.delay().filter(|_| self.is_weighed && reached == 0 && !is_away);
         Count {
             pending: std::array::from_fn(|stage| u32::from(stage >= reached)),
-            awaited: u32::from(reached == 0 && !expects_to_be_late),
+            awaited: u32::from(reached == 0 && !is_away && delay.is_none()),
+            least_delay_ms: delay.map(|it| it.as_millis().try_into().unwrap_or(u32::MAX)),
             abstained: (self.role == Role::Abstains).then_some(rank).into_iter().collect(),
             needs_all: self.round.needs_all,
         }

@@ -157,7 +157,10 @@ impl Call {
         let untold = worker.delivery.untold.take_if(|_| is_told);
         match goal {
             _ if is_absence_from_lockstep(&goal, worker) => {}
-            Goal::Join { .. } | Goal::NextMissed | Goal::Restore(_) => {}
+            Goal::Join { .. } | Goal::Restore(_) => {}
+            Goal::NextMissed => {
+                worker.consensus.note_catching_up(worker.settings.shares_model, now)
+            }
             Goal::Discard => worker.catch_up.want_snapshot(worker.delivery.seen.round),
             Goal::Finish => worker.hand_in(now),
             Goal::Leave { stays_until, .. } => {

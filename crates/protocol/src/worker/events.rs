@@ -42,6 +42,10 @@ impl<B: Backend> Worker<B> {
         }
     }
 
+    pub fn has_slow_link(&self) -> bool {
+        self.inquiry.link.is_slow()
+    }
+
     pub fn inquired(&mut self, rates: Rates, now: Duration) {
         self.inquiry.inquired(rates, &mut self.outbox, now);
     }
@@ -53,6 +57,12 @@ impl<B: Backend> Worker<B> {
     /// See [`Consensus::set_replace_after`].
     pub fn set_replace_after(&mut self, time: Duration) {
         self.consensus.set_replace_after(time);
+    }
+
+    /// See [`Consensus::set_repeats_work`]. Such a caller expects to be skipped.
+    pub fn set_repeats_work(&mut self) {
+        self.consensus.set_repeats_work();
+        self.consensus.note_catching_up(self.settings.shares_model, self.advanced);
     }
 
     /// See [`Consensus::hold_the_lease`].
@@ -219,6 +229,9 @@ impl<B: Backend> Worker<B> {
     pub(super) fn hand_in(&mut self, now: Duration) {
         let Some(submission) = &mut self.delivery.submission else { return };
         submission.finished = Some(now);
+        if submission.has_gradient() {
+            self.consensus.note_gradient(submission.round, now);
+        }
         match self.exchange.unpause() {
             None => {}
             paused if paused == submission.identity() => submission.attempts += 1,

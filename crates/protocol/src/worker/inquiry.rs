@@ -3,10 +3,16 @@
 use std::time::Duration;
 
 use super::output::{Level, Outbox, Output};
+use crate::commit_tree::Summary;
 use crate::consensus::Consensus;
-use crate::slow_link::SlowLink;
+use crate::message::Body;
+use crate::slow_link::{Probe, SlowLink};
+use crate::traffic::Flow;
 
 const TICK_EVERY: Duration = Duration::from_millis(500);
+const LONGEST_HOLD: Duration = Duration::from_secs(3);
+/// What opening connections, or other traffic of ours, can add to a round.
+const OPENING: Duration = Duration::from_secs(1);
 
 /// Our link's rate and another member's, in bits a second, as far as they could be measured.
 pub type Rates = (Option<f64>, Option<f64>);
@@ -16,9 +22,68 @@ pub(super) struct Inquiry {
     pub link: SlowLink,
     /// Set while the link is slow and not being tested, and once after.
     pub deadline: Option<Duration>,
+    /// What we sent in the attempt that we last voted in.
+    pub flows: Vec<Flow>,
+    /// We also sent much besides, as a partner in a probe does.
+    pub was_disturbed: bool,
+    /// A retest that waits for the ring to commit this round, after which links are idlest.
+    held: Option<(Probe, u64)>,
 }
 
 impl Inquiry {
+    /// Tells both ends of each flow of ours that has held up `round`, which has just committed.
+    pub fn note_round(
+        &mut self,
+        consensus: &mut Consensus,
+        round: u64,
+        summary: &Summary,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) {
+        let (view, mut stakes) = (consensus.view().clone(), consensus.stakes());
+        // A ring's first round also waits for its connections to open.
+        let mut least =
+            if round == view.start.round || self.was_disturbed { OPENING } else { Duration::ZERO };
+        // For a slow member that must stay, any delay shows that a retest would be wasted.
+        if self.link.is_slow() {
+            (stakes.period, least) = Default::default();
+        }
+        let bytes = self.flows.iter().map(|flow| flow.bytes).sum();
+        let least_rate = summary.traffic.least_rate(bytes, stakes.period);
+        let mut delays = Vec::new();
+        for flow in self.flows.drain(..).filter(|_| round >= view.start.round) {
+            let delay = summary.traffic.delay(flow, summary.shortest_wait_s, stakes);
+            delays.push(delay.filter(|&delay| delay >= least));
+            if let Some(&Some(delay)) = delays.last() {
+                consensus.send(flow.to, Body::HeldUp { round, delay });
+            }
+        }
+        let machine = consensus.me().address.ip();
+        let siblings = view.members.iter().filter(|it| it.worker.address.ip() == machine);
+        if siblings.count() > 1 || consensus.stretch() > 1 {
+            delays.clear();
+        }
+        if self.link.note_sent(round, delays, least_rate, now) {
+            consensus.check_store_is_up(now);
+            outbox.push(Output::Inquire);
+        }
+    }
+
+    pub fn hear_held_up(
+        &mut self,
+        consensus: &mut Consensus,
+        sender: usize,
+        round: u64,
+        delay: Duration,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) {
+        if self.link.note_received(round, sender, delay, now) {
+            consensus.check_store_is_up(now);
+            outbox.push(Output::Inquire);
+        }
+    }
+
     pub fn inquired(&mut self, rates: Rates, outbox: &mut Outbox, now: Duration) {
         // Another inquiry may have got there first.
         let Some(rates) = (!self.link.is_slow()).then(|| self.measured(rates, now)).flatten()
@@ -42,19 +107,26 @@ impl Inquiry {
 
     fn measured(&mut self, (rate, usual_rate): Rates, now: Duration) -> Option<String> {
         let (rate, usual) = (rate? / 1e6, self.link.measured(rate?, usual_rate, now)? / 1e6);
+        let over = if usual_rate.is_none() && self.link.is_slow() { "over " } else { "" };
         Some(format!(
-            "its link carries {rate:.1} Mbit/s, where another member's carries {usual:.1}"
+            "its link carries {rate:.1} Mbit/s, where another member's carries {over}{usual:.1}"
         ))
     }
 
-    /// `is_awaited` is as for [`SlowLink::tick`].
+    /// `is_awaited` is as for [`SlowLink::tick`]. `round` is the one that the ring is known to be at.
     pub fn advance(
         &mut self,
         consensus: &mut Consensus,
         is_awaited: impl FnOnce() -> bool,
+        round: u64,
         outbox: &mut Outbox,
         now: Duration,
     ) {
+        let is_overdue = self.deadline.is_some_and(|at| at <= now);
+        if let Some((probe, _)) = self.held.take_if(|(_, awaited)| round > *awaited || is_overdue) {
+            self.deadline = None;
+            outbox.push(Output::Retest(probe));
+        }
         if self.deadline.take_if(|at| *at <= now).is_some() {
             let probe = match consensus.lockstep_patience() {
                 Some(patience) => self.link.tick_in_lockstep(consensus, patience, now),
@@ -62,6 +134,9 @@ impl Inquiry {
             };
             match probe {
                 _ if !self.link.is_slow() => {}
+                Some(probe) if consensus.rank().is_none() => {
+                    (self.held, self.deadline) = (Some((probe, round)), Some(now + LONGEST_HOLD));
+                }
                 Some(probe) => outbox.push(Output::Retest(probe)),
                 None => self.deadline = Some(now + TICK_EVERY),
             }

@@ -69,7 +69,7 @@ use crate::notes::Notes;
 use crate::refusal::Grounds;
 use crate::reports::Fault;
 use crate::skipping::Role;
-use crate::traffic::Traffic;
+use crate::traffic::{Flow, Traffic};
 use crate::transfer::{Context, Transfer};
 use crate::view::{Peer, Reason, ResidualVersion, RingId, Split, View, WriteOff};
 use crate::work::Stopwatch;
@@ -155,13 +155,15 @@ impl<B: Backend> Worker<B> {
             Transfer::founder(view.clone(), rank, settings.join_timeout, now)
         });
         transfer.limit_tasks_to(settings.timing.step_timeout);
+        let mut inquiry = Inquiry::default();
+        inquiry.link.is_fatal = view.is_lockstep || !settings.shares_model;
         Self {
             exchange: Reduction::new(settings.gradient_bytes),
             delivery: Delivery::new(consensus.position(), settings.gradient_bytes),
             settling: Settling::default(),
             snapshots: Snapshots::new(transfer),
             gatherer,
-            inquiry: Inquiry::default(),
+            inquiry,
             watch: Watch::default(),
             watchdog: Watchdog::default(),
             stopwatch: Stopwatch::default(),
@@ -256,7 +258,8 @@ impl<B: Backend> Worker<B> {
 
     fn try_advance(&mut self, now: Duration) -> Result<(), Error> {
         let is_awaited = || self.catch_up.trouble().is_some();
-        self.inquiry.advance(&mut self.consensus, is_awaited, &mut self.outbox, now);
+        let round = self.catch_up.target().round;
+        self.inquiry.advance(&mut self.consensus, is_awaited, round, &mut self.outbox, now);
         self.report_on_caller(now);
         self.advance_gatherer(now);
         self.advance_consensus(now)?;
@@ -288,7 +291,9 @@ impl<B: Backend> Worker<B> {
         if !has_room && self.settings.shares_model {
             self.consensus.run_out_of_room(now);
         }
-        self.consensus.set_can_abstain(has_room && self.is_caught_up());
+        // A small ring that ran on without its donor could leave the copy too old to be of use.
+        let is_donor = self.consensus.needs_consent() && !self.snapshots.machine.is_idle();
+        self.consensus.set_can_abstain(has_room && self.is_caught_up() && !is_donor);
     }
 
     fn advance_consensus(&mut self, now: Duration) -> Result<(), Error> {
@@ -320,6 +325,16 @@ impl<B: Backend> Worker<B> {
                     return Err(Error::left_in_a_rollback());
                 }
                 Asked::MissedCheckpoint => return Err(Error::missed_checkpoint()),
+                Asked::HeldUp { sender, round, delay } => {
+                    self.inquiry.hear_held_up(
+                        &mut self.consensus,
+                        sender,
+                        round,
+                        delay,
+                        &mut self.outbox,
+                        now,
+                    );
+                }
                 Asked::NoteLoss(loss) => self.outbox.push(Output::NoteLoss(loss)),
                 Asked::Lost(loss) => return Err(Error::Lost(loss)),
                 Asked::Replaced if self.consensus.view().is_lockstep => {
@@ -415,7 +430,7 @@ impl<B: Backend> Worker<B> {
     pub fn complete(
         &mut self,
         done: Done,
-        traffic: impl FnOnce(&Consensus) -> Traffic,
+        traffic: impl FnOnce(&Consensus) -> (Traffic, Vec<Flow>),
         now: Duration,
     ) {
         self.watchdog.note_done();
@@ -428,13 +443,15 @@ impl<B: Backend> Worker<B> {
         let counted = counted.filter(|_| consensus.role() == Role::Contributes);
         let handed_in = counted.and_then(|given| given.finished);
         let wait_s = handed_in.map(|at| (now - at).as_secs_f32());
+        let (traffic, flows) = traffic(consensus);
+        (self.inquiry.flows, self.inquiry.was_disturbed) = (flows, traffic.disturbed);
         let summary = Summary {
             keep_history: self.snapshots.machine.wants_history() || self.catch_up.has_joiner(now),
             snapshots: self.snapshots.machine.demand(now),
             shortest_wait_s: wait_s.unwrap_or(f32::INFINITY),
             longest_wait_s: wait_s.unwrap_or(0.0),
             total_wait_s: wait_s.unwrap_or(0.0),
-            traffic: traffic(consensus),
+            traffic,
             work: self.stopwatch.vote(consensus.rank().unwrap_or(0), handed_in),
             mark: self.watch.numbering.latest(),
             ..values
@@ -501,10 +518,8 @@ impl<B: Backend> Worker<B> {
             sum_energy: sums.energy(),
             summary,
         }));
-        if let Some(summary) = summary.filter(|summary| !summary.traffic.disturbed)
-            && self.inquiry.link.note_round(&self.consensus, summary.bottleneck(), now)
-        {
-            self.outbox.push(Output::Inquire);
+        if let Some(summary) = &summary {
+            self.inquiry.note_round(&mut self.consensus, at.round, summary, &mut self.outbox, now);
         }
 
         // The caller knows only those that counted.

@@ -98,7 +98,17 @@ impl Watch {
         outbox: &mut Outbox,
         now: Duration,
     ) {
-        if consensus.insists()
+        if let Some((delay, rounds @ 1..)) = consensus.slowness()
+            && is_due(&mut self.warned_of_lateness, WARN_OF_LATENESS_EVERY, now)
+        {
+            let line = format!(
+                "this worker keeps being skipped, as its gradients come {:.1} s after the others', \
+                 and the ring next waits for it in {rounds} steps; look at its data loader and \
+                 accelerator, or set straggler_wait=inf if its data must count in every step",
+                delay.as_secs_f32()
+            );
+            outbox.say(Level::Warning, line);
+        } else if consensus.insists()
             && consensus.role() != Role::Abstains
             && is_due(&mut self.warned_of_lateness, WARN_OF_LATENESS_EVERY, now)
         {

@@ -101,6 +101,13 @@ impl Drop for Attached<'_> {
     }
 }
 
+/// Of all the packets with data that a connection has sent.
+pub fn share_resent(socket: BorrowedFd) -> f64 {
+    let share =
+        |i: tcp_info| f64::from(i.tcpi_total_retrans) / f64::from(i.tcpi_data_segs_out.max(1));
+    read(socket.as_raw_fd()).map_or(0.0, share)
+}
+
 fn read(socket: RawFd) -> Option<tcp_info> {
     let mut len = size_of::<tcp_info>() as libc::socklen_t;
     // SAFETY: the structure is plain integers, and the kernel writes at most `len` bytes of it.

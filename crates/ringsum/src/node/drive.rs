@@ -169,7 +169,13 @@ impl Node {
                 self.spawn(|node| async move { node.send_gather(to, id, message).await });
             }
             Output::Inquire => self.spawn(|node| async move {
-                let rates = tokio::join!(node.probe(), node.usual_rate());
+                // A very slow link needs no comparison, which it would be slow to fetch.
+                let ours = async {
+                    let rate = node.probe().await;
+                    node.update(|state, now| state.worker.inquired((rate, None), now));
+                    rate
+                };
+                let rates = tokio::join!(ours, node.usual_rate());
                 node.update(|state, now| state.worker.inquired(rates, now));
             }),
             Output::Retest(probe) => self.spawn(|node| async move {

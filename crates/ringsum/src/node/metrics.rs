@@ -153,16 +153,17 @@ impl Node {
         consensus: &Consensus,
         links: &Links<Self>,
         recent_steps: &mut RecentSteps,
-    ) -> Traffic {
+    ) -> (Traffic, Vec<Flow>) {
         let totals =
             [&self.bytes_sent, &self.background_bytes_sent].map(|count| count.load(Relaxed));
         let told = std::mem::replace(&mut recent_steps.bytes_told, totals);
         let (sent_bytes, background_bytes) = (totals[0] - told[0], totals[1] - told[1]);
         let Some(from) = consensus.rank().filter(|_| sent_bytes >= METERED_BYTES) else {
-            return Traffic::new(sent_bytes, background_bytes, []);
+            return (Traffic::new(sent_bytes, background_bytes, []), Vec::new());
         };
         let readings = links.readings().filter(|(_, sent)| sent.bytes >= METERED_BYTES);
         let (view, last) = (consensus.view(), recent_steps.last_bottleneck);
+        let mut own = Vec::new();
         let flows = readings.filter_map(|(peer, sent)| {
             let (to, busy_s) = (view.rank_of(peer)?, sent.busy_us as f32 / 1e6);
             let flow = Flow { from, to, bytes: sent.bytes as f32, busy_s };
@@ -172,9 +173,10 @@ impl Node {
             let busy_s = SHARED_END_WEIGHT.powi(shared) * busy_s;
             // Beside the flows inside a machine, any that leaves it would stand out.
             let leaves_machine = ends[0].address.ip() != ends[1].address.ip();
+            own.extend(leaves_machine.then_some(flow));
             leaves_machine.then_some(Flow { busy_s, ..flow })
         });
-        Traffic::new(sent_bytes, background_bytes, flows)
+        (Traffic::new(sent_bytes, background_bytes, flows), own)
     }
 
     pub(super) fn metrics(&self, state: &State, now: Duration) -> Metrics {

@@ -136,6 +136,9 @@ pub fn new_worker(
     let retention = Retention::new(gradient_bytes, config.history);
     let history = History::new(Sharding::new(result_bytes), retention);
     let mut worker = Worker::new(me, view, settings, workspace.clone(), history, Duration::ZERO);
+    if config.repeats_work {
+        worker.set_repeats_work();
+    }
     worker.set_replace_after(crate::orders::from_env().unwrap_or_default().replace_after);
     config.lockstep.inspect(|lockstep| worker.set_lockstep_patience(lockstep.patience));
     worker

@@ -5,6 +5,7 @@
 
 use std::future::ready;
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -18,16 +19,21 @@ use tokio::time::{sleep, timeout};
 use tokio_util::io::{InspectReader, InspectWriter};
 
 use super::Node;
-use crate::net::Purpose;
+use crate::net::{Purpose, share_resent};
 use crate::rpc::{Request, Response, shuffled};
 
 /// Together they have room to spare, even if one is slow and all are busy.
 const PARTNERS: usize = 3;
+/// Several links may be slow at once.
+const COMPARED: usize = 2;
 /// For buffers to fill, and TCP to find its pace.
 const WARM_UP: Duration = Duration::from_millis(200);
 /// The better of two counts, so that one stall convicts nobody.
 const WINDOW: Duration = Duration::from_millis(350);
 const TICK: Duration = Duration::from_millis(10);
+/// A flood hardly feels lost packets, but a step waits for the unluckiest. With a fifth lost, a flood
+/// kept half its rate and a step a sixth.
+const COST_OF_LOSS: f64 = 10.0;
 /// No part of a probe may take longer, handshakes over a choked link included.
 const LIMIT: Duration = Duration::from_secs(6);
 
@@ -39,8 +45,8 @@ impl Node {
         let dials = partners.map(|partner| self.rpc.identity.dial(partner, Purpose::Flood));
         // One is dialled in reserve, so that a lost packet or a paused partner holds nothing up.
         let opened = FuturesUnordered::from_iter(dials).filter_map(|dial| ready(dial.ok()));
-        let streams: Vec<Stream> = opened.take(PARTNERS).collect().await;
-        let floods = streams.into_iter().map(|mut stream| async move {
+        let mut streams: Vec<Stream> = opened.take(PARTNERS).collect().await;
+        let floods = streams.iter_mut().map(|stream| async move {
             stream.write_u8(0).await?;
             self.flood(stream).await
         });
@@ -51,27 +57,35 @@ impl Node {
             }
             Some(self.throughput().await?.max(self.throughput().await?))
         };
-        tokio::select! {
+        let rate = tokio::select! {
             _ = join_all(floods) => None,
             rate = measure => rate,
-        }
+        }?;
+        // What all the connections have lost, our own link has.
+        let lost = streams.iter().map(|it| share_resent(socket_of(it).as_fd())).reduce(f64::min)?;
+        Some(rate / (1.0 + COST_OF_LOSS * lost))
     }
 
-    /// What a probe of some other member nearby comes to.
+    /// The best that probes of some other members nearby come to.
     pub(super) async fn usual_rate(&self) -> Option<f64> {
         let view = self.state.lock().worker.consensus().view().clone();
-        let other = *self.partners(&view).first()?;
-        match timeout(LIMIT, self.rpc.call(other, &Request::Probe)).await {
-            Ok(Ok(Response::Rate(rate))) => Some(rate),
-            _ => None,
-        }
+        let asked = self.partners(&view).into_iter().take(COMPARED).map(|other| async move {
+            match timeout(LIMIT, self.rpc.call(other, &Request::Probe)).await {
+                Ok(Ok(Response::Rate(rate))) => Some(rate),
+                _ => None,
+            }
+        });
+        let mut rates = FuturesUnordered::from_iter(asked).filter_map(ready);
+        let first = rates.next().await?;
+        // One that takes much longer is behind a slow link itself.
+        Some(timeout(WINDOW, rates.next()).await.ok().flatten().map_or(first, |it| it.max(first)))
     }
 
     /// A partner's end. It waits for the first byte, so as not to drown the other handshakes.
     pub(super) async fn join_flood(&self, mut stream: Stream) {
         let answer = async {
             stream.read_u8().await?;
-            self.flood(stream).await
+            self.flood(&mut stream).await
         };
         _ = timeout(LIMIT, answer).await;
     }
@@ -89,9 +103,9 @@ impl Node {
     }
 
     /// Fills a connection with zeros both ways, until either end hangs up.
-    async fn flood(&self, stream: Stream) -> io::Result<u64> {
+    async fn flood(&self, stream: &mut Stream) -> io::Result<u64> {
         // Hanging up then throws away what the kernel still holds.
-        _ = SockRef::from(socket_of(&stream)).set_linger(Some(Duration::ZERO));
+        _ = SockRef::from(socket_of(stream)).set_linger(Some(Duration::ZERO));
         let (mut reader, mut writer) = tokio::io::split(self.as_background(stream));
         let (mut zeros, mut sink) = (tokio::io::repeat(0), tokio::io::sink());
         tokio::select! {

@@ -65,6 +65,7 @@ fn with_two_workers(test: impl FnOnce(&Ring, &dyn Fn() -> bool)) {
             write_off_after: STUCK_AFTER,
             shares_model: false,
             same_start: false,
+            repeats_work: false,
             history: None,
             desk: None,
             state_dir: Some(dir.path().into()),

@@ -156,6 +156,7 @@ simulate: toolchain
 	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000) --first-seed 4294967296
 	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000) --first-seed 8589934592
 	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000) --first-seed 12884901888
+	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000) --first-seed 17179869184
 	cargo run --release -p ringsum-sim transfer $(or $(TRANSFERS),20000)
 	cargo run --release -p ringsum-sim transfer $(or $(TRANSFERS),20000) --flawed
 	cargo run --release -p ringsum-sim rendezvous $(or $(SCHEDULES),1000000)

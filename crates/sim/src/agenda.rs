@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ringsum_protocol::transfer::{Response, Unreachable};
 use ringsum_protocol::{
-    CallError, CallId, Fault, Incarnation, Peer, Query, Reply, Shard, Stored, View,
+    CallError, CallId, Fault, Incarnation, Peer, Query, Rates, Reply, Shard, Stored, View,
 };
 
 use crate::checker::promise;
@@ -51,6 +51,10 @@ pub enum Input {
     /// Carries the time that it was set for, which tells it from those that it has replaced.
     Tick(Duration),
     Chores,
+    Probed {
+        rates: Rates,
+        is_retest: bool,
+    },
 }
 
 /// Something that a worker's caller or operator does.

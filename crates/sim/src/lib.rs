@@ -41,7 +41,7 @@ use std::sync::Mutex;
 use std::{panic, thread};
 
 pub use harm::{Cause, Harm, Ordeal, Stuck};
-pub use scenario::{FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_WIDE_SEED};
+pub use scenario::{FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_SICK_SEED, FIRST_WIDE_SEED};
 pub use script::Script;
 pub use stats::Stats;
 pub use trace::Trace;

@@ -1,5 +1,7 @@
 //! What a seed fixes before its run begins: the job, the network, and which faults may strike.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use ringsum_plan::Schedule;
@@ -16,6 +18,8 @@ pub const FIRST_WIDE_SEED: u64 = 1 << 32;
 pub const FIRST_ROUGH_SEED: u64 = 2 << 32;
 /// From this one on, the job is in lockstep.
 pub const FIRST_LOCKSTEP_SEED: u64 = 3 << 32;
+/// From this one on it is not, and some trainers and links are slow.
+pub const FIRST_SICK_SEED: u64 = 4 << 32;
 pub const NEVER: Duration = Duration::from_secs(1 << 30);
 /// Documented: a thread is taken for stuck after `step_timeout`, and at least this long.
 const LEAST_STUCK_AFTER: Duration = Duration::from_secs(6);
@@ -54,6 +58,16 @@ pub struct Scenario {
     pub write_off_after: Duration,
     /// If the job is in lockstep.
     pub patience: Option<Duration>,
+    pub sickness: Sickness,
+}
+
+#[derive(Debug, Default)]
+pub struct Sickness {
+    /// The hosts that are always about as late as the straggler.
+    pub trainers: BTreeSet<usize>,
+    /// When each of these hosts has a slow link.
+    pub links: BTreeMap<usize, Range<Duration>>,
+    pub repeats_work: bool,
 }
 
 impl Scenario {
@@ -74,7 +88,6 @@ impl Scenario {
         let milliseconds = |rng: &mut Rng, range| Duration::from_millis(rng.within(range) as u64);
         let straggler_wait = match rng.within(0..=9) {
             0..4 => StragglerWait::Forever,
-            // This skips only in rings of 34 or more.
             4..6 => StragglerWait::Auto,
             _ => StragglerWait::After(rng.any_scale_up_to(Duration::from_millis(500))),
         };
@@ -106,6 +119,7 @@ impl Scenario {
             join_timeout: NEVER,
             write_off_after: NEVER,
             patience: None,
+            sickness: Sickness::default(),
         }
     }
 
@@ -154,6 +168,34 @@ impl Scenario {
         let (heartbeat, refuses) = (scenario.timing.heartbeat_timeout, rng.percent(20));
         let patience = Some(2 * heartbeat + rng.up_to(4 * heartbeat));
         Self { patience, refuses, ever_refuses: refuses, ..scenario }
+    }
+
+    pub fn draw_sick(rng: &mut Rng) -> Self {
+        let mut scenario = Self::draw(rng);
+        let (second, last) = (Duration::from_secs(1), scenario.quorum.workers - 1);
+        (scenario.timing.straggler_wait, scenario.compute) =
+            (StragglerWait::Auto, second + rng.up_to(second));
+        let may_hang = scenario.harms.contains(&Harm::Hang);
+        scenario.timing.step_timeout += second * if may_hang || rng.percent(50) { 4 } else { 40 };
+        let sickness = &mut scenario.sickness;
+        sickness.trainers = (0..rng.within(0..=3)).map(|_| rng.within(0..=last)).collect();
+        for _ in 0..rng.within(usize::from(sickness.trainers.is_empty())..=3) {
+            let start = rng.up_to(4 * second);
+            sickness.links.insert(rng.within(0..=last), start..start + rng.up_to(20 * second));
+        }
+        sickness.repeats_work = rng.percent(30);
+        Self { straggler: None, ..scenario }
+    }
+
+    pub fn is_sick(&self) -> bool {
+        !self.sickness.trainers.is_empty() || !self.sickness.links.is_empty()
+    }
+
+    /// Documented: the longest that a slow trainer goes without a gradient that counts. And
+    /// `step_timeout` may be long here, which a joiner waits out if all its donors are leaving.
+    pub fn longest_convalescence(&self) -> Duration {
+        let others = if self.sickness.repeats_work { 100 } else { self.quorum.workers.min(100) };
+        (3 * others as u32 * self.compute).max(self.timing.step_timeout) * u32::from(self.is_sick())
     }
 
     /// How long a worker may take to give up on a thread.

@@ -56,6 +56,9 @@ pub struct Stats {
     /// Rounds that a member abstained from, and those of them that it had first sent a part for.
     pub abstentions: u64,
     pub abstentions_part_way: u64,
+    /// Links that were found slow, and rounds that counted a trainer which had been.
+    pub slow_links: u64,
+    pub turns: u64,
     /// Requests for history that waited for another worker of the machine to fetch it.
     pub waits_for_siblings: u64,
     /// Workers that left with no residual.
@@ -130,6 +133,8 @@ impl Stats {
         self.stale_copies += other.stale_copies;
         self.counted_before_a_copy += other.counted_before_a_copy;
         self.told_while_behind += other.told_while_behind;
+        self.slow_links += other.slow_links;
+        self.turns += other.turns;
         self.leaves += other.leaves;
         self.abstentions += other.abstentions;
         self.abstentions_part_way += other.abstentions_part_way;

@@ -1,8 +1,8 @@
 //! A share of the schedules. `make simulate` runs a million.
 
 use ringsum_sim::{
-    FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_WIDE_SEED, Harm, Ordeal, Trace, cores, simulate,
-    sweep,
+    FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_SICK_SEED, FIRST_WIDE_SEED, Harm, Ordeal, Trace,
+    cores, simulate, sweep,
 };
 
 #[test]
@@ -47,6 +47,13 @@ fn a_job_in_lockstep_waits_a_fault_out_or_ends_with_one_true_culprit() {
     assert!(Ordeal::ALL.iter().all(|ordeal| stats.ordeals[ordeal] > 100), "{stats:?}");
     assert!(stats.collectives > 50_000 && stats.relaunches > 1_000, "{stats:?}");
     assert_eq!((stats.replays, stats.abstentions), (0, 0));
+}
+
+#[test]
+fn slow_trainers_and_links_are_left_out_and_come_back_amid_other_faults() {
+    let (stats, failures) = sweep(FIRST_SICK_SEED..FIRST_SICK_SEED + 1_500, None, cores(), 1);
+    assert_eq!(failures, []);
+    assert!(stats.slow_links > 100 && stats.turns > 100, "{stats:?}");
 }
 
 #[test]

@@ -17,7 +17,9 @@ use crate::network::{Fate, Network};
 use crate::packet::Packet;
 use crate::residual::ResidualFile;
 use crate::rng::Rng;
-use crate::scenario::{FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_WIDE_SEED, Scenario};
+use crate::scenario::{
+    FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_SICK_SEED, FIRST_WIDE_SEED, Scenario,
+};
 use crate::script::Script;
 use crate::stats::{Spent, Stats};
 use crate::store::Store;
@@ -107,6 +109,7 @@ impl Env {
         let mut rng = Rng::new(seed);
         let scenario = match script {
             Some(script) => Scenario::draw_for(script, &mut rng),
+            None if seed >= FIRST_SICK_SEED => Scenario::draw_sick(&mut rng),
             None if seed >= FIRST_LOCKSTEP_SEED => Scenario::draw_lockstep(&mut rng),
             None if seed >= FIRST_ROUGH_SEED => Scenario::draw_rough(&mut rng),
             None if seed >= FIRST_WIDE_SEED => Scenario::draw_wide(&mut rng),
@@ -176,10 +179,12 @@ impl Env {
     /// How long this host's trainer takes over half of a gradient.
     pub fn time_to_compute(&mut self, host: usize) -> Duration {
         let longest = self.scenario.compute / 2;
+        let slow = &self.scenario.sickness.trainers;
         match self.scenario.straggler {
-            None => self.rng.up_to(longest),
+            _ if slow.contains(&host) => longest - self.rng.up_to(longest / 8),
+            None if !self.scenario.is_sick() => self.rng.up_to(longest),
             Some(straggler) if straggler == host => longest,
-            Some(_) => self.rng.up_to(longest / 8),
+            _ => self.rng.up_to(longest / 8),
         }
     }
 
@@ -261,9 +266,11 @@ impl Env {
             self.notice_break(to, from);
             return self.notice_break(from, to);
         }
+        let is_chunk = matches!(packet, Packet::Chunk(_));
+        let queueing = if is_chunk { self.queueing(from, to) } else { Duration::ZERO };
         let delivery = |packet| Event::Process(to, Input::Packet(from, packet));
         match self.network.carry(host_of(from), host_of(to), self.now(), &mut self.rng) {
-            Fate::Arrives(at) => self.agenda.at(at, delivery(packet)),
+            Fate::Arrives(at) => self.agenda.at(at + queueing, delivery(packet)),
             Fate::ArrivesTwice(first, second) => {
                 self.agenda.at(first, delivery(packet.clone()));
                 self.agenda.at(second, delivery(packet));
@@ -275,6 +282,16 @@ impl Env {
                 }
             }
         }
+    }
+
+    pub fn has_slow_link(&self, host: usize) -> bool {
+        self.scenario.sickness.links.get(&host).is_some_and(|during| during.contains(&self.now()))
+    }
+
+    /// What a slow link adds to a chunk's way.
+    pub fn queueing(&self, from: Incarnation, to: Incarnation) -> Duration {
+        let is_slow = [from, to].into_iter().any(|end| self.has_slow_link(host_of(end)));
+        Duration::from_millis(if is_slow { 700 } else { 0 })
     }
 
     fn notice_break(&mut self, end: Incarnation, other: Incarnation) {

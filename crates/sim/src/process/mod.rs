@@ -2,6 +2,7 @@
 
 mod calls;
 mod failure;
+mod link;
 mod lockstep;
 mod trainer;
 mod work;
@@ -60,6 +61,8 @@ pub struct Process {
     asked_in: Option<RingId>,
     /// The last step that counted its gradient.
     last_counted: Option<u64>,
+    /// Of its link, under way.
+    probes: u32,
     next_tick: Duration,
 }
 
@@ -100,9 +103,13 @@ impl Process {
             unsettled: None,
             asked_in: None,
             last_counted: None,
+            probes: 0,
             next_tick: Duration::MAX,
         };
         env.scenario.patience.inspect(|&patience| process.worker.set_lockstep_patience(patience));
+        if env.scenario.sickness.repeats_work {
+            process.worker.set_repeats_work();
+        }
         process.note(env, format_args!("starts"));
         process.join(env);
         env.agenda.after(Duration::ZERO, Event::Process(process.id(), Input::Chores));
@@ -132,6 +139,9 @@ impl Process {
             || self.toy.read().will_diverge.get()
             || self.toy.read().damage.is_some()
             || !self.threads.is_idle()
+            || self.probes > 0
+            || self.worker.has_slow_link()
+            || consensus.rank().is_some_and(|rank| consensus.view().members[rank].slow)
             || consensus.is_faulty();
         let will_stop = self.asked_in == Some(consensus.view().ring);
         !(doomed || ordered || will_stop || consensus.is_stopped())
@@ -189,6 +199,13 @@ impl Process {
                 self.worker.tick(|it, _| it.neighbours().map(sample).collect(), has_ended, now);
             }
             Input::Tick(_) => return,
+            Input::Probed { rates, is_retest } => {
+                self.probes -= 1;
+                match is_retest {
+                    true => self.worker.retested(rates, now),
+                    false => self.worker.inquired(rates, now),
+                }
+            }
             Input::Chores => self.do_chores(env),
         }
         self.worker.advance(now);
@@ -273,6 +290,7 @@ impl Process {
                 let has_stepped = self.consensus().position().round > 0;
                 env.stats.stale_copies +=
                     u64::from(has_stepped && line.contains("loaded a checkpoint"));
+                env.stats.slow_links += u64::from(line.contains("this worker is slow"));
                 self.note(env, format_args!("says: {line}"));
             }
             Output::Committed(record) => self.committed(&record, env),
@@ -291,7 +309,8 @@ impl Process {
             }
             Output::Gather { to, id, message } => self.send_gather(&to, id, message, env),
             Output::NoteLoss(loss) => self.note_loss(&loss, env),
-            // Links have no queues here.
+            Output::Inquire => self.probe(None, env),
+            Output::Retest(probe) => self.probe(Some(probe), env),
             _ => {}
         }
     }
@@ -313,6 +332,7 @@ impl Process {
             env.stats.abstentions_part_way += u64::from(has_sent);
         } else {
             self.last_counted = Some(record.step);
+            env.stats.turns += u64::from(self.consensus().slowness().is_some());
         }
         env.reached(Moment::Commit);
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use ringsum_protocol::{Call, Done, Performed, Settle, Settled, Task};
 
 use super::Process;
+use super::link::traffic;
 use super::trainer::Purpose;
 use crate::agenda::{Event, Input};
 use crate::env::Env;
@@ -61,7 +62,7 @@ impl Process {
                 let done = job.perform(&self.toy.read(), &env.pool, &self.me.name);
                 match env.lag() {
                     Some(lag) => self.put_off(Work::Done(done), lag, env),
-                    None => self.worker.complete(done, |_| Default::default(), env.now()),
+                    None => self.worker.complete(done, |it| traffic(it, env), env.now()),
                 }
             } else {
                 return;
@@ -100,7 +101,7 @@ impl Process {
                 Work::Performed(call, purpose, self.perform(task, env))
             }
             Work::Settled(settled) => return self.worker.settled(settled),
-            Work::Done(done) => return self.worker.complete(done, |_| Default::default(), now),
+            Work::Done(done) => return self.worker.complete(done, |it| traffic(it, env), now),
             Work::Performed(mut call, purpose, performed) => {
                 let turn = call.performed(&mut self.worker, performed, now);
                 return self.take_turn(call, purpose, turn, env);

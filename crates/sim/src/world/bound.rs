@@ -52,6 +52,10 @@ pub fn stalled_step_bound(members: usize, insists: bool, scenario: &Scenario) ->
     insisting
         + match scenario.timing.straggler_wait {
             StragglerWait::Forever => step,
+            // It waits for a tenth of `step_timeout` at most, in each of an attempt's three tries.
+            StragglerWait::Auto if scenario.is_sick() => {
+                2 * step + scenario.timing.step_timeout * 3 / 10
+            }
             StragglerWait::Auto => 2 * step + AUTO_WAIT,
             StragglerWait::After(wait) => 2 * step + wait,
         }
@@ -75,6 +79,8 @@ pub fn recovery_bound(
     let if_stranded = |more| if is_stranded { more + probing } else { Duration::ZERO };
     let writers_in_vain = WRITER_HEAD_START * (usize::BITS - victims.len().leading_zeros());
     match fault {
+        // A slow trainer that does not catch up is waited for through a stale gradient too.
+        Lasting::StoreOutage if scenario.is_sick() => 4 * step,
         Lasting::StoreOutage => 2 * step,
         Lasting::Death => 3 * trip + if_stranded(timeout) + view_change + step,
         // The trainer hangs once the step under way is over, and the others then compute.

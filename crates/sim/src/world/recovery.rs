@@ -90,7 +90,8 @@ impl World {
     fn begin_healing(&mut self) {
         self.env.scenario.late_percent = 0;
         self.processes.values_mut().for_each(|process| process.threads.will_stick = None);
-        if self.env.now() < self.env.busy_until {
+        let slow_until = self.env.scenario.sickness.links.values().map(|during| during.end);
+        if self.env.now() < slow_until.fold(self.env.busy_until, Duration::max) {
             return;
         }
         note!(self.env, "THE FAULTS ARE OVER");
@@ -125,7 +126,8 @@ impl World {
             self.env.stats.refused_restorations += 1;
             self.restart_job();
         } else {
-            promise!("recovery", waited <= HEALING_BOUND, "not healed\n{}", self.describe());
+            let bound = HEALING_BOUND + self.env.scenario.longest_convalescence();
+            promise!("recovery", waited <= bound, "not healed\n{}", self.describe());
         }
     }
 

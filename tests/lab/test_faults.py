@@ -19,6 +19,7 @@ from support import needs_root
 
 LOOPBACK = RecordedJob(workers=5, topology=None, bad_input=0.1)
 SKIPPING = replace(LOOPBACK, straggler_wait=0.1, step_timeout=600)
+WAITING = replace(LOOPBACK, straggler_wait="inf")
 LAB = RecordedJob(workers=7, topology=Topology(20e6, rack_size=3), bad_input=0.1)
 EVENTFUL = {"flushes": 0.15, "absences": 0.1}
 SCHEDULES = ["flat", "nested", "direct"]
@@ -98,6 +99,12 @@ def test_a_frozen_worker_is_bypassed_within_the_bound(tmp_path: Path) -> None:
     assert bypass.removed == bypass.victims
 
 
+def test_a_frozen_worker_of_three_is_bypassed_by_default(tmp_path: Path) -> None:
+    job = replace(LOOPBACK, workers=3, heartbeat_timeout=30, step_timeout=600)
+    (bypass,) = survive(job, ["bypass"], tmp_path).recoveries
+    assert bypass.removed == bypass.victims
+
+
 def test_a_job_that_skips_keeps_every_promise_through_kills_of_many(tmp_path: Path) -> None:
     faults = ["kill-at-swapped", "kill-several", "pause", "kill-majority", "leave"]
     verdict = survive(SKIPPING, faults, tmp_path)
@@ -129,7 +136,7 @@ def test_a_job_that_is_run_again_or_resumed_on_other_workers_breaks_no_promise(
 
 
 def test_a_brief_pause_or_slow_compute_removes_nobody(tmp_path: Path) -> None:
-    survive(LOOPBACK, ["brief-pause", "slow-compute"], tmp_path)
+    survive(WAITING, ["brief-pause", "slow-compute"], tmp_path)
 
 
 def test_garbage_and_idle_connections_stop_no_worker(tmp_path: Path) -> None:

@@ -95,6 +95,17 @@ def test_a_slow_worker_is_evicted_once_and_returns_with_its_residual(
         assert stage.status().ring.number == 3
 
 
+def test_several_slow_links_are_evicted_and_none_of_their_neighbours(running) -> None:
+    with running(replace(JOB, workers=10, heartbeat_timeout=60, straggler_wait="inf")) as stage:
+        for name, share in {"w2": 0.1, "w5": 0.1, "w8": 0.3}.items():
+            stage.fleet.network.set_rate(name, share * RATE)
+        absent = stage.status(lambda s: len(s.ring.absent) >= 3).ring.absent
+        assert {(a.name, a.reason) for a in absent} == {(w, "Slow") for w in ("w2", "w5", "w8")}
+        stage.mend()
+        stage.until_whole()
+        assert stage.logged().count("this worker is slow") == 3
+
+
 def test_a_link_that_is_slow_one_way_is_found_and_kept_out_though_replay_keeps_up(
     running, job
 ) -> None:
@@ -124,7 +135,8 @@ def test_a_slow_worker_that_must_stay_sends_half_as_much_until_it_is_healthy(run
 
 def test_a_slow_uplink_is_blamed_on_no_worker(running, job) -> None:
     racks = Topology(RATE, rack_size=4, oversubscription=32)
-    with running(replace(job, workers=8, topology=racks)) as stage:
+    # Only in a flat ring do most of a worker's flows cross the uplink, which sets off a probe.
+    with running(replace(job, workers=8, topology=racks, schedule="flat")) as stage:
         stage.until(lambda: "held a step up, but" in stage.logged(), "a probe to acquit someone")
         stage.until_steps()
         status = stage.status(lambda s: s.findings)

@@ -24,6 +24,10 @@ struct Ring {
 
 impl Ring {
     fn new(members: usize, straggler_wait: StragglerWait) -> Self {
+        Self::sparing(members, (members - 1) / 2, straggler_wait)
+    }
+
+    fn sparing(members: usize, spare: usize, straggler_wait: StragglerWait) -> Self {
         let founders = Vec::from_iter((0..members).map(|rank| {
             let (name, incarnation) = (format!("w{rank:04}"), Incarnation(rank as u64));
             let address = ([127, 0, 0, 1], 0).into();
@@ -37,7 +41,7 @@ impl Ring {
             }
             .into()
         }));
-        let quorum = Quorum { workers: members, min_workers: members / 2 + 1 };
+        let quorum = Quorum { workers: members, min_workers: members - spare };
         let view = Arc::new(bootstrap(&founders, quorum, 0));
         let timing = Timing {
             heartbeat_timeout: Duration::from_secs(3),
@@ -143,15 +147,38 @@ fn every_member_comes_to_name_just_those_that_the_round_still_waits_for() {
 }
 
 #[test]
-fn by_default_at_most_three_members_in_a_hundred_are_skipped() {
-    for (members, most) in [(33, 0), (34, 1), (256, 7), (1_000, 30)] {
-        for late in [most, most + 1] {
-            let hung = Vec::from_iter((0..late).map(|index| index * 29));
-            let mut ring = Ring::new(members, StragglerWait::Auto);
-            ring.hand_in_over(TICK, &hung);
-            ring.wait(Duration::from_secs(1));
-            assert_eq!(ring.commit(), (late == most).then_some(hung), "{late} of {members}");
-        }
+fn by_default_late_members_are_waited_for_as_long_as_their_gradients_are_worth() {
+    let rows = [
+        (3, 1, 3_000),
+        (8, 1, 857),
+        (34, 1, 200),
+        (34, 2, 375),
+        (256, 7, 200),
+        (256, 100, 3_846),
+        (1_000, 30, 200),
+    ];
+    for (members, late, wait_ms) in rows {
+        let hung = Vec::from_iter((0..late).map(|index| index * (members / late)));
+        let mut ring = Ring::new(members, StragglerWait::Auto);
+        ring.workers.iter_mut().for_each(|worker| worker.note_catching_up(false, ring.now));
+        ring.hand_in_over(TICK, &[]);
+        assert_eq!(ring.commit(), Some(vec![]));
+        ring.workers.iter_mut().for_each(|worker| worker.set_can_abstain(true));
+        ring.hand_in_over(TICK, &hung);
+        ring.wait(Duration::from_millis(wait_ms) - 2 * TICK);
+        assert_eq!(ring.commit(), None, "{late} of {members}");
+        ring.wait(4 * TICK);
+        assert_eq!(ring.commit(), Some(hung), "{late} of {members}");
+    }
+}
+
+#[test]
+fn by_default_a_ring_waits_for_min_workers_and_a_small_one_for_callers_that_never_catch_up() {
+    for (members, late) in [(33, 1), (40, 20)] {
+        let mut ring = Ring::new(members, StragglerWait::Auto);
+        ring.hand_in_over(TICK, &Vec::from_iter(0..late));
+        ring.wait(Duration::from_secs(60));
+        assert_eq!(ring.commit(), None, "{late} of {members}");
     }
 }
 
@@ -225,7 +252,7 @@ fn by_default_a_quick_round_costs_no_message_but_its_votes_and_commit() {
 
 #[test]
 fn an_abstainer_that_has_a_gradient_by_now_makes_way_for_a_member_that_stalls_part_way() {
-    let mut ring = Ring::new(40, StragglerWait::Auto);
+    let mut ring = Ring::sparing(40, 1, StragglerWait::Auto);
     ring.workers[7].supply(1, 1, 10, ring.now);
     ring.hand_in_over(TICK, &[7, 30]);
     ring.wait(Duration::from_secs(1));
@@ -237,7 +264,7 @@ fn an_abstainer_that_has_a_gradient_by_now_makes_way_for_a_member_that_stalls_pa
 
 #[test]
 fn a_member_that_rests_makes_way_for_one_that_stalls_before_it_begins() {
-    let mut ring = Ring::new(40, StragglerWait::Auto);
+    let mut ring = Ring::sparing(40, 1, StragglerWait::Auto);
     ring.hand_in_over(TICK, &[30]);
     ring.wait(Duration::from_secs(1));
     assert_eq!(ring.commit(), Some(vec![30]));

@@ -11,6 +11,9 @@ from ringsum.lab.faults.record import Entry
 _MOST_SKIPPED_IN_A_ROW = 2
 # The next gradient is waited for, unless it takes twice as long as those, and this much more.
 _STARVED_SLACK_S = 1.0
+# Under `auto`, the ring waits for a slow worker once in so many tries for each of its members.
+_MOST_TRIES_FOR_A_MEMBER = 3
+_LEAST_SLOW_S = 0.2
 
 
 def agreement(history: History) -> Iterator[str]:
@@ -86,6 +89,7 @@ def only_sound_gradients(history: History) -> Iterator[str]:
 
 def nobody_starves(history: History) -> Iterator[str]:
     """Of the gradients that a worker hands in while it is not behind, few in a row are skipped."""
+    most_tries = _MOST_TRIES_FOR_A_MEMBER * len(history.runs)
     for worker, run in history.all_runs():
         took: list[float] = []
         began = run[0]["time"]
@@ -96,7 +100,9 @@ def nobody_starves(history: History) -> Iterator[str]:
                 took = []
             elif worker in answer.get("skipped", ()) and not entry.get("behind"):
                 patience = 2 * max(took, default=0) + _STARVED_SLACK_S
-                if len(took) >= _MOST_SKIPPED_IN_A_ROW and answer["time"] - began < patience:
+                is_slow = run[0].get("weighs") and min(took[-2:], default=0) > _LEAST_SLOW_S
+                most = most_tries if is_slow else _MOST_SKIPPED_IN_A_ROW
+                if len(took) >= most and answer["time"] - began < patience:
                     times = f"{len(took) + 1} times running"
                     yield f"{worker} was skipped {times}, by step {entry['step']}"
                 took.append(entry["time"] - began)

@@ -12,6 +12,7 @@ Bound = Callable[[RecordedJob], float]
 _VIEW_CHANGE_S = 1.0
 _ELECTION_S = 6.0
 _BYPASS_S = 0.3
+_LEAST_ABSENCE_S, _LONGEST_HEALTHY_PAUSE_S = 6.0, 0.75
 
 
 def death(job: RecordedJob) -> float:
@@ -30,7 +31,8 @@ def silence(job: RecordedJob) -> float:
 
 def bypass(job: RecordedJob) -> float:
     """Of one frozen worker or silent machine, in a ring that may skip."""
-    return _BYPASS_S + _VIEW_CHANGE_S
+    worth = min(_LEAST_ABSENCE_S / max(job.workers - 1, 1), _LONGEST_HEALTHY_PAUSE_S)
+    return max(_BYPASS_S, worth * (job.straggler_wait == "auto")) + _VIEW_CHANGE_S
 
 
 def hung_trainer(job: RecordedJob) -> float:

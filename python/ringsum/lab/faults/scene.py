@@ -21,7 +21,7 @@ from ringsum.launch.process import Process
 # Far above every bound on recovery, so that a busy machine alone never reaches it.
 _STUCK_AFTER_SECONDS = 120.0
 _POLL_SECONDS = 0.02
-_FEWEST_THAT_SKIP = 34
+_FEWEST_THAT_SKIP = 3
 
 
 class Stuck(LabError):

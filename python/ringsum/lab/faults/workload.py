@@ -119,7 +119,12 @@ class Trainer:
         is_sparse = [key.startswith(SPARSE_TENSOR) for key in self.samples]
         spiky = np.flatnonzero(np.repeat(is_sparse, _SAMPLES_PER_TENSOR)).tolist()
         self.note(
-            "start", worker=self.name, min_workers=min_workers, launch=first_step, spiky=spiky
+            "start",
+            worker=self.name,
+            min_workers=min_workers,
+            launch=first_step,
+            spiky=spiky,
+            weighs=os.environ.get("RINGSUM_STRAGGLER_WAIT", "auto") == "auto",
         )
         try:
             if first_step:

@@ -141,7 +141,7 @@ brackets. **The others ran once.** A figure in bold misses its target.
 Forming is mostly the first touch of memory, and is quick where an earlier run has just used it. The
 record of 1,000 workers is a light one, which cannot show conservation. Not run: Gloo at 256 workers, and
 Gloo's float16 and Open MPI at full size. Start-up and restarts are in [state-transfer.md](../docs/state-transfer.md#measured).
-Slow links and pauses are in [stragglers.md](../docs/stragglers.md),
+Slow links and pauses are in [stragglers.md](../docs/late-workers.md),
 and recovery at 64 workers in [faults.md](../docs/faults.md).
 
 ### Against the baseline and the peers

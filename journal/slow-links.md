@@ -3,7 +3,7 @@
 When one link falls to a tenth, every member's step is ten times as long, and every member's
 throughput a tenth. The culprit must be told from those who wait for it, within a step or two, and
 without ever blaming a busy machine, slow compute or a rack's uplink. The results are in
-[docs/stragglers.md](../docs/stragglers.md).
+[docs/late-workers.md](../docs/late-workers.md).
 
 ## What to measure
 

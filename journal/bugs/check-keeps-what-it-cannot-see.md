@@ -21,7 +21,7 @@ We read every caller of the checker, and every published claim that cites it. No
 | | |
 |---|---|
 | docs/benchmarks.md, faults on separate machines | It said that conservation "and every other promise" were kept. The checker cannot time faults that are not the lab's, and the records are gone, so nothing shows how many steps it balanced. Corrected. Its recovery times were measured apart. |
-| docs/late-workers.md | "Every record passed", of records with no residuals. Corrected. docs/stragglers.md and the rehearsal said so already. |
+| docs/late-workers.md | "Every record passed", of records with no residuals. Corrected. docs/late-workers.md and the rehearsal said so already. |
 | docs/guarantees.md | It said that every test's record is held against all the promises. One test in `test_faults.py` records no residuals, and a few make their faults by hand, which are not timed. Corrected. |
 | the tests | Those whose subject is conservation assert how many steps were balanced, and those of recovery how many faults were timed. |
 | the replicas' campaign | It prints every line that is not "kept", and now fails on a promise that is unchecked. |

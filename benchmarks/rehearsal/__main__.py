@@ -11,10 +11,12 @@ from benchmarks.rehearsal.report import Report
 FOLDER = Path("build/rehearsal").absolute()
 
 
-def main(workers: int = 64, values: float = 6e6, minutes: float = 20, seed: int = 0) -> None:
+def main(
+    workers: int = 64, values: float = 6e6, minutes: float = 20, seed: int = 0, sick: bool = False
+) -> None:
     shutil.rmtree(FOLDER, ignore_errors=True)
     FOLDER.mkdir(parents=True)
-    Conductor(Rehearsal(workers, int(values), minutes, seed), FOLDER).run()
+    Conductor(Rehearsal(workers, int(values), minutes, seed, sick), FOLDER).run()
     report = Report(FOLDER)
     report.draw(FOLDER / "timeline.png")
     print("\n".join(report.lines()))

@@ -10,10 +10,12 @@ from pathlib import Path
 
 from ringsum.lab import Fleet, StoreKind, Topology
 from ringsum.lab.faults import record
+from ringsum.launch.process import kill_together
 
 from benchmarks.rehearsal import orders
 
 EVENTS = "events.jsonl"
+SICKNESS = "machines fall sick"
 REFERENCE_VALUES, REFERENCE_RATE = 1.2e9, 10e9
 # An order must reach every script before the step that it names.
 STEPS_OF_NOTICE = 3
@@ -26,6 +28,8 @@ class Rehearsal:
     values: int
     minutes: float
     seed: int
+    sick: bool
+    """Five machines are sick from the first step on, each in another way."""
 
     @property
     def topology(self) -> Topology:
@@ -39,6 +43,7 @@ class Conductor:
         self.rehearsal, self.folder = rehearsal, folder
         self.random = random.Random(rehearsal.seed)
         self.step = 0
+        self.sick: list[str] = []
 
     def run(self) -> None:
         command = [sys.executable, "-m", "benchmarks.rehearsal.worker"]
@@ -58,10 +63,15 @@ class Conductor:
             fleet.start()
             self.until(lambda: self.step > 0, "the first step")
             began = time.monotonic()
+            if self.rehearsal.sick:
+                self.sick = self.random.sample(list(fleet.workers), 5)
+                self.events.write(SICKNESS, victims=self.sick)
+                self.heal()
             for at, event in sorted(self.schedule(), key=lambda pair: pair[0]):
                 time.sleep(max(0.0, began + at + self.random.random() * 1.5 - time.monotonic()))
                 event()
             time.sleep(max(0.0, began + 60 * self.rehearsal.minutes - time.monotonic()))
+            kill_together([fleet.workers[name] for name in self.sick])
             self.order("stop")
             self.until(lambda: not any(w.running for w in fleet.workers.values()), "the end")
 
@@ -90,8 +100,23 @@ class Conductor:
     def order(self, order: str) -> None:
         orders.give(self.folder, order, self.step + STEPS_OF_NOTICE)
 
+    def healthy(self) -> list[str]:
+        return [name for name in self.fleet.workers if name not in self.sick]
+
+    def heal(self) -> None:
+        """The sick stay sick."""
+        network, rate = self.fleet.network, self.rehearsal.topology.rate
+        network.heal()
+        if self.sick:
+            slow_link, middling_link, lossy, slow, middling = self.sick
+            network.set_rate(slow_link, 0.1 * rate)
+            network.set_rate(middling_link, 0.3 * rate)
+            network.isolate([lossy], share=0.2)
+            orders.give(self.folder, f"slow-{slow}", 0)
+            orders.give(self.folder, f"middling-{middling}", 0)
+
     def strike_one(self, event: str) -> str:
-        name = self.random.choice(list(self.fleet.workers))
+        name = self.random.choice(self.healthy())
         self.events.write(event, victims=[name])
         return name
 
@@ -108,14 +133,14 @@ class Conductor:
         for file in Path(self.fleet.env["RINGSUM_STATE_DIR"]).glob(f"*.{name}.*"):
             file.unlink()
         time.sleep(10)
-        self.fleet.network.heal()
+        self.heal()
         self.fleet.workers[name].start()
 
     def slow_link(self) -> None:
         name = self.strike_one("a link slows")
         self.fleet.network.set_rate(name, self.rehearsal.topology.rate / 10)
         time.sleep(30)
-        self.fleet.network.heal()
+        self.heal()
 
     def partition(self) -> None:
         racks = self.rehearsal.topology.racks(list(self.fleet.workers))
@@ -123,7 +148,7 @@ class Conductor:
         self.events.write("a rack is partitioned", victims=names)
         self.fleet.network.isolate(names)
         time.sleep(15)
-        self.fleet.network.heal()
+        self.heal()
 
     def kill_leader(self) -> None:
         self.until(self.fleet.store.leader, "etcd to have a leader")
@@ -133,7 +158,7 @@ class Conductor:
         self.fleet.store.start()
 
     def nan(self) -> None:
-        name = self.random.choice(list(self.fleet.workers))
+        name = self.random.choice(self.healthy())
         self.events.write("a NaN", victims=[])
         self.order(f"nan-{name}")
 

@@ -11,7 +11,7 @@ from matplotlib.figure import Figure
 from ringsum.lab.faults import record
 
 from benchmarks.rehearsal import orders, promises
-from benchmarks.rehearsal.conductor import EVENTS
+from benchmarks.rehearsal.conductor import EVENTS, SICKNESS
 
 COMPUTE_S = orders.FORWARD_S + orders.BACKWARD_S
 # What follows an event is charged to it for this long, or until the next.
@@ -23,14 +23,16 @@ class Report:
         self.history = history = promises.History(folder)
         self.broken = list(promises.broken(history))
         starts = {entry["worker"]: entry["time"] for entry in reversed(history.entries["start"])}
-        self.workers = len(starts)
+        self.events = list(record.read(folder / EVENTS))
+        self.sick = {name for it in self.events if it["kind"] == SICKNESS for name in it["victims"]}
+        """Goodput is that of the others."""
+        self.workers = len(starts) - len(self.sick)
         self.began = max(starts.values())
         """When the last worker first called `job.run`."""
         steps = history.steps.values()
         self.times = np.array([statistics.median(e["time"] for e in step) for step in steps])
-        self.counted = np.array([len(step[0]["members"]) for step in steps])
+        self.counted = np.array([len({*step[0]["members"]} - self.sick) for step in steps])
         self.periods = np.diff(self.times, prepend=self.began)
-        self.events = list(record.read(folder / EVENTS))
         self.ends = history.entries["done"]
         self.log = (folder / record.LOG).read_text()
 
@@ -61,6 +63,7 @@ class Report:
             f"{name} {rest}"
             for (name, rest), time in found.items()
             if "closed its ring" not in rest
+            and name not in self.sick
             and not any(
                 name in event["victims"] and 0 <= time - event["time"] <= CHARGED_FOR_S
                 for event in self.events

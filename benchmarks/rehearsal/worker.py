@@ -26,6 +26,7 @@ from benchmarks.rehearsal import orders
 
 STALL_S, STALL_CHANCE = 0.8, 1 / 5000
 SPIKE, SPIKE_STEPS = 300.0, 6
+SLOWER = {"slow": 5, "middling": 1.8}
 VALUES_SAMPLED = 16
 UTTERANCES = 30_000_000
 
@@ -105,6 +106,9 @@ class Script:
         if step >= orders.step_of(self.folder, "stop"):
             self.job.request("stop")
         loss = self.model(tickets)
+        for kind, times in SLOWER.items():
+            if step >= orders.step_of(self.folder, f"{kind}-{self.name}"):
+                began += (times - 1) * (orders.FORWARD_S + orders.BACKWARD_S)
         sleep_until(began + orders.FORWARD_S + STALL_S * (random.random() < STALL_CHANCE))
         self.model.due = time.monotonic()
         return loss

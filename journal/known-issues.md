@@ -122,8 +122,8 @@ Each part's author gave its verdicts. Someone who had written none of that code 
 | L47 | an interrupted leave repeats its flush | 3 | [No fix was tried](../bugs/an-interrupted-leave-repeats-the-flush.md). It costs time, and no answer is wrong. |
 | L48 | a write-off is announced for a step that never counted | 3 | It is as meant. A dead worker's file cannot tell whether its last step committed, so the next run announces the possible loss. |
 | L49 | a mild spike before step 100 is flushed late | 1 | `so_it_is_across_the_hundredth_step_with_a_view_change` |
-| L50 | a large blocked ring reads the store often | 3 | It costs load only. `a_large_ring_that_stays_blocked_reads_the_store_under_ten_times_a_second` is expected to fail. |
-| L51 | a first member that nobody hears evicts a healthy one | 3 | It costs that worker some steps. `a_member_that_nobody_hears_does_not_write_out_a_healthy_one` is expected to fail. |
+| L50 | a large blocked ring reads the store often | 1 | `a_large_ring_that_stays_blocked_reads_the_store_under_ten_times_a_second` |
+| L51 | a first member that nobody hears evicts a healthy one | 1 | `a_member_that_nobody_hears_does_not_write_out_a_healthy_one` |
 | L52 | a buffer that is a `conj()` view raises | 1 | `test_a_buffer_may_be_a_conjugates_view_or_expanded` |
 | seed 90000 | a short last step's gradient differs | 1 | The audit's judge gives no weight to a worker that has any repeat. With each real batch counted, every gradient is plain PyTorch's. `test_a_short_last_step_of_unequal_workers_counts_each_batch_alike`, `test_a_short_step_whose_passes_are_repeated_is_refused_before_it_counts`. |
 | seed 90003 | a load ends an epoch unseen | 1 | The judge trips on a resume from an epoch's last step, which gives that epoch again, as documented. With that allowed, all samples and weights are right. `test_a_load_on_fewer_workers_ends_no_epoch_unseen_whichever_step_saved`. |

@@ -1,6 +1,6 @@
 # A cut can evict a healthy neighbour
 
-**Fixed**, for two causes, and **open** for a rare third, under Attack. Each costs the neighbour a step or a few, and nothing is lost.
+**Fixed**, for two causes, and later for a rare third, under Attack. Each costs the neighbour a step or a few, and nothing is lost.
 
 ## How it showed
 
@@ -32,6 +32,6 @@ The first fix was only read. The added wait is bounded by `heartbeat_timeout`.
 The second met 66 drawn scripts of cuts, one-way cuts and staggered heals in rings of 5 to 24, with 30 seeds each. A healthy member was evicted
 in 118 schedules before it and in 88 after, 76 of those in staggered heals. No other promise was broken.
 
-**Still open.** A root that hears but is not heard is the first writer. It may write out a member whose report is a millisecond late, or the few whose links to it broke first.
-With nine members that was 160 of 1,000 schedules, and is now 3. `a_member_that_nobody_hears_does_not_write_out_a_healthy_one` is expected to fail.
-Not yet tried: a writer that is itself a suspect could wait for reports that still come in, though all the missing are suspects.
+**The third cause.** A root that hears but is not heard is the first writer. It may write out a member whose report is a millisecond late, or the few whose links to it broke first.
+With nine members that was 160 of 1,000 schedules, and then 3. We tried having a suspect wait for reports that still come in, which left 5 of 3,000.
+Now a suspect lets any member that nobody suspects write first, for half a second. `a_member_that_nobody_hears_does_not_write_out_a_healthy_one` passes its 10,000 schedules.

@@ -1,6 +1,6 @@
 # A large ring that heals floods etcd
 
-**Fixed** for the heal. A ring that stays blocked still reads the store often.
+**Fixed** for the heal. A ring that stays blocked was [fixed later](../overload.md#a-blocked-rings-reads-of-the-store).
 
 **How it showed.** 256 workers on six cores were split three ways. After the heal they took 17 to 25 s to commit a step, against a bound of about 5 s. On 32 cores they do not.
 
@@ -25,7 +25,7 @@ the first eight take their turns afresh, and the others begin their pauses again
 
 On so few cores not every link is back within `heartbeat_timeout`, so the first ring lacked up to 14 workers before, and up to 23 after.
 
-**Test.** `a_large_ring_that_heals_leaves_the_store_to_its_first_writers`, `a_large_ring_that_stays_blocked_asks_less_of_the_store`, and `a_large_ring_that_stays_blocked_reads_the_store_under_ten_times_a_second`, which is expected to fail. They count reads, and run no etcd.
+**Test.** `a_large_ring_that_heals_leaves_the_store_to_its_first_writers`, `a_large_ring_that_stays_blocked_asks_less_of_the_store`, and `a_large_ring_that_stays_blocked_reads_the_store_under_ten_times_a_second`. They count reads, and run no etcd.
 
 **Cost.** If the first eight members in line cannot reach the store, the others notice its return up to eight times later. Where etcd was not overloaded and the
 workers were, a heal took a second or so longer, as in the table.

@@ -1,6 +1,6 @@
 # Every accuracy study of the first release
 
-These are the full tables behind [docs/accuracy.md](../docs/accuracy.md), as they stood at ace43432. Spikes and zeros have since
+These are the tables as they stood at ace43432. [docs/accuracy.md](../docs/accuracy.md) has those of today's codec. Spikes and zeros have since
 [changed](zeros-absent-tensors-and-outliers.md).
 
 † marks a figure from before [the holdback](the-holdback.md), which was not run again. That also goes for every table after
@@ -30,7 +30,7 @@ through 256 real members.
 
 Before the holdback, the rows for 256 workers lost up to 0.28% with AdamW, and 0.42% with SGD and the large batch. The float32 runs are the same ones.
 
-![The gaps at the defaults](../docs/accuracy.png)
+![The gaps at the defaults](accuracy.png)
 
 ### Large batches
 

@@ -17,6 +17,7 @@ from threading import Lock
 from plants import PLANTS
 
 SHARES = {"job": 6, "job_replicas": 3, "sum": 2, "training": 4, "saves": 6, "scenes": 4, "talk": 4}
+SHARES |= {"job_sick": 6, "sum_sick": 2, "wide": 1}
 LONGEST_RUN = 900
 
 
@@ -77,7 +78,7 @@ def summarize(verdicts):
     failed = [verdict for verdict in verdicts if verdict["broken"]]
     breached = {p for p, _ in known} | {p for verdict in failed for p, _ in verdict["broken"]}
     promises = [f"P{number}" for number in range(1, 104)]
-    promises += [f"J{number}" for number in range(1, 20)]
+    promises += [f"J{number}" for number in range(1, 25)]
     print("\nWhat ran")
     for kind, totals in sorted(counts.items()):
         print(f"  {kind}:", ", ".join(f"{times} {what}" for what, times in totals.items()))

@@ -5,7 +5,7 @@ import random
 import job
 import torch.distributed.fsdp  # noqa: F401  Imported once, so that forked workers start at once.
 from job import run  # noqa: F401
-from job.faults import FAULTS
+from job.faults import OF_A_PROCESS
 
 
 def draw(seed):
@@ -18,5 +18,5 @@ def draw(seed):
         sizes=pick([[2, 3], [3], [3, 4]]),
         processes=pick([[2], [2], [1, 2, 3]]),
         sharded=sharded,
-        faults=[*FAULTS],
+        faults=[*case["faults"], *OF_A_PROCESS],
     )

@@ -93,3 +93,11 @@ PLANTS += [
         ("J2", "calm_pause", "loads_another_shard sharded=[true]"),
     ]
 ]
+SICK = f"{JOB} processes=[] sharded=[] micro_batches=[4]"
+PLANTS += [
+    ("wide", 0, "P11", "seconds=1 plant=true"),
+    ("job_sick", 0, "J3", f'{SICK} faults=["stall"] carry=true plant=carries_it_whole'),
+    ("job_sick", 0, "J5", f'{SICK} faults=["slow_worker"] seconds=30 plant=counts_the_undrawn'),
+]
+SICK += ' carry=false spikes=1e5 width=200 settings={"compression":16,"heartbeat_timeout":3}'
+PLANTS += [("job_sick", 0, "J24", f'{SICK} faults=["stall"] plant=keeps_a_spike')]

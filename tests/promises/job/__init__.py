@@ -5,7 +5,7 @@ import warnings
 
 import torch._dynamo  # noqa: F401  Imported once, so that forked workers start at once.
 
-from .faults import FAULTS, OF_A_PROCESS
+from .faults import FAULTS, LASTING, OF_A_PROCESS
 from .judge import judge
 from .nemesis import Nemesis
 
@@ -39,7 +39,10 @@ def draw(seed):
         keep=pick([1, 3]),
         generations=pick([True, False]),
         carry=pick([True, False]),
-        faults=[each for each in FAULTS if each not in OF_A_PROCESS],
+        faults=[each for each in FAULTS if each not in OF_A_PROCESS + LASTING],
+        width=8,
+        spikes=0,
+        codecs=[None],
         processes=[],
         sharded=[],
         seconds=90,

@@ -5,6 +5,7 @@ import signal
 import time
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
 import psutil
 from crew import record
@@ -20,6 +21,8 @@ ALONE = ["flip", "calm_pause", "calm_order", "second_launch", "usurp"]
 """These strike a whole job with no other fault, so that the documents say what must follow."""
 OF_A_PROCESS = ["kill_process", "freeze_process", "terminate_process"]
 """These strike one process of a replica."""
+LASTING = ["slow_worker", "slow_link", "overload"]
+"""The first two outlast their burst, so that the next faults meet a job that is sick already."""
 
 
 def until(is_so, seconds=PATIENCE):
@@ -27,6 +30,13 @@ def until(is_so, seconds=PATIENCE):
     while not is_so() and time.monotonic() < deadline:
         yield 0.01
     return bool(is_so())
+
+
+def state_of(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
+    except OSError:
+        return "Z"
 
 
 def some(world, victim, dice):
@@ -79,6 +89,44 @@ def span(world, dice):
 def stall(world, victim, dice):
     world.order(f"stall.{dice.choice([*PLACES])}", seconds := dice.uniform(0.3, 2))
     yield seconds
+
+
+def lasting(world, dice, key, strike, heal):
+    def wear_off():
+        yield dice.uniform(8, 25)
+        heal()
+        world.busy.remove(key)
+
+    if key not in world.busy:
+        world.busy.add(key)
+        strike()
+        world.spawn(wear_off())
+        yield dice.uniform(1, 6)
+
+
+def slow_worker(world, victim, dice):
+    """Each of its batches takes so many seconds more."""
+    strike = partial(world.order, name := f"slow.{victim}", dice.choice([0.06, 0.15, 0.4, 1.5]))
+    yield from lasting(world, dice, name, strike, partial(world.withdraw, name))
+
+
+def slow_link(world, victim, dice):
+    shaper = f"tbf rate {dice.choice([300, 2000])}kbit burst 16k latency {dice.choice([50, 300])}ms"
+    strike = partial(world.machines.run, victim, f"tc qdisc add dev eth0 root {shaper}")
+    heal = partial(world.machines.run, victim, "tc qdisc del dev eth0 root")
+    yield from lasting(world, dice, f"link.{victim}", strike, heal)
+
+
+def overload(world, victim, dice):
+    """They get a core only now and then, so their timers keep firing late."""
+    names, launch = dice.choice([some, everyone])(world, victim, dice), world.launch
+    for _ in range(dice.randint(20, 60)):
+        processes = [launch.process[name] for name in names]
+        running = [each for each in processes if state_of(each.pid) != "T"]
+        for number, seconds in (signal.SIGSTOP, dice.uniform(0.05, 0.2)), (signal.SIGCONT, 0.02):
+            for each in running:
+                each.send(number)
+            yield seconds
 
 
 def twin(world, victim, dice):
@@ -245,5 +293,8 @@ FAULTS = {
     "kill_process": (partial(one_process, signal.SIGKILL, None), 20),
     "freeze_process": (partial(one_process, signal.SIGSTOP, signal.SIGCONT), 20),
     "terminate_process": (partial(one_process, signal.SIGTERM, None), 4),
+    "slow_worker": (slow_worker, 45),
+    "slow_link": (slow_link, 10),
+    "overload": (overload, 6),
 }
 """Each with its share."""

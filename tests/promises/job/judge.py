@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from types import SimpleNamespace
 
 from .launch import LEFT, PAUSED
-from .recipe import Recipe, unpack
+from .recipe import SPIKE, SPIKES_EVERY, Recipe, unpack
 from .replay import ROUNDING, Replay
 
 SAVE_DEADLINE = 10
@@ -30,6 +30,9 @@ def judge(case, records, verdict):
         batches(case, turn, line, items, of, verdict)
     tasks(case, line, {each.id for each in of["returned"]}, verdict)
     conservation(of["got"], events, verdict)
+    shares(line, verdict)
+    codecs(of["got"], verdict)
+    spikes(case, line, verdict)
     endings(of, saved, events, verdict)
     errors(of, verdict)
     log(of, verdict)
@@ -218,6 +221,33 @@ def conservation(got, events, verdict):
         worst, name = max((each.abs().max().item(), name) for name, each in gap.items())
         text = f"{worst:.3g} of {name} was lost in the {steps} steps up to {one.step} ({one.id})"
         verdict.counts["spans conserved"] += verdict.hold("P3", worst <= ROUNDING * size, text)
+
+
+def shares(line, verdict):
+    """A worker carries one batch at most for each process, and only beside two fresh ones."""
+    for each in (each for each in line if each.what == "update"):
+        for name, own in each.members.items():
+            carried = sum(batch in each.carried for batch in own)
+            is_right = 3 * carried <= len(own) * each.terms["carry"]
+            verdict.hold("J23", is_right, f"{name} carried {carried} of {own} in step {each.step}")
+        sizes = [len(own) for own in each.members.values()]
+        has = dict(carried=each.carried, fewer=max(sizes) - min(sizes) > 1, skipped=each.skipped)
+        verdict.counts["updates: " + ("+".join(key for key in has if has[key]) or "plain")] += 1
+
+
+def codecs(got, verdict):
+    used = defaultdict(set)
+    for each in (each for each in got if each.what == "update"):
+        used[each.id].add(each.codec in ("stream", "cache"))
+    verdict.counts["updates with mixed codecs"] += sum(len(each) > 1 for each in used.values())
+
+
+def spikes(case, line, verdict):
+    """No later gradient has the size of a spike. A flush in the very next step may."""
+    for each in (each for each in line if each.what == "update" and case.spikes):
+        if each.step % SPIKES_EVERY not in (*SPIKE, SPIKE.stop):
+            most = max(one.abs().max().item() for one in unpack(each.gradients).values())
+            verdict.hold("J24", most < case.spikes / 1000, f"step {each.step} has {most:.3g}")
 
 
 def endings(of, saved, events, verdict):

@@ -2,6 +2,7 @@
 
 import gc
 import json
+import random
 import time
 from collections import Counter
 from pathlib import Path
@@ -24,6 +25,8 @@ class Launch:
 
     def start(self, name):
         nemesis, host = self.nemesis, self.hosts[name]
+        codec = random.choice(nemesis.case.codecs)
+        device = dict(RINGSUM_GPU_CODEC=codec, RINGSUM_SIMULATED_DEVICE=1e10) if codec else {}
         gc.freeze()  # Or the worker's first collection takes seconds.
         self.process[name] = nemesis.crew.start(
             WORKER,
@@ -39,6 +42,7 @@ class Launch:
             RINGSUM_WORKERS=len(self.names),
             RINGSUM_RESTART_COUNT=self.lives[name],
             RINGSUM_GENERATION=self.number * nemesis.case.generations,
+            **device,
         )
         self.lives[name] += 1
 

@@ -17,7 +17,7 @@ from subprocess import PIPE, STDOUT, Popen
 from crew import Crew, record
 from machines import HUB, Machines
 
-from .faults import ALONE, FAULTS, PATIENCE, PLACES, until
+from .faults import ALONE, FAULTS, PATIENCE, PLACES, state_of, until
 from .launch import DONE, PAUSED, REFUSED, Launch
 
 HERE = Path(__file__).parent
@@ -223,10 +223,3 @@ class Nemesis:
         if state_of(pid) == "T":
             os.kill(pid, signal.SIGCONT)
         yield 0
-
-
-def state_of(pid):
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
-    except OSError:
-        return "Z"

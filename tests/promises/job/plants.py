@@ -131,6 +131,9 @@ PLANTS = {
         f"{JOB}.replica.passes.ShardedTraining._on_gradients": lambda *_: None
     },
     "loads_another_shard": {f"{JOB}.replica.state.ShardedState.prepare": load_another_shard},
+    "keeps_a_spike": {"ringsum.torch.exchange.join": lambda f, *a, tuning, **k: f(*a, **k)},
+    "carries_it_whole": {f"{JOB}.carry.Carried.subtract": lambda f, s, _: f(s, {})},
+    "counts_the_undrawn": {f"{JOB}.ledger.Ledger._most": lambda f, s: f(s) * 0 + s._draws},
     "loses_residuals": {
         f"{JOB}.training.Training._update": lose_residuals,
         "ringsum.Ring.write_offs": lambda ring: [],

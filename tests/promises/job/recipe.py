@@ -14,6 +14,8 @@ from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
 from xxhash import xxh3_64
 
 VALID, VALID_BATCH = 45, 4
+SPIKES_EVERY, SPIKE = 97, range(24, 30)
+"""A spike of so many steps is quantized, and so leaves a residual of its own size."""
 
 
 class Utterances:
@@ -53,8 +55,8 @@ class Stamped(list):
 class Net(nn.Module):
     def __init__(self, case):
         super().__init__()
-        self.first, self.last = nn.Linear(6, 8, bias=False), nn.Linear(8, 3)
-        self.norm = nn.BatchNorm1d(8) if case.batch_norm else nn.Identity()
+        self.first, self.last = nn.Linear(6, case.width, bias=False), nn.Linear(case.width, 3)
+        self.norm = nn.BatchNorm1d(case.width) if case.batch_norm else nn.Identity()
         self.dropout, self.rare = nn.Dropout(0.1), nn.Parameter(torch.zeros(3))
         self.first.requires_grad_(False)
 
@@ -112,6 +114,8 @@ class Recipe:
         loss = cross_entropy(scores, labels, reduction="sum")
         if self.case.gan:
             loss = loss + 0.1 * softplus(-self.model["critic"](scores)).sum()
+        if self.case.spikes and self.job.step % SPIKES_EVERY in SPIKE:
+            loss = loss * self.case.spikes
         for item in set(items) & set(self.case.bad_items):
             if item % 2:
                 raise ValueError(f"utterance {item} is bad")

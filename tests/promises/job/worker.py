@@ -87,6 +87,7 @@ def training_data():
 def loss(turn, items):
     record("gave", batch=list(job.batch), items=items, saw=getattr(items, "saw", None))
     time.sleep(SECONDS_A_STEP / terms["micro_batches"] / len(recipe.optimizers))
+    time.sleep(float(traps.order(f"slow.{os.environ['CHECK_HOST']}") or 0))
     traps.pass_by("loss")
     if request := traps.take("request"):
         job.request(request)
@@ -118,11 +119,16 @@ def residual():
             return dict(residual=own, written_off=last, round=me.ring.next_step - 1)
 
 
+def circumstances():
+    skipped = getattr(me.ring and me.ring.last_outcome, "skipped", ())
+    return dict(terms=terms, skipped=skipped, codec=os.getenv("RINGSUM_GPU_CODEC"))
+
+
 def update(turn):
     me.is_flipped = False
     note(
         "update",
-        residual(),
+        (residual() or {}) | circumstances(),
         turn=turn,
         members={name: [*map(list, batches)] for name, batches in job.members.items()},
         carried=[*map(list, job.carried)],

@@ -231,7 +231,7 @@ def shares(line, verdict):
             is_right = 3 * carried <= len(own) * each.terms["carry"]
             verdict.hold("J23", is_right, f"{name} carried {carried} of {own} in step {each.step}")
         sizes = [len(own) for own in each.members.values()]
-        has = dict(carried=each.carried, fewer=max(sizes) - min(sizes) > 1, skipped=each.skipped)
+        has = dict(carried=each.carried, fewer=max(sizes) - min(sizes) > 1, late=each.late)
         verdict.counts["updates: " + ("+".join(key for key in has if has[key]) or "plain")] += 1
 
 

@@ -14,7 +14,7 @@ from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
 from xxhash import xxh3_64
 
 VALID, VALID_BATCH = 45, 4
-SPIKES_EVERY, SPIKE = 97, range(24, 30)
+SPIKES_EVERY, SPIKE = 97, range(14, 26)
 """A spike of so many steps is quantized, and so leaves a residual of its own size."""
 
 

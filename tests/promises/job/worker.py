@@ -120,8 +120,9 @@ def residual():
 
 
 def circumstances():
-    skipped = getattr(me.ring and me.ring.last_outcome, "skipped", ())
-    return dict(terms=terms, skipped=skipped, codec=os.getenv("RINGSUM_GPU_CODEC"))
+    step = me.ring and me.ring.last_outcome
+    late = [name for name in getattr(step, "skipped", ()) if name not in step.notes]
+    return dict(terms=terms, late=late, codec=os.getenv("RINGSUM_GPU_CODEC"))
 
 
 def update(turn):

@@ -45,6 +45,8 @@ One member is killed, in the simulator. This counts what is sent besides steps, 
 | 256 | 65 | 202 | 5.6 | 28 |
 | 1,024 | 62 | 222 | 8.6 | 71 |
 
+At 4,096 the simulator did not end within 500 s, on a core that it shared.
+
 A report has a few bits for each member, so bytes still grow. So does CPU time: each member copies the list of members, and plans over it. A delta has under 200 bytes at 4,096 members.
 By threads a kill costs each worker 11 ms at 256, 13 to 21 at 512, and 18 to 21 at 1,024.
 

@@ -112,6 +112,8 @@ For a while we assumed that the store loses no confirmed write while a part of t
 We could have kept names as proof unless a launcher said otherwise. That guesses for every launcher but ours. The cost of deleting it: a majority that is killed at once, and restarted on other machines,
 blocks its ring, and the job resumes from a checkpoint. It always did if the old machines were silent. A namespace's inode with the boot id would name a machine exactly, but a reboot would then prove nothing.
 
+Another release's view names no machines. For that alone the address still counts, or an upgrade after a kill would wait 600 s.
+
 Three scripts hold this in the simulator: a namesake elsewhere, a firewall inside one machine, and a newcomer that does prove a majority dead. `scripts/plant-bugs "proof of death"` plants four bugs for them.
 
 ### A new run on an empty or doubted store

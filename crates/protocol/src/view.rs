@@ -15,7 +15,7 @@ pub struct Peer {
     pub name: String,
     /// Its machine, as people name it. No decision depends on it.
     pub host: String,
-    /// The same for workers that can prove one another's end.
+    /// The same for workers that can prove one another's end. Zero if it is unknown.
     pub machine: u32,
     pub rack: String,
     pub address: SocketAddr,

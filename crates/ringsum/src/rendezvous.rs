@@ -107,11 +107,9 @@ struct Driver<'a> {
 impl Driver<'_> {
     async fn search(&self) -> Result<Arc<View>, Error> {
         let (registry, mut event) = (self.registry, Event::Waited);
-        let (ours, mut has_warned) = (self.rpc.identity.me.machine, false);
+        let mut has_warned = false;
         loop {
-            self.rendezvous
-                .lock()
-                .look_for_a_death(|member| has_ended_on(ours, member.machine, member.incarnation));
+            self.rendezvous.lock().look_for_a_death(|member| self.has_ended(member));
             self.rendezvous.lock().note_occupancy(occupancy::is_held(self.config));
             let action = self.rendezvous.lock().advance(event, self.epoch.elapsed());
             if !has_warned && self.rendezvous.lock().is_waiting_out_refusals() {
@@ -153,6 +151,18 @@ impl Driver<'_> {
                 Err(error) => return Err(Error::Join(error.to_string())),
             };
         }
+    }
+
+    /// Another release's view names no machines, so its addresses stand for them.
+    fn has_ended(&self, member: &Peer) -> bool {
+        let me = &self.rpc.identity.me;
+        let (ours, theirs) = (me.address.ip(), member.address.ip());
+        let has_our_address = ours == theirs || ours.is_loopback() && theirs.is_loopback();
+        let machine = match member.machine {
+            0 if has_our_address => me.machine,
+            named => named,
+        };
+        has_ended_on(me.machine, machine, member.incarnation)
     }
 
     /// Each worker that arrives puts the deadline off, and so does the wait for a silent run.

@@ -34,6 +34,18 @@ that was *not* overloaded, and from members so starved that their dials timed ou
 | `/proc/pressure` or `schedstat` | The protocol has no files, and the simulator could not drive it. |
 | ranks that survive a view change | Most of a kill's cost is new links, since all ranks shift. But the order decides the bits, and must not depend on history. |
 
+### On an EPYC
+
+These ran side by side, each on its own cores of 32, with a full release build. Nobody healthy was evicted. Before the changes, 1,024 on 8 cores made no step in 40 s.
+
+| workers | cores | runs | s to form | a step | a kill | the return | ms of a worker's CPU for the kill |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1,024 | 8 | 2 | 9.1, 11.6 | 0.3 | 3.0, 2.9 | 5.6, 8.2 | 22 |
+| 2,048 | 8 | 1 | 28 | 1.1 | 27 | 52 | 104 |
+| 4,096 | 16 | 1 | 56 | 1.7 | 34 | 35 | 133 |
+
+The last two have as many workers to a core, so twice the ring costs each a quarter more. Twice the crowding costs far more, probably since heartbeats go on for as long as a change lasts.
+
 ## Work for each worker
 
 One member is killed, in the simulator. This counts what is sent besides steps, until the next step. The script is `ring N min M patient no-model`, `await w0 counts`, `meter`, `kill w7`, `within 20s w0 in-ring 2`,
@@ -64,7 +76,16 @@ A fresh seed then showed members that never learnt why their ring was blocked, a
 | silently | 4.1 s | 2.0 copies' time |
 | with a warning | 8.6 s | 1.2 |
 
-The warning misses its goal of 5 s by the flush, which is 7.7 s of bytes. Only the leavers' residuals need delivering, but their sum is as long as any, and every member must get it at 32 bits.
+With `--workers 1000 --lose 100 --cores 32` on the EPYC, a step takes 2.6 s. **Both miss the goal of 5 s**, in one run:
+
+| | longest step | all back after | |
+|---|--:|--:|---|
+| silently | 12.3 s | 3.4 copies' time | Two healthy members, w0 and w2, were evicted for a while. |
+| with a warning | 21 s | 3.2 | |
+
+We have not found why those two were. They are on the root's host, and the cores were over 60% busy. Reports with suspicions still go to every child in every batch, which may fill a link that is as slow as these.
+
+Even the small ring's warning misses its goal of 5 s by the flush, which is 7.7 s of bytes. Only the leavers' residuals need delivering, but their sum is as long as any, and every member must get it at 32 bits.
 To spread it, each step would flush a share of the tensors, and a leaver would have to stay at zero in those while it relays. That needs a leaver to be a leaf of the plan, and a version for each share. It was not built.
 
 ## A kill every 3.5 s

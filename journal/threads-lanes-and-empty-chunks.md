@@ -1,7 +1,7 @@
 # Threads, lanes and empty chunks
 
 Three benchmarks seemed to be decided by the wire, a fast link could not be filled, and a round with no gradient was dear. `python -m benchmarks.wire --trace` has the rows.
-[A patch](trials-of-the-wire.patch) has a variable for each trial below, with the designs that lost.
+[A patch](trials-of-the-wire.patch) to 57a10306 has a variable for each trial below, with the designs that lost.
 
 ## The three rows are decided by cores
 
@@ -37,7 +37,7 @@ We had expected wake-ups to be the cost, and the last two rows say that they are
 `cargo run --release -p ringsum-secure --example throughput`, on those four cores: one connection carries 26.8 Gbit/s bare, and 9.8 with TLS. Two with TLS carry 14.9, and four 21.9.
 A connection has one thread at a time, and a small ring sends half or all of its bytes to one neighbour. So more threads alone gain nothing.
 
-A link that sends 6 MiB at over 3 Gbit/s without emptying its queue now opens a *lane*, which is a further connection for chunks, up to four in all. Each chunk takes the shortest queue.
+A link that sends 48 MiB at over 3 Gbit/s without emptying its queue now opens a *lane*, which is a further connection for chunks, up to four in all. Each chunk takes the shortest queue.
 The engine already took chunks in any order, and messages stay on the first connection. A lane that breaks is a broken link. One that cannot be opened is nothing. A slower link never has any.
 
 Two workers on four cores, 100e6 values at 32 bits, one run each:
@@ -48,6 +48,22 @@ Two workers on four cores, 100e6 values at 32 bits, one run each:
 | two | 0.74 |
 | two, and chunks of 256 KiB | 0.66 |
 | four, those chunks, and a lane | 0.42 |
+
+Two workers on the idle EPYC, at 57a10306, one run each, with a worker's core-seconds in brackets:
+
+| compute and network threads | 300e6 values at 32 bits, 25 Gbit/s | 1.2e9 values, blocking, 25 Gbit/s | 1.2e9 values behind a pass of 1 s, loopback |
+|---|--:|--:|--:|
+| 8 and 2, as before | 2.54 s (3.1) | 0.83 s (6.3) | 32 ms (5.8) |
+| up to 16, and 2 | | | 37 (6.1) |
+| up to 16, and 8 | 2.33 (2.7) | | |
+| the same, with lanes | 0.79 (5.1) | 0.66 (8.2) | 38 (6.7) |
+| the same, with chunks of 256 KiB | 0.55 (4.3) | | |
+| bare TCP | 0.43 (0.7) | | |
+
+So lanes carry 12 Gbit/s each way where one connection carried 3.8, and bare TCP 22. **25 Gbit/s is not filled.** At 16x compression the codec is the limit long before.
+
+More compute threads were meant to shorten the burst after the last tensor. They made that step slower and dearer, so the cap is 8 again, and a blocking caller can raise `threads`.
+In these runs 6 MiB opened a lane, which one tensor's burst did. That is why it now takes 48. The two changes have not been timed.
 
 Chunks stayed at 64 KiB, since a step's tail is the journey of a whole one. A record layer of our own would save two copies, and was not built.
 
@@ -68,6 +84,7 @@ Most of the rest is paid by the byte, in reading, hashing and unpacking. A chunk
 ## After a commit
 
 - The codec's commit began at once on another thread, while the decision was still going down the tree. It now waits a quarter of the time that the caller last left it, and 50 ms at most.
+  With 64 NumPy workers in the first row's setting, one pair of runs gave 35.5 ms exposed without the wait, and 32.5 with it.
 - On real machines a healthy worker once went silent for 3 s in a flush. We did not reproduce that. By reading, two things could hold up heartbeats, and both are gone: a flush's gigabytes were freed under the node's lock,
   and a link could read 8 MB into fresh pages before it let another have its thread. A flush's fresh memory is no smaller.
 

@@ -36,9 +36,9 @@ const BATCH_CHUNKS: usize = 64;
 /// A link that has read this much lets the others, and the heartbeats, have its thread.
 const TURN_BYTES: usize = 512 << 10;
 /// A link that sends this much so quickly, and never catches up, is held back by its one thread
-/// rather than by the wire. That is 3 Gbit/s.
-const STRAIN_BYTES: usize = 6 << 20;
-const STRAIN_WITHIN: Duration = Duration::from_millis(16);
+/// rather than by the wire. That is 3 Gbit/s, for longer than one tensor's burst.
+const STRAIN_BYTES: usize = 48 << 20;
+const STRAIN_WITHIN: Duration = Duration::from_millis(128);
 
 /// Whoever a link reports to.
 pub trait Listen: Send + Sync + 'static {

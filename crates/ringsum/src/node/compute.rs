@@ -32,9 +32,8 @@ const VALUES_PER_THREAD: usize = 1 << 22;
 /// These mostly sleep, while their kernels wait for a gap between those of the backward pass.
 const MOST_GPU_THREADS: usize = 16;
 const VALUES_PER_GPU_THREAD: usize = 1 << 20;
-/// Threads beyond these serve only bursts, and each needs a larger part of the model.
-const USUAL_THREADS: usize = 8;
-const VALUES_PER_FURTHER_THREAD: usize = 1 << 25;
+/// More than this slow a step that overlaps its backward pass: journal/threads-lanes-and-empty-chunks.md.
+const MOST_THREADS: usize = 8;
 /// Up to so much of a result, one network thread sends and receives it in a short time.
 const RESULT_BYTES_PER_NETWORK_THREAD: usize = 32 << 20;
 const MOST_NETWORK_THREADS: usize = 8;
@@ -63,8 +62,7 @@ fn threads_of(processes: usize, cores: usize, config: &Config, layout: &Layout) 
         (None, ..=INLINE_VALUES) => 0,
         // Half the cores are left to the trainer.
         (None, values) => {
-            let most = (USUAL_THREADS * processes).max(values / VALUES_PER_FURTHER_THREAD);
-            values.div_ceil(VALUES_PER_THREAD).min(cores / 2).clamp(1, most)
+            values.div_ceil(VALUES_PER_THREAD).min(cores / 2).clamp(1, MOST_THREADS * processes)
         }
     }
 }

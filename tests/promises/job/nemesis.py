@@ -122,7 +122,7 @@ class Nemesis:
         if self.case.script != "endless":
             end = pick([end, {"epochs": self.epoch + pick([2, 5, 20])}])
         parts = pick(self.case.micro_batches)
-        carry = self.case.carry and parts > 1 and not self.case.gan
+        carry = self.case.carry and parts > 2 and not self.case.gan
         return end | {"micro_batches": parts, "carry": carry}
 
     def relaunch(self):

@@ -133,6 +133,16 @@ def test_no_spike_or_discarded_step_comes_back_through_a_carried_batch(launch, d
     check_against_plain_pytorch(crew)
 
 
+def test_a_spike_of_several_steps_does_not_echo_through_carried_batches(launch):
+    def loss(self, items):
+        loss, weight = Script.loss(self, items)
+        return loss * (1 if self.job.step < 3 else 1e-4), weight
+
+    crew = launch(variant(Carrying, loss=loss, epochs=None, steps=7), 2).ends()
+    assert [*carried(crew).values()] == [0, 2, 2, 2, 0, 2, 2]
+    check_against_plain_pytorch(crew)
+
+
 def test_a_carried_batch_is_not_lost_beside_batches_of_no_weight(launch):
     def loss(self, items):
         weight = len(items) * (items[0].item() % 6 == 0)

@@ -5,7 +5,7 @@ of momentum, and cost 2% of the loss. So the step's mean stands in for it, and t
 only the difference, which is zero on average. journal/hiding-the-sum.md has the measurements.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 import torch
@@ -18,6 +18,9 @@ LEAST_BATCHES = 3
 """With fewer than two fresh ones for each that is carried, a difference would never die down."""
 MOST_RISE = 4.0
 """Of the mean's norm, in one step. A spike is no stand-in: it would come back, step after step."""
+_MOST_EXCESS = 16.0
+"""Of a mean over the batch that it stands in for. A larger one holds the end of a longer spike."""
+_VALUES_COMPARED = 1024
 
 
 @dataclass
@@ -41,7 +44,20 @@ class Carried:
     def subtract(self, means: Mapping[Tensor, Tensor]) -> None:
         """A sparse gradient stays whole, or its rows would only ever grow in number."""
         self.updates += 1
+        for gradient, mean in self._dense(means):
+            gradient.sub_(mean, alpha=self.units)
+
+    @torch.no_grad()
+    def is_dwarfed_by(self, means: Mapping[Tensor, Tensor]) -> bool:
+        """Judged by each tensor's first values, since the update waits for this."""
+        norms = [
+            torch.cat([each.reshape(-1)[:_VALUES_COMPARED] for each in side]).abs().float().norm()
+            for side in zip(*self._dense(means), strict=True)
+        ]
+        return bool(norms and self.units * norms[1] > _MOST_EXCESS * norms[0])
+
+    def _dense(self, means: Mapping[Tensor, Tensor]) -> Iterator[tuple[Tensor, Tensor]]:
         for parameter, gradient in self.gradients.items():
             mean = means.get(parameter)
             if mean is not None and not (mean.is_sparse or gradient.is_sparse):
-                private.local(gradient).sub_(private.local(mean), alpha=self.units)
+                yield private.local(gradient), private.local(mean)

@@ -350,7 +350,9 @@ class Training:
     def _stand_in(self, step: Step, averages: Mapping[Tensor, Tensor], notes: Notes) -> Integers:
         """Takes the step's mean out of the batch that is carried. Returns `Update.carriers`."""
         before, self._norm = self._norm, step.report.norm / float(step.sums["(weight)"][0])
-        if self._norm > MOST_RISE * before:
+        if self._norm > MOST_RISE * before or (
+            self.carried and self.carried.is_dwarfed_by(averages)
+        ):
             self.carried = None
         if self.carried:
             self.carried.subtract(averages)

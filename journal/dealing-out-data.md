@@ -88,7 +88,7 @@ one suspect was left, gave back all of its gain without a bad file: 69 runs. Onl
 The first idea was to give every batch of the epoch the same number of frames, which makes any step even. But the longest
 recording is 31 times the mean, and so four whole batches of eight. So a step takes samples of like length, the longest
 first to whichever worker has least, and a step with a very long one takes more samples until the others have as much.
-[The guide](../docs/data.md#uneven-lengths) has the figures.
+[The guide](figures-of-earlier-builds.md) has the figures.
 
 At 64 workers and batches of eight, the slowest worker's *padded* frames fall from 23 times the mean of real frames to 5.5, and at
 8 workers from 10 to 1.5. What is left is the one step that mixes the longest recordings with short ones. Balancing padded frames

@@ -58,7 +58,7 @@ new entry is broadcast.
 ## The same as DDP with no fault
 
 The examples matched DDP because their samples divided evenly and their batches were alike. Trials from outside then found a dozen silent differences that needed no fault.
-Of the first 15 rows in [the table](../tests/pytorch/framework_parity.py) that we wrote next, 14 failed.
+Of the first 15 rows in the table that we wrote next, 14 failed.
 
 **Cutting the data.** The loader had one way to cut an epoch, and each framework has its own. Now `Rules` says how the framework shards, and an undisturbed epoch follows that.
 

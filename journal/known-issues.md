@@ -2,9 +2,9 @@
 
 The ids follow that README's order: F for lost files, R for two runs at once, W for wrong numbers, and L for jobs that end or hang. The verdicts are model-labelled.
 
-1. The right result, or an error before any damage: **98**.
+1. The right result, or an error before any damage: **101**.
 2. The script's own order, and plain DDP under torchrun does the same: **18**.
-3. Still open: **10**.
+3. Still open: **7**.
 
 ## What was checked
 
@@ -119,7 +119,7 @@ Each part's author gave its verdicts. Someone who had written none of that code 
 | L43 | an inner shell has SIGTERM first | 1 | The test of L41, behind two shells. |
 | L45 | a requeue waits for the old rendezvous | 1 | `a_requeued_job_does_not_wait_for_the_host_of_an_earlier_generation` |
 | L46 | a restart lists no write-off for a rollback before its first gradient | 3 | Its first load is ignored by rule. It has the others' weights, and they list the write-off. `test_a_restart_whose_first_load_is_a_rollback_lists_its_write_off` is expected to fail. |
-| L47 | an interrupted leave repeats its flush | 3 | [No fix was tried](../bugs/an-interrupted-leave-repeats-the-flush.md). It costs time, and no answer is wrong. |
+| L47 | an interrupted leave repeats its flush | 3 | [No fix was tried](bugs/an-interrupted-leave-repeats-the-flush.md). It costs time, and no answer is wrong. |
 | L48 | a write-off is announced for a step that never counted | 3 | It is as meant. A dead worker's file cannot tell whether its last step committed, so the next run announces the possible loss. |
 | L49 | a mild spike before step 100 is flushed late | 1 | `so_it_is_across_the_hundredth_step_with_a_view_change` |
 | L50 | a large blocked ring reads the store often | 1 | `a_large_ring_that_stays_blocked_reads_the_store_under_ten_times_a_second` |

@@ -650,7 +650,7 @@ No job was run for this. A run may be in two rows.
 | 22 | `weights` | A step with no members, in which "the weights and the optimizer's state stay as they are" ([PyTorch](../docs/pytorch.md)). It made an update. | right |
 | 9 | `resume` | "A checkpoint from an epoch's last step resumes at that epoch's end" (data). It expected the next epoch. | right |
 | 2 | `raised`, `agreement` | A reader died between a validation and its sum. "Uncaught, that ends the job, which resumes from its checkpoint" (data). It did, and all agreed on the new set-up's broadcast, which the checker compared with the old one's. | right |
-| 1 | `raised` | A stalled leader that goes to replace a later leader's file "raises `ringsum.Error`" ([collectives](../docs/collectives.md#the-leader)). | right |
+| 1 | `raised` | A stalled leader that goes to replace a later leader's file "raises `ringsum.Error`" ([collectives](../docs/collectives.md)). | right |
 | 2 | `raised` | Rank 0 died in the set-up before its broadcast, and its restart raised `JoinError`. Both jobs then finished. | known issue |
 
 With those rules 65 runs pass, and the other five fail only by the errors of the last three rows. Over 6,298 steps the weights have plain PyTorch's bits, and at 32 bits no gradient is off by more than 5e-7.

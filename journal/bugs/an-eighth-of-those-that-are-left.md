@@ -12,6 +12,6 @@ With under a quarter of the workers left, a step needs half of what they can tak
 **Test.** `test_a_full_step_is_still_one_of_all_the_workers_while_some_are_gone`, in `tests/pytorch/test_small_steps.py`.
 
 **Cost.** In 6,000 simulated runs with a minority gone at random, 646 of 488,000 steps were too small, and now none is. That leaves out steps with a sample on trial, which are
-[meant to be small](../../docs/data.md#two-exceptions): 28 before and 3 now. Void steps went from 88 to 141, and epochs that postpone samples from 1,693 to 2,062 of 24,000.
+[meant to be small](../../docs/data.md): 28 before and 3 now. Void steps went from 88 to 141, and epochs that postpone samples from 1,693 to 2,062 of 24,000.
 
 **Attacked.** Only by reading, which found nothing. The test fails on the code before.

@@ -142,8 +142,8 @@ BUGS = {
     ),
     "an absent gradient drains its residual": Bug(
         "codec/src/encode.rs",
-        "job.gradients[run.tensor - first_tensor];",
-        "job.gradients[run.tensor - first_tensor];"
+        "job.gradients[run.tensor - first_tensor]);",
+        "job.gradients[run.tensor - first_tensor]);"
         "let tiny = vec![1e-12_f32; layout.tensor_values(run.tensor).len()];"
         "let bytes = bytemuck::cast_slice(&tiny);"
         "let tensor = tensor.or(Some(Source { bytes, ..Source::ABSENT }));",

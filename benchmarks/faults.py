@@ -5,6 +5,7 @@ import itertools
 import shutil
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 from ringsum.lab import StoreKind, Topology
@@ -34,6 +35,8 @@ JOBS += [
         SIZES, [(0.005, StoreKind.COORDINATOR), (0.2, StoreKind.ETCD)]
     )
 ]
+# Only a ring that waits is given brief pauses, which must remove nobody.
+JOBS += [replace(job, straggler_wait="inf") for job in JOBS[::5] if job.straggler_wait == "auto"]
 
 
 def run_lab(job: RecordedJob, count: int, seed: int, records: Path) -> tuple[bool, list[Recovery]]:

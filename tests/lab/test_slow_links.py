@@ -133,11 +133,15 @@ def test_a_slow_worker_that_must_stay_sends_half_as_much_until_it_is_healthy(run
         assert stage.status(lambda s: not s.finding(Cause.LINK)).ring.number == 3
 
 
-def test_a_slow_uplink_is_blamed_on_no_worker(running, job) -> None:
+@pytest.mark.parametrize("schedule", [JOB.schedule, "flat"])
+def test_a_slow_uplink_is_blamed_on_no_worker(running, job, schedule) -> None:
     racks = Topology(RATE, rack_size=4, oversubscription=32)
-    # Only in a flat ring do most of a worker's flows cross the uplink, which sets off a probe.
-    with running(replace(job, workers=8, topology=racks, schedule="flat")) as stage:
-        stage.until(lambda: "held a step up, but" in stage.logged(), "a probe to acquit someone")
+    with running(replace(job, workers=8, topology=racks, schedule=schedule)) as stage:
+        # Only in a flat ring do most of a worker's flows cross the uplink, which sets off a probe.
+        if schedule == "flat":
+            stage.until(lambda: "held a step up, but" in stage.logged(), "an acquittal")
+        else:
+            stage.until_steps(5)
         stage.until_steps()
         status = stage.status(lambda s: s.findings)
         assert (blames(status), status.ring.number) == ({Cause.NETWORK: []}, 1)

@@ -473,3 +473,18 @@ def test_a_skipped_worker_with_a_copy_counts_for_the_quorum_only_if_its_first_ca
         note(kind, step=5 if kind == "loaded" else 0, number=0, members=["w0", "w1"])
     note("step", number=5, members=["w0"], skipped=["w1"])
     assert bool([*steps.quorum(History.read(tmp_path))]) != has_abstained
+
+
+@pytest.mark.parametrize(
+    ("is_auto", "skips", "is_starved"),
+    [(False, 2, False), (False, 3, True), (True, 9, False), (True, 10, True)],
+)
+def test_a_slow_worker_of_three_that_gets_no_turn_is_found_starved(
+    is_auto: bool, skips: int, is_starved: bool
+) -> None:
+    runs = {f"w{rank}": [[{"kind": "start", "time": 0, "weighs": is_auto}]] for rank in range(3)}
+    for number in range(skips):
+        step = {"kind": "step", "time": number + 1, "members": ["w0", "w2"], "skipped": ["w1"]}
+        submission = {"kind": "submit", "time": number + 1, "step": number, "answer": step}
+        runs["w1"][0] += [submission, step]
+    assert bool([*steps.nobody_starves(History(runs, []))]) == is_starved

@@ -9,7 +9,7 @@
 | | ms |
 |---|--:|
 | the script by itself, with no ringsum (`--backend torch-alone`) | 32 |
-| what our hooks added to its passes | 45 |
+| how much later its passes end with ringsum | 45 |
 | from the last gradient to the last decode | 12 |
 | the commit | 2.7 |
 | Python, after the commit | 5.8 |
@@ -50,6 +50,28 @@ The uploader woke every millisecond, and made a copy for each chunk under the GI
 Chunks of 16-bit averages do not join, since a room is sized for float32.
 
 We did not move the uploader to Rust. That was easy for the simulated device alone, and would have improved the benchmark and no GPU. The codec on the GPU has no uploader.
+
+## Afterwards: both aims at full size are missed
+
+One run each on the EPYC at d08208cf, which also has the round's changes to the codec and the threads. The host was busy during the first.
+
+| ms | exposed | the passes' delay | to the last decode | the commit | Python after it |
+|---|--:|--:|--:|--:|--:|
+| on the CPU | 91 | 62 | 17 | 4.8 | 3.5 |
+| `--device simulated` | 188 | 171 | 12 | 2.8 | 5.7 |
+| the script alone | 19 | | | | |
+
+The first release had 117 and 383 on another day, and the aims were 0.4 and 0.3 of those. This host ran the script alone in 19 ms and not 32, so its roofline is nearer 28.
+
+**The Xeon's gain did not carry over, and we do not know why.** On the CPU almost none of our Python now runs in the pass, which is still 40 ms late. So we were wrong to put all 45 ms down to the hooks.
+With the device the delay was 169 ms before the uploader changed, in a run that a busy host spoilt. There is no backlog in either. Three guesses are untested:
+
+- A thread that a hook wakes takes the backward pass's core for a time slice. The device's delay is about 5 ms for each bucket. The second field of that thread's `schedstat` would show it.
+- The script's own Python runs slower while the codec and the bus fill the memory's queues, or share its core's other hyperthread.
+- The simulated device poisons 36,000 scattered values a step under the GIL.
+
+With 20,000 tensors, `python -m benchmarks.pytorch.tensors` on the busy Xeon took 1.09 s a step under DDP, 1.37 through `DataParallel`, 1.39 through the hook and 1.47 in a `Job`.
+Before, with 10,000, the wrapper took 2.7 times DDP's time, and the hook 1.9 times.
 
 ## A sharded replica on CPUs
 

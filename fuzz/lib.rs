@@ -69,6 +69,7 @@ pub fn config(job: &str, state_dir: &Path) -> Config {
         write_off_after: forever,
         shares_model: false,
         same_start: false,
+        repeats_work: false,
         history: Some(4),
         state_dir: Some(state_dir.into()),
         threads: None,

@@ -69,6 +69,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &Path, adjust: impl Fn(&mut Config
         write_off_after: never,
         shares_model: false,
         same_start: false,
+        repeats_work: false,
         history: None,
         desk: None,
         state_dir: Some(dir.into()),

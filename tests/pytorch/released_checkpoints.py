@@ -1,6 +1,6 @@
 """A script as the release before lockstep documented it, and the checkpoints that it saved.
 
-Run with that release's Python, this writes released/checkpoints.pt.
+Run with that release's Python, this writes released/checkpoints.pt and released/experts.pt.
 """
 
 import copy
@@ -16,6 +16,7 @@ import torch.distributed as dist
 from torch.utils.data import DataLoader, DistributedSampler
 
 FILE = Path(__file__).with_name("released") / "checkpoints.pt"
+EXPERTS = FILE.with_name("experts.pt")
 SAMPLES, EPOCHS = 66, 2
 KINDS = "sampler", "lengths", "own", "whole", "stream"
 UPGRADE_STEP = {} if __name__ == "__main__" else {"spare_batches": True}
@@ -103,9 +104,27 @@ def state_of_the_hook(place):
     return saved
 
 
+def experts():
+    """That release gave the matrices of a stack no scales of their own."""
+    return torch.nn.ParameterList([torch.ones(8, 64, 64)])
+
+
+def state_of_experts(place):
+    optimizer = torch.optim.SGD((module := experts()).parameters(), lr=0)
+    model = ringsum.torch.DataParallel(module, optimizer, name="w0", workers=1, job="e", **place)
+    for _ in model.steps(3):
+        (module[0] * torch.randn(8, 64, 64)).sum().backward()
+        optimizer.step()
+        optimizer.zero_grad()
+    saved = model.ringsum_state.state_dict()
+    model.close()
+    return saved
+
+
 if __name__ == "__main__":
     with ringsum.Coordinator() as coordinator, tempfile.TemporaryDirectory() as folder:
         place = {"coordinator": coordinator.url, "state_dir": folder}
         runs = [*((kind, None) for kind in KINDS), ("sampler", 1), ("lengths", 1)]
         saved = {name: case for run in runs for name, case in cases(*run, place)}
         torch.save({"cases": saved, "hook": state_of_the_hook(place)}, FILE)
+        torch.save(state_of_experts(place), EXPERTS)

@@ -7,7 +7,7 @@ import pytest
 import ringsum
 import torch
 from launching import HERE, run
-from released_checkpoints import EPOCHS, FILE, SAMPLES, Model, train
+from released_checkpoints import EPOCHS, EXPERTS, FILE, SAMPLES, Model, experts, train
 
 SAVED = torch.load(FILE, weights_only=True)
 GUIDES = sorted(path.name for path in (HERE / "released").glob("guide-*.txt"))
@@ -50,6 +50,16 @@ def test_a_released_hooks_state_loads_and_another_models_does_not(wrap):
     other = wrap(torch.nn.Linear(512, 512), bits=4, job="other")
     with pytest.raises(ringsum.Error):
         other.ringsum_state.load_state_dict(SAVED["hook"])
+
+
+def test_a_released_state_of_stacked_experts_loads_with_its_scales(wrap):
+    model, released = wrap(experts()), torch.load(EXPERTS, weights_only=True)
+    model.ringsum_state.load_state_dict(released)
+    scales = slice(4 * 64 * 64)
+    assert model.ringsum_state.state_dict()["codec"][scales] == released["codec"][scales]
+    assert next(model.steps(9)) == 3
+    model.module[0].sum().backward()
+    assert model.module[0].grad.mean().item() == pytest.approx(1, abs=0.3)
 
 
 WATCHING = """

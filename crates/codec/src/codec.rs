@@ -341,6 +341,14 @@ impl Codec {
         self.state.saved.clone()
     }
 
+    /// What `save_state` may give: the length with stacks, and without.
+    pub fn state_lens(&self) -> [usize; 2] {
+        [true, false].map(|stacks| {
+            let dimensions = Dimensions::of_tensors(&self.layout, &self.settings, stacks);
+            SharedState::new(&dimensions, self.settings.scales_floor).saved.len()
+        })
+    }
+
     /// Changes nothing if it fails. A state whose scales know of no stacks goes on that way.
     pub fn load_state(&mut self, bytes: &[u8]) -> Result<(), StateError> {
         let Self { layout, settings, state, tallies, .. } = self;

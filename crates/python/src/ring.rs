@@ -206,6 +206,10 @@ impl Ring {
         Ok((saved.codec, saved.exact))
     }
 
+    fn checkpoint_lens(&self, py: Python<'_>) -> [usize; 2] {
+        py.detach(|| self.ring.checkpoint_lens())
+    }
+
     fn restore(&self, py: Python<'_>, codec: &[u8], exact: bool) -> PyResult<()> {
         let checkpoint = Checkpoint { codec: codec.to_vec(), exact };
         self.callbacks.block(py, |caller| self.ring.restore(&checkpoint, caller))

@@ -77,7 +77,8 @@ class RingsumState:
         try:
             self._ring.load_state_dict({**state, "codec": codec})
         except Error:
-            if (fitted := self._fitted(codec)) is None:
+            fits = (self._fitted(codec, length) for length in self._ring._core.checkpoint_lens())
+            if (fitted := next(filter(None, fits), None)) is None:
                 raise
             self._ring.load_state_dict({**state, "codec": fitted})
         self._ring.set_model_step(state["step"])
@@ -148,18 +149,18 @@ class RingsumState:
     def _has_other_weights(self) -> bool:
         return self._owner is not None and self._owner != self._digest()
 
-    def _fitted(self, codec: bytes) -> bytes | None:
+    def _fitted(self, codec: bytes, ours: int) -> bytes | None:
         """For a state of the hook, the wrapper or an older release, in any of the others.
 
         They differ in how many small tensors ride in a step. Those come first and are exact, so
         the codec keeps the same bytes for each. What it remembers of recent steps comes last, if at
-        all, and is left out.
+        all, and is left out. `ours` is the length of this ring's state, with that one's scales.
         """
-        shapes, ours = self._ring.shapes, self._ring.state_dict()["codec"]
+        shapes = self._ring.shapes
         riding = sum(name.startswith("(") for name in shapes)
-        ours_without = len(ours) - len(shapes) * _RECENT_BYTES - 1
+        ours_without = ours - len(shapes) * _RECENT_BYTES - 1
         first = ours_without - _LAST_BYTES - len(shapes) * _TENSOR_BYTES
-        for length, recent in (len(ours), _RECENT_BYTES), (ours_without, 0):
+        for length, recent in (ours, _RECENT_BYTES), (ours_without, 0):
             more, rest = divmod(len(codec) - length, _TENSOR_BYTES + recent)
             one, end = codec[first:][:_TENSOR_BYTES], first + (riding + more) * _TENSOR_BYTES
             if more and not rest and end > first and codec[first:end] == one * (riding + more):

@@ -15,6 +15,11 @@ impl Ring {
         self.wait(caller, Worker::checkpoint)
     }
 
+    /// Those that a checkpoint's `codec` may have. It starts with the step.
+    pub fn checkpoint_lens(&self) -> [usize; 2] {
+        self.node.workspace.read().codec.state_lens().map(|len| size_of::<u64>() + len)
+    }
+
     /// What tells this run from any other of its job. Rounds only grow within one.
     pub fn run(&self) -> u64 {
         self.node.state.lock().worker.consensus().view().run

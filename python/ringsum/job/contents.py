@@ -3,7 +3,7 @@
 import dataclasses
 import json
 import os
-from collections.abc import Iterator, Set
+from collections.abc import Iterator, Sequence, Set
 from typing import Any
 
 import numpy as np
@@ -45,13 +45,22 @@ class Contents:
         self._unsummed: list[Any] = []
         self._waiting = self._rows = self._bytes = 0
         try:
-            for piece in _pieces(value) if type(value) in (list, tuple) else [self._dataset(value)]:
-                self._exact.update(json.dumps(piece, default=self._plain, sort_keys=True).encode())
+            self._read(value if type(value) in (list, tuple) else [self._dataset(value)])
         except (TypeError, ValueError, RecursionError):  # Keys that JSON lacks, or a cycle.
             self.is_whole = False
         self._sum()
         self.digest, self.bits = self._exact.hexdigest(), self._floats.hexdigest()
         del self._exact, self._floats  # Or data could not be pickled, as for `mp.spawn`.
+
+    def _read(self, items: Sequence[Any]) -> None:
+        """About a megabyte at a time, since each item may refer to one large vocabulary."""
+        start, count = 0, 1
+        while start < len(items) and self._bytes <= _MOST_BYTES:
+            text = json.dumps(items[start : start + count], default=self._plain, sort_keys=True)
+            self._exact.update(text.encode())
+            self._bytes += len(text)
+            start, count = start + count, min(2 * count, 1 + (count << 20) // len(text))
+        self.is_whole &= start >= len(items)
 
     def _dataset(self, value: Any) -> Any:
         """A subclass of a container may read its items from anywhere."""
@@ -125,7 +134,7 @@ def differ_by_rounding(sums: Any, others: Any) -> bool:
     return bool((np.abs(sums[0] - others[0]) <= _ROUNDING * np.sqrt(sums[1] + usual)).all())
 
 
-def _pieces(items: Any, size: int = 10_000) -> Iterator[Any]:
+def _pieces(items: Any, size: int) -> Iterator[Any]:
     return (items[start : start + size] for start in range(0, len(items), size))
 
 

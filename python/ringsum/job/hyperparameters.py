@@ -4,6 +4,7 @@ A checkpoint holds those too, and so would silently undo a change to the script.
 therefore refuses such a change, and once it has been accepted, this puts the new values in.
 """
 
+import json
 import warnings
 from collections.abc import Mapping
 from copy import deepcopy
@@ -14,7 +15,7 @@ from torch import Tensor
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
-from ringsum.job.data import digest_of
+from ringsum.checkpoints.layout import digest_of
 from ringsum.job.errors import JobError, blaming
 from ringsum.job.modes import Modes
 from ringsum.torch.optimizers import parameters_of
@@ -33,7 +34,7 @@ class Hyperparameters:
         """Those of the launch that wrote the state."""
         names = {each: name for name, each in objects["model"].named_parameters()}
         optimizers = (each for each in objects.values() if isinstance(each, Optimizer))
-        self._order = digest_of([names.get(each) for each in parameters_of(*optimizers)])
+        self._order = _digest([names.get(each) for each in parameters_of(*optimizers)])
 
     def state_dict(self) -> dict[str, Any]:
         return self._saved | {"order": self._order}
@@ -47,8 +48,8 @@ class Hyperparameters:
         self._saved = state
 
     def identity(self) -> dict[str, Any]:
-        frozen = digest_of(self._first_modes["model.requires_grad"].hex())
-        training = digest_of(self._first_modes["model.training"].hex())
+        frozen = _digest(self._first_modes["model.requires_grad"].hex())
+        training = _digest(self._first_modes["model.training"].hex())
         return {**_chosen(self._first), "model": {"requires_grad": frozen, "training": training}}
 
     def put_in_changes(self) -> None:
@@ -95,6 +96,11 @@ class Hyperparameters:
                     each.load_state_dict(now)
         optimizer.param_groups = real
         return rates
+
+
+def _digest(value: object) -> str:
+    """Checkpoints hold it, so it must never change."""
+    return digest_of([json.dumps(value).encode()])
 
 
 def _place(scheduler: Mapping[str, Any]) -> int:

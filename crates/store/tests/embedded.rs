@@ -189,9 +189,12 @@ async fn two_coordinators_cannot_share_a_disk() {
 
 #[tokio::test]
 async fn a_disk_is_doubted_once_its_coordinator_has_served_without_it() {
-    // No other test has this address, so the port stays free between lives.
+    // Below the ports that the kernel hands out. Another test's coordinator with the same port and
+    // secret would break this one's seals, on any address.
     let bind = |address| Coordinator::bind(address, &secret()).unwrap();
-    let address = bind("127.0.77.1:0".parse().unwrap()).local_address();
+    let mut addresses =
+        (7500..8000).map(|port| std::net::SocketAddr::from(([127, 0, 77, 1], port)));
+    let address = addresses.find(|it| std::net::TcpListener::bind(it).is_ok()).unwrap();
     for has_another_disk in [false, true] {
         let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let on = |folder: &tempfile::TempDir| bind(address).keep_in(folder.path()).unwrap();

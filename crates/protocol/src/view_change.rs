@@ -390,10 +390,14 @@ impl ViewChange {
 
     /// Whether to write a successor. One that is on its way to us must not be given a rival.
     pub fn may_write(&self, now: Duration, heartbeat_timeout: Duration) -> bool {
+        self.tried_store.is_some() && self.may_judge(now, heartbeat_timeout)
+    }
+
+    /// Whether we would write one if it were our turn.
+    pub fn may_judge(&self, now: Duration, heartbeat_timeout: Duration) -> bool {
         let suspect = self.reports.suspects();
         let mut acks = self.reports.acks.values().flat_map(MemberSet::iter);
-        self.tried_store.is_some()
-            && self.successor.is_none()
+        self.successor.is_none()
             && self.outlook != Outlook::TooEarly
             && !self.is_healing(now, heartbeat_timeout)
             && !self.must_defer(now, heartbeat_timeout)

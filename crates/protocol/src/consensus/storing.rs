@@ -216,7 +216,10 @@ impl Consensus {
     }
 
     fn write_next_view(&mut self, version: u64, memory: StoreState, now: Duration) {
-        if let Some(view) = self.decide(memory, now) {
+        let Phase::Stopped(change) = &self.phase else { return };
+        if change.may_write(now, self.heartbeat_timeout())
+            && let Some(view) = self.decide(memory, now)
+        {
             self.swap_store(version, Arc::new(view));
         }
     }
@@ -234,7 +237,7 @@ impl Consensus {
         let Phase::Stopped(change) = &self.phase else { return None };
         // Once all have left, there is nobody to make a ring of.
         let is_over = self.has_left() || change.is_winding_down();
-        if is_over || !change.may_write(now, self.heartbeat_timeout()) {
+        if is_over || !change.may_judge(now, self.heartbeat_timeout()) {
             return None;
         }
         let decision = Decision {

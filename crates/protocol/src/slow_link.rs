@@ -207,8 +207,13 @@ impl SlowLink {
             return usual_rate.or(Some(least_rate));
         };
         (finding.usual_rate, finding.tested) = (compared.or(finding.usual_rate), now);
-        finding.is_hopeless = rate < finding.least_rate;
-        let (usual_rate, _) = finding.usual_rate?;
+        let was_hopeless = std::mem::replace(&mut finding.is_hopeless, rate < finding.least_rate);
+        let usual_rate = match finding.usual_rate {
+            Some((usual_rate, _)) => usual_rate,
+            None if was_hopeless || finding.is_hopeless => return None,
+            // We asked for one in vain, as we always shall if the members are all on one machine.
+            None => finding.least_rate,
+        };
         finding.passes = if rate >= HEALTHY_ABOVE * usual_rate { finding.passes + 1 } else { 0 };
         finding.has_eased = rate >= SURELY_SLOW_BELOW * usual_rate;
         if finding.passes >= finding.passes_needed {
@@ -330,6 +335,17 @@ mod tests {
             link.is_slow()
         });
         assert_eq!(verdicts, [false, false, false, true]);
+    }
+
+    #[test]
+    fn a_link_that_was_found_slow_with_no_comparison_is_cleared_though_none_can_be_had() {
+        let mut link = SlowLink::default();
+        assert!(link.note_sent(7, vec![Some(SECOND); 2], USUAL / 5.0, SECOND));
+        let verdicts = [0.1, 0.1, 1.0, 0.1, 1.0, 1.0].map(|share| {
+            link.measured(share * USUAL, None, SECOND);
+            link.is_slow()
+        });
+        assert_eq!(verdicts, [true, true, true, true, true, false]);
     }
 
     #[test]

@@ -159,3 +159,10 @@ fn a_partition_that_has_healed_within_the_patience_ends_no_job() {
 fn a_member_that_closes_in_debt_is_not_said_to_have_a_bad_network() {
     assert_eq!(sweep(12886011228..12886011229, None, 1, 1).1, []);
 }
+
+/// Expected to fail: see journal/breaking-the-core.md. Four of six hang, two of them part way.
+#[test]
+#[should_panic(expected = "after Hang")]
+fn trainers_that_hang_together_cost_one_step_timeout() {
+    assert_eq!(sweep(17179883498..17179883499, None, 1, 1).1, []);
+}

@@ -176,7 +176,7 @@ def test_small_rings_wait_by_default_and_so_does_inf(job: Job, straggler_wait: o
     assert all(future.result().skipped == () for future in early)
 
 
-def test_by_default_a_slow_worker_of_four_counts_at_its_turns_and_always_once_it_is_well(
+def test_under_auto_a_slow_worker_of_four_counts_at_its_turns_and_always_once_it_is_well(
     job: Job,
 ) -> None:
     def train(ring: ringsum.Ring) -> str:
@@ -191,8 +191,20 @@ def test_by_default_a_slow_worker_of_four_counts_at_its_turns_and_always_once_it
             if step.notes.get("w1") or any(missed.notes.get("w1") for missed in ring.catch_up()):
                 return counted
 
-    counted = job.each(job.found(4), train)[1]
+    counted = job.each(job.found(4, straggler_wait="auto"), train)[1]
     assert counted.startswith("xx") and counted.count(".x") >= 2, counted
+
+
+def test_by_default_four_workers_wait_for_one_that_evaluates_though_it_can_catch_up(
+    job: Job,
+) -> None:
+    def train(ring: ringsum.Ring) -> None:
+        for number in range(8):
+            time.sleep(4.0 if (ring.name, number) == ("w0", 5) else 0.05)
+            assert len(ring.allreduce(gradient_of(ring)).members) == 4
+            assert not list(ring.catch_up())
+
+    job.each(job.found(4), train)
 
 
 def test_a_ring_of_34_skips_by_default(job: Job) -> None:

@@ -49,8 +49,8 @@ class Timeouts(TypedDict, total=False):
     """In lockstep, how long a pause, a cut or a slow link is waited out. By default 60."""
     straggler_wait: float | str | None
     """How long a step waits for its latest workers once the rest have begun, before it skips them.
-    `inf` always waits, and makes runs reproducible. The default, `auto`, waits for as long as
-    their gradients are worth."""
+    `inf` always waits, and makes runs reproducible. `auto` waits for as long as their gradients
+    are worth. That is the default, but for `join` with under 34 workers, where it is `inf`."""
     step_timeout: float | None
     """To wait for a live worker's gradient. By default 600."""
     join_timeout: float | None

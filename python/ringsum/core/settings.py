@@ -21,6 +21,9 @@ from ringsum.core.widths import (
 
 _YES, _NO = ("1", "true", "yes", "on"), ("0", "false", "no", "off")
 
+_FEWEST_THAT_SKIP_UNASKED = 34
+"""A smaller job's script may count on every worker, as when rank 0 evaluates and then saves."""
+
 
 @dataclass(frozen=True, kw_only=True)
 class Settings:
@@ -138,7 +141,9 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         )
     else:
         min_workers = setting("min_workers", _whole, workers // 2 + 1)
-        straggler_wait, heartbeat = setting("straggler_wait", _wait), 3.0
+        may_skip = workers >= _FEWEST_THAT_SKIP_UNASKED or given.get("repeats_work")
+        straggler_wait = setting("straggler_wait", _wait, None if may_skip else math.inf)
+        heartbeat = 3.0
     return Settings(
         coordinator=coordinator,
         job=setting("job", str, launchers.job_name(workers)),

@@ -100,4 +100,4 @@ PLANTS += [
     ("job_sick", 0, "J5", f'{SICK} faults=["slow_worker"] seconds=30 plant=counts_the_undrawn'),
 ]
 SICK += ' carry=false spikes=1e5 width=200 settings={"compression":16,"heartbeat_timeout":3}'
-PLANTS += [("job_sick", 0, "J24", f'{SICK} faults=["stall"] plant=keeps_a_spike')]
+PLANTS += [("job_sick", 0, "J24", f'{SICK} faults=["stall"] seconds=40 plant=keeps_a_spike')]

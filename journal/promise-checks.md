@@ -988,3 +988,49 @@ No campaign has run since. The other three are open.
 | | 1 more, with a store that came back empty | Two runs stepped for 6 s, until the old one reached the store and ended aloud. That is the stated assumption. |
 | a damaged table | 58 kinds and places of damage, under a live job | 32 were refused with the remedy, some after a panic's text, and 21 did no harm. **Five blocked the job.** Each had flipped bits in stored values after a clean stop. The coordinator served them, and the workers blamed "another version of ringsum". Wiping the disk mended the three on which it was tried. No sums differed. [Since fixed](a-ring-that-only-a-resume-mends.md#a-damaged-table). |
 | a fixed port that leaves loopback | 6, with four spellings, late arrivals, restarts, and other ports closed | Held. |
+
+## 2027-01-08, after the work on speed
+
+Someone who wrote none of the code listed P104 to P113, J23 to J26, and [the promises that the documents have weakened](promises.md#what-the-work-on-speed-changed). The verdicts are model-labelled.
+The old kinds hardly reached the new code: a step of 30 ms never slows a worker's pace, 7 of `job`'s 1,566 updates carried a batch, and no sum was large enough for a lane. So `job_sick`, `sum_sick` and `wide` are new.
+
+Seeds were drawn from 236985618 at e8b09d51, and from 95683980 at 485e7eae. The two fixes below came during the first campaign, so its later runs had them. Runs shared 14 cores of a busy machine.
+
+| kind | runs | faults | failed |
+|---|--:|--:|--:|
+| `job`, `job_replicas` | 12 | 246 | 1 |
+| `job_sick` | 22 | 465 | 0 |
+| `sum` | 2 | 45 | 1 |
+| `sum_sick` | 7 | 135 | 0 |
+| `wide` | 1 | 17 | 0 |
+| `talk` | 5 | 108 | 0 |
+| `training` | 6 | 321 | 0, and three met X17 |
+| `saves` | 7 | 167 | 0 |
+| `scenes` | 13 | 22 | 0 |
+
+**No record had a wrong sum, gradient or update, and no checkpoint was lost.** In `job_sick`, 96 faults left a worker slow, 1,278 updates came from rings that mixed the codecs, and 751 spans were conserved.
+`wide` had more than one connection to a peer in 23 of its 33 steps. The five seeds that had failed before each passed, in one run: `job_replicas` 986665023 and 736300812, `talk` 786424816, `training` 786424797 and `sum` 786424818.
+A seed does not fix the timing, so their own tests are the better proof. Eight runs from 315701841 were stopped to free the machine, and have no verdict.
+
+| run | what happened | what it is |
+|---|---|---|
+| `job_sick` 0, with `carry` and `spikes` set after reading the code | A spike of 1e5 that lasted 12 steps came back, halved, in each later step. The sums followed the guide's formula, but only a rise dropped a carried batch. | J24, and fixed with a test: a batch is also dropped if the mean is over 16 times its size. The step just after the spike still has its size. The rule looks at each tensor's first 1,024 values, and was not timed. |
+| `job` 236985623 | `Job` refused `carry=True` with two micro-batches. | The checker's fault, since the guide asks for three. It now does too. Nobody else has checked that change. |
+| `sum` 236985648 | A restarted worker listed no write-off for a rollback that came before its first gradient. | The checker's fault, and **not mended**. Such a load is ignored aloud, as `load_state_dict` says (P34). The worker took a copy, and had the others' model. Its log says "overrides the checkpoint". |
+
+### Rules that the authors changed
+
+| change | verdict, from reading |
+|---|---|
+| `sum` allows a `join` that refuses its overwritten state | Narrow: the record must show that the state was overwritten. |
+| The lab's quorum excuses a skipped worker only if its call returned that step | Stricter. |
+| `sum` gives small rings `straggler_wait=inf` | As strict, but it left `auto` unchecked there. `sum_sick` now has that. |
+| The lab lets `auto` skip a slow worker more than twice | Looser, as P21 now is. |
+| The simulator excuses a majority that restarts elsewhere | Looser, as P4 now is. The survivors must still refuse aloud. |
+
+### Not shown
+
+P104's waits, P105's rate, P106's naming, P111, P113, J25 and J26 have no check here. Nor has the bound on recovery under overload: a run only has to become whole again.
+`job_sick` knows which workers were told to use the GPU's codec, and not how many blocks it did. No run had a real GPU, `ddp_hook` or more than 20 workers. Later commits are unchecked.
+
+Three of the four new plants are caught. **`keeps_a_spike` has never been caught**, so J24 is not shown to notice a stale residual that comes back. It escaped twice: first the spike was too short to leave a residual, and then the run ended inside it. Its run is now longer, and has yet to finish. The older plants were not run.

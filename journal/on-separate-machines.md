@@ -38,3 +38,26 @@ was not shown. And that spare's log gave the eviction the ring's round, 95, wher
 | bare TCP round a ring, the same bytes | 3.47 | 4.32 | 0.35 |
 
 That is 1.1 Gbit/s for both. A joiner fetches faster since it alone is moving data.
+
+## The scaled job on 256 machines
+
+`benchmarks.machines.scaled` ran at 04ed5a7d on 256 machines of one core, with links capped at 100 Mbit/s, racks of 16, and one etcd. Its machine had four cores and no cap, and also ran a worker.
+**1,000 machines could not be had.** Each row is one run. All workers had the same weights after every step, and each step's token was the sum of its members'.
+
+| while | steps | median s | slowest 1% | worst | goodput, against compute alone | against healthy steps |
+|---|--:|--:|--:|--:|--:|--:|
+| all are well | 158 | 1.72 | 2.71 | 3.39 | 85.3% | |
+| five fall ill at once, and a sixth is killed | 76 | 1.84 | 8.11 | 9.64 | 65.8% | 77% |
+| the last 30 of those steps | 30 | 1.82 | 2.08 | 2.12 | 82.2% | 96% |
+
+Compute was 1.5 s of sleep. The one core also ran the tunnel, the codec, the update and a hash of all weights, and we did not time those apart. So 0.22 s is an upper bound on what ringsum exposed.
+
+The five had links of 10% and 30%, a loss of a fifth of the packets sent, and compute that was 5 and 1.8 times slower.
+
+- The slow links were evicted in the second and fourth steps. No healthy worker was.
+- The lossy link stayed in. Packets there hold up to 60,000 bytes, so it lost few, and once held a step for 5.7 s.
+- Five steps waited for the slow trainers, and cost 22 s in all. Each view change had the ring wait for them again: after the kill, steps took 4.5 and 9.7 s. [A fix](one-rule.md) is written, and has not landed.
+- The killed worker lost its residual, took a copy, and counted again in the fifth step.
+- A slow worker's log said that another's link carries "over 19.5" Mbit/s, which is true, and far from 100.
+
+In a second job, 26 of 255 workers were cut off at once, silently. That step took 6.0 s, and nobody else was evicted. Their return was not timed: the script then ended at `StepAborted`, and did not call again.

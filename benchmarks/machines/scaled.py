@@ -10,6 +10,7 @@ import argparse
 import sys
 import time
 from collections import defaultdict
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -97,4 +98,5 @@ if __name__ == "__main__":
         trainer = Trainer(int(given.values), given.pace)
         with trainer.ring as ring:
             while ring.next_step < given.steps:
-                trainer.turn()
+                with suppress(ringsum.StepAborted):  # Too few are within reach.
+                    trainer.turn()

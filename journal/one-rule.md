@@ -52,3 +52,40 @@ A hiccup that ends just after the wait costs its worker two gradients that it wo
 - **A slow link stopped a ring whose store was down**, as it would have before. The simulator found that as soon as it had slow links. Asking the store after the probe cost 1.6 s in full queues, so it is asked as the probe begins.
 - **Retests cost the ring about a second each** when they compared with other members. They now compare only when that can change the verdict, and begin just after a commit.
 - Convicting a link with no probe, after two rounds, was written and removed unmeasured: a starved process, or the neighbour of a slow machine, would look the same.
+- **A view change made the ring wait for trainers that it knew to be slow**: 4.5 and 9.7 s, on 256 real machines. By reading, the change ended the caller's wait, and its next gradient passed for that of a script which does not catch up.
+  A slow trainer is now exempt. A unit test holds that; it was not run on those machines again.
+
+## Figures
+
+48 workers on four cores, as `make sick` runs them. The healthy step is 2.4 s and not 2.0, since the workers share those cores with their records. That flatters every share a little,
+and the median of six steps that it rests on is good to about 3%, which is why some pass 100%. No record broke a promise.
+
+| row | outside, before | before, seed 1, 50 s | first version, seeds 101 to 103 | final, seeds 201 to 203 |
+|---|--:|--:|--:|--:|
+| four links at a tenth | 27% | 38% | 87, 84, 81 | 97.6, 96.0, 99.4 |
+| a lossy link | 25% | 46% | 85, 82, 93 | 95.3, **92.1**, 98.0 |
+| a link at 30% | 74% | 73% | 96, 98, 93 | 99.8, 101.5, 102.7 |
+| a flapping link | 80% | 92% | 100, 101, 100 | 98.4, 99.8, 104.1 |
+| rank 0 five times slower | 27% | | 101, 103, 103 | 102.5, 100.5, 101.7 |
+| two others | 28% | | 99, 100, 99 | 101.0, 99.2, 100.6 |
+| one 1.8 times slower | 74% | | 97, 101, 98 | 98.4, 98.8, 101.2 |
+| five of those at once | | | 61, 86, 68 | 74.8, 92.8, 83.5 |
+
+Each change by itself, as far as a row isolates it:
+
+| change | gain |
+|---|---|
+| weighing trainers | the three rows of slow compute, which nothing else touches |
+| judging a link by its own flows, with the limit of 60% and the count of losses | from "before" to "first version" in the first three rows |
+| asking the store as the probe begins | with four slow links, the step after the verdict fell from 6.6 to 12.5 s, to 2.5 to 4.0 |
+| retests that compare seldom, and begin after a commit (not measured apart) | that row's second minute rose from 90% to 97%, to 100% to 103% |
+| a longer first back-off in a large ring | the flapping row: four returns in 50 s, and now one before the first minute is up. The windows differ, so the shares do not compare. |
+
+A freeze of one of three workers lengthened the longest step by 0 to 0.8 s in six runs, where the outside run lost 3.6 s. Compute hides part of the wait here; with quick steps all 0.75 s would show, which was not timed.
+
+## Still open
+
+- **A lossy link cost a healthy worker its place** in two runs of six (seeds 101 and 202), for a step or so. Their logs were not kept. We guess that the lossy member found a neighbour silent, and the rule for partitions chose the wrong end.
+- A link is judged only once a round has committed, which took 6 to 14 s with a lossy link. A member could see its own losses during the round. That is most of what the lossy row and the mixed one lose.
+- Only 3% of a ring are bypassed at once when they freeze, as before.
+- A trainer that begins on time, and is slow only in an overlapped backward pass, is still waited for.

@@ -53,7 +53,7 @@ A hiccup that ends just after the wait costs its worker two gradients that it wo
 - **Retests cost the ring about a second each** when they compared with other members. They now compare only when that can change the verdict, and begin just after a commit.
 - Convicting a link with no probe, after two rounds, was written and removed unmeasured: a starved process, or the neighbour of a slow machine, would look the same.
 - **A view change made the ring wait for trainers that it knew to be slow**: 4.5 and 9.7 s, on 256 real machines. By reading, the change ended the caller's wait, and its next gradient passed for that of a script which does not catch up.
-  A slow trainer is now exempt. A unit test holds that; it was not run on those machines again.
+  [A patch](slow-trainers-through-a-view-change.patch) exempts a slow trainer. It has a unit test, but no full test run, and is not applied.
 
 ## Figures
 
@@ -89,3 +89,8 @@ A freeze of one of three workers lengthened the longest step by 0 to 0.8 s in si
 - A link is judged only once a round has committed, which took 6 to 14 s with a lossy link. A member could see its own losses during the round. That is most of what the lossy row and the mixed one lose.
 - Only 3% of a ring are bypassed at once when they freeze, as before.
 - A trainer that begins on time, and is slow only in an overlapped backward pass, is still waited for.
+
+## Small jobs of `join` must ask
+
+At first a call of `catch_up()` counted as a small ring's consent to skipping. But the first release's documented loop makes that call, and was promised that a ring of under 34 waits. In a test of it, a rank 0 that
+evaluated for 20 s was evicted, missed its saves, and ended with `RingDead`. So `join` with under 34 workers now waits unless it is given `straggler_wait="auto"` or `repeats_work=True`. `Job` gives the latter.

@@ -29,6 +29,13 @@ That is within the documented bound. A stretch should fade with its sender's sil
 ## Released scripts in small rings
 
 Under `auto`, with a `state` and `catch_up()`, a rank 0 that evaluated for 20 s was evicted, made two of its six saves, and found the job finished. So did one that froze for 2.5 s near the end,
-even with `heartbeat_timeout=60`. 0.1.0's documents promised to wait for both. The error is loud. The changelog's step, `straggler_wait=inf`, cured the freeze.
+even with `heartbeat_timeout=60`. 0.1.0's documents promised to wait for both. The error is loud. The changelog's step, `straggler_wait=inf`, cured the freeze, and has since become the default of such jobs.
 
 Of two workers with `min_workers=1`, one that is 20 times slower from the start is never left out: the period by which its gradient is priced includes the wait for it.
+
+## The simulator
+
+At `9b0cb520`, 80,000 of the five million schedules of `make simulate` ran: the first 20,000 of every range but the one from 0. Three failed.
+One is the hang above. **Seeds 8589952619 and 4294975442 were "not healed", and have not been looked into.** Seed 15241 failed with the same words until `d2c2e376`, but these two have not been replayed since.
+
+Also run, with no failure: 100,000 schedules of the rendezvous and 2,000 of transfers, half of each on fresh seeds. After the slow link's fix, 2,000 fresh sick schedules passed.

@@ -53,12 +53,13 @@ A hiccup that ends just after the wait costs its worker two gradients that it wo
 - **Retests cost the ring about a second each** when they compared with other members. They now compare only when that can change the verdict, and begin just after a commit.
 - Convicting a link with no probe, after two rounds, was written and removed unmeasured: a starved process, or the neighbour of a slow machine, would look the same.
 - **A view change made the ring wait for trainers that it knew to be slow**: 4.5 and 9.7 s, on 256 real machines. By reading, the change ended the caller's wait, and its next gradient passed for that of a script which does not catch up.
-  [A patch](slow-trainers-through-a-view-change.patch) exempts a slow trainer. It has a unit test, but no full test run, and is not applied.
+  [A patch](slow-trainers-through-a-view-change.patch) exempts a slow trainer. It passed its unit test and the simulator's sweeps, but came too late for the full suite, and is **not applied**.
 
 ## Figures
 
 48 workers on four cores, as `make sick` runs them. The healthy step is 2.4 s and not 2.0, since the workers share those cores with their records. That flatters every share a little,
 and the median of six steps that it rests on is good to about 3%, which is why some pass 100%. No record broke a promise.
+The final runs had the patch above. Only the last row has both slow trainers and view changes, so only it should be worse without.
 
 | row | outside, before | before, seed 1, 50 s | first version, seeds 101 to 103 | final, seeds 201 to 203 |
 |---|--:|--:|--:|--:|
@@ -82,6 +83,8 @@ Each change by itself, as far as a row isolates it:
 | a longer first back-off in a large ring | the flapping row: four returns in 50 s, and now one before the first minute is up. The windows differ, so the shares do not compare. |
 
 A freeze of one of three workers lengthened the longest step by 0 to 0.8 s in six runs, where the outside run lost 3.6 s. Compute hides part of the wait here; with quick steps all 0.75 s would show, which was not timed.
+
+Eight healthy workers with batches of 0.5 to 1.5 times the usual length kept 77.9% before and 77.8% after, in one run each, and nobody was skipped.
 
 ## Still open
 

@@ -53,7 +53,9 @@ A save therefore finishes hashing first if an evaluation comes next, if there is
 | **four each, as today** | 2 | 20 | **0.28** | 0.06 | 0.22 | 29 |
 | shared, as today (`--share-cores`) | 4 | 8 | 0.01 | 0.04 | 0.08 | 34 |
 
-The last row is no gain: with 32 cores in sight, a worker runs the same code as in the first two. It is also less than the 0.06 s that `begin` alone takes. So runs differ by more than one run's error says, and we do not know why.
+At 68d7e2c6, with four cores each, 8 saves stalled for **0.81 s** (standard error 0.15; 0.54 in the first step), and the resume took 23 s. We do not know whether that is a regression or this spread.
+
+The table's last row is no gain: with 32 cores in sight, a worker runs the same code as in the first two. It is also less than the 0.06 s that `begin` alone takes. So runs differ by more than one run's error says, and we do not know why.
 
 A quiet step's deviation is 0.06 to 0.2 s, and a save spans five steps, so one save's figure is good to about 0.3 s. The benchmark now gives a mean with its error. It compares each save with the mean of the quiet steps around it,
 and counts one more step, for the freeing. We expected cores of a worker's own to calm the steps. They did not: the deviation was 0.15 and 0.20 s with them, and 0.06 and 0.07 s without.

@@ -295,6 +295,9 @@ class Ring:
         codec, exact = self._core.checkpoint()
         return {"step": self.next_step, "codec": codec, "exact": exact}
 
+    def _checkpoint_lens(self) -> list[int]:
+        return self._core.checkpoint_lens()
+
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Goes on from a `state_dict`, on any number of workers. Step numbers go on.
 

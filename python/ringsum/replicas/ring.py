@@ -63,6 +63,9 @@ class SharedRing:
     def state_dict(self) -> dict[str, Any]:
         return dict(self._state)
 
+    def _checkpoint_lens(self) -> list[int]:
+        return self.call("loading ringsum_state", lambda _: self.real._checkpoint_lens())
+
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         self.call("loading ringsum_state", lambda _: self.real.load_state_dict(state))
 

@@ -77,7 +77,7 @@ class RingsumState:
         try:
             self._ring.load_state_dict({**state, "codec": codec})
         except Error:
-            fits = (self._fitted(codec, length) for length in self._ring._core.checkpoint_lens())
+            fits = (self._fitted(codec, length) for length in self._ring._checkpoint_lens())
             if (fitted := next(filter(None, fits), None)) is None:
                 raise
             self._ring.load_state_dict({**state, "codec": fitted})

@@ -44,6 +44,7 @@ def s3_server(folder, host="127.0.0.1"):
     command = [weed, "server", "-s3", f"-ip={host}", f"-ip.bind={host}", f"-dir={folder}"]
     command += ["-s3.config=s3.json", "-s3.port.iceberg=0", "-master.telemetry=false"]
     command += ["-master.raftHashicorp", "-master.electionTimeout=1s", "-volume.max=50"]
+    command += ["-volume.minFreeSpace=100MiB"]  # By default it turns read-only with 1% left.
     command += ["-master.volumeSizeLimitMB=256", *(f"-{k}={port}" for k, port in ports.items())]
     environment = {
         "AWS_ENDPOINT_URL": f"http://{host}:{ports['s3.port']}",

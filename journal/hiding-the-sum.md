@@ -58,7 +58,7 @@ No recognizer was trained with either design.
 ## How carry keeps the promises
 
 It is only work that is done early. The ledger knows nothing of it: a worker computes the batch that it expects to draw first in the next step, and uses the result if it does.
-So a death, a copy or a skip costs that batch's time and nothing else. A save drops it on all workers, so that a resume does what the unbroken run does. So do a discard, and a mean that is four times the last, whose echo would last for steps.
+So a death, a copy or a skip costs that batch's time and nothing else. A save drops it on all workers, so that a resume does what the unbroken run does. So do a discard, and a spike, whose echo would last for steps.
 
 - A worker that was away has no carried batch, and would be late by one in every step. It draws one fewer, once.
 - The ring needed no new state. `hand_in` begins the blocking call, and `finish` takes its turns later.
@@ -66,6 +66,35 @@ So a death, a copy or a skip costs that batch's time and nothing else. A save dr
 
 Split is kept as `a-step-in-two-rounds.patch`, against 57076d2f. It matches plain PyTorch through a kill, a copy and a resume, but takes no replicas, and the fault checker has not run on it.
 It would be worth another look with the codec on the GPU.
+
+## Rare experts and sparse tables
+
+At first the mean was taken out only where the carried batch had a dense gradient, but every sum was divided by the fresh weight. With three micro-batches and plain SGD, a sparse table then moved 1.5 times as far
+as without `carry`, and a parameter that six batches in seven used 1.06 times. Both replays had copied that rule, so neither saw it. The new test needs no rule: it compares how far each parameter has moved with how often it was used.
+
+A stand-in is a loan. With fresh weight f and carried weight c, a step that divides by f borrows c means, and the next gives them back. The bug was a loan that was never repaid.
+
+| option, by reasoning | why not |
+|---|---|
+| Refuse such models. | An expert may first go unused after a week. |
+| Always repay. | Each repayment is itself a mean, so a parameter that was used once never has `None` again, and AdamW decays it. A table's rows only grow in number. |
+| Each worker adds its carried weight to the divisor where it took no mean out. | That choice depends on the gradient. A layer that is used in every other step gets 5/6 of its due. |
+| The same, for good once a batch has lacked the parameter. | It is right, but under LayerDrop every layer is soon merely late, which cost 2.6% above. |
+| **All workers agree, for each step and parameter, whether to borrow.** | Chosen. The weights are right whatever they agree on. |
+
+They borrow where two fresh batches in three had a dense gradient. That takes a float for each parameter in the step. A worker's last batch has no vote, since a device's `.grad` is taken away during that pass.
+A model whose batches all use every parameter has the same arithmetic as before, but for its spikes. No accuracy run was made with LayerDrop or experts.
+
+Two edges remain. A parameter that most batches used, and then none, has its repayment as its gradient for one step. And a loan is forgiven when its batch is dropped, as at a save, while the first step after it repays one that it never took.
+Neither of those two depends on the data, and each step's gradient is right on average.
+
+## Spikes
+
+There were two rules: the mean's norm had risen fourfold, or the mean was 16 times the carried batch. The first knew no earlier norm after a launch, so a resume could differ from the unbroken run.
+Both asked whether the mean was far above the gradients of the day, and lacked a measure of those, since the mean holds the echo too. The votes now come with one: 256 sums of values from the same fresh batches.
+A mean that is four times that, in this step or the last, is a spike. The last size is in the state, and all workers reach one verdict. So the step can also do without its loan, and a spike in one batch counts with its own weight, where it had 1.5 times that.
+
+Four runs of 150 steps on three workers, with batches of two items, had no false spike: at 16x, in bfloat16, with a loss scale, and with a table whose gradient is sometimes dense.
 
 ## A slow worker
 

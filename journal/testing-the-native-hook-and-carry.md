@@ -16,4 +16,4 @@ A tester who wrote none of the code had 15 minutes on a loaded machine. No run s
 - A script keeps the exception of a pass that failed among reentrant checkpoints, and goes on without calling the wrapper. Its next pass raises "got two gradients".
 
 By reading, and not run: carry takes the mean out only where the carried batch has a dense gradient. So a rare expert's or a sparse table's gradient is up to a third too large
-at four micro-batches, and half at three. Adam should not notice, and SGD would.
+at four micro-batches, and half at three. Adam should not notice, and SGD would. It has since been [reproduced and fixed](hiding-the-sum.md#rare-experts-and-sparse-tables).

@@ -114,6 +114,7 @@ class Script:
 
         def recorded_update():
             counted = {"members": self.job.members, "carried": self.job.carried}
+            counted["is_spike"] = self.job.is_spike
             self.record("update", turn=turn, epoch=self.job.epoch, **counted)
             self.at(f"update{turn or ''}")
             update()
@@ -182,7 +183,8 @@ def replay(crew, after_step=lambda script: None):
         before = {name: script.model.get_buffer(name).clone() for name in saved}
         moved = dict.fromkeys(before, 0.0)
         script.model.zero_grad()
-        weight = 0.0
+        weight, late_weight, votes = 0.0, 0.0, Counter()
+        lasts = [each[-1] for each in event["members"].values() if each]
         earlier, kept = kept, script.carry and deepcopy(script, {id(job): job})
         for batch, items in event["batches"]:
             own = earlier if list(batch) in event["carried"] else script
@@ -191,10 +193,13 @@ def replay(crew, after_step=lambda script: None):
             seed_everything(0, "train", *batch)
             result = own.turns()[event["turn"]][0](torch.tensor(items))
             total, its_weight = result if isinstance(result, tuple) else (result, 1)
+            if script.carry and own is script and list(batch) not in lasts:
+                votes.update(_votes(total, script.model))
             total.backward()
             if own is script:
                 weight += its_weight
             else:
+                late_weight += its_weight
                 _add_differences(own.model, script.model, its_weight, means)
             for name, value in first.items():
                 now = own.model.get_buffer(name).double()
@@ -205,10 +210,14 @@ def replay(crew, after_step=lambda script: None):
         for name, mean in moved.items():
             buffer = script.model.get_buffer(name)
             buffer.data.copy_(mean if buffer.is_floating_point() else mean.round())
+        means = {}
         for parameter in script.model.parameters():
             if parameter.grad is not None:
-                parameter.grad /= weight
-        means = [deepcopy(each.grad) for each in script.model.parameters()]
+                stands_in = votes[parameter] >= 0 and not parameter.grad.is_sparse
+                stands_in &= not event["is_spike"]
+                parameter.grad /= weight if stands_in else weight + late_weight
+                if stands_in:
+                    means[parameter] = parameter.grad.clone()
         seed_everything(0, "update", job.step, event["turn"])
         update()
         if vars(job).pop("is_discarded", False):
@@ -218,10 +227,18 @@ def replay(crew, after_step=lambda script: None):
     return script
 
 
+def _votes(loss, model):
+    trained = [each for each in model.parameters() if each.requires_grad]
+    gradients = torch.autograd.grad(loss, trained, retain_graph=True, allow_unused=True)
+    return {p: -2 if g is None else 1 for p, g in zip(trained, gradients, strict=True)}
+
+
 def _add_differences(earlier, model, weight, means):
-    for old, new, mean in zip(earlier.parameters(), model.parameters(), means, strict=True):
-        if old.grad is not None:
-            difference, old.grad = old.grad - (0 if mean is None else weight * mean), None
+    for old, new in zip(earlier.parameters(), model.parameters(), strict=True):
+        difference, old.grad = old.grad, None
+        if new in means:
+            difference = (0 if difference is None else difference) - weight * means[new]
+        if difference is not None:
             new.grad = difference if new.grad is None else new.grad + difference
 
 

@@ -21,6 +21,7 @@ from replica_crews import LAYOUTS, Full, OnReplicas, check_full, replicas  # noq
 from ringsum.core.errors import BROKEN
 from ringsum.torch import Batches, Stream
 from support import until
+from torch import nn
 
 
 class Carrying(Script):
@@ -47,6 +48,55 @@ def test_a_carried_batch_counts_once_as_its_difference_from_the_mean(launch, dat
     crew = launch(variant(Carrying, data=data), **environment).ends()
     assert sum(carried(crew).values()) > 1.5 * len(carried(crew))
     check_each_item_once(crew, 3)
+    check_against_plain_pytorch(crew)
+
+
+class Rare(Carrying):
+    """Each use has the gradient 1. The first and last ten steps use only `all`."""
+
+    epochs, options = 1, {"save_every": None}
+    EVERY = {"fifth": 5, "seventeenth": 17, "second": 2}
+
+    def make_model(self):
+        names = "all", "most", "in odd steps", *self.EVERY
+        model = nn.ModuleDict({name: nn.Embedding(1, 1) for name in names})
+        model["table"] = nn.Embedding(7, 1, sparse=True)
+        for each in model.parameters():
+            nn.init.zeros_(each)
+        return model
+
+    def make_optimizer(self):
+        return torch.optim.SGD(self.model.parameters(), 1.0)
+
+    def data(self):
+        return Batches(range(360), 1, shuffle=False)
+
+    def loss(self, items):
+        item, rows = items.item(), {"all": 0}
+        if 60 <= item < 300:
+            uses = {name: item % every == 0 for name, every in self.EVERY.items()}
+            uses |= {"most": item % 7, "in odd steps": self.job.step % 2}
+            rows |= {name: 0 for name, is_used in uses.items() if is_used} | {"table": item % 7}
+        self.job.add(uses=torch.tensor([float(name in rows) for name in self.model]))
+        return sum(self.model[name](torch.tensor(row)).sum() for name, row in rows.items())
+
+    def update(self):
+        unused = [name for name, each in self.model.items() if each.weight.grad is None]
+        if not self.is_replay and self.name == "w0":
+            self.record("uses", uses=self.job.sums["uses"], unused=unused)
+        self.optimizer.step()
+
+
+@pytest.mark.parametrize(
+    ("workers", "environment"), [(1, {}), (2, {"RINGSUM_SIMULATED_DEVICE": "1e9"})]
+)
+def test_rare_experts_and_sparse_tables_move_as_far_as_without_carry(launch, workers, environment):
+    crew = launch(Rare, workers, **environment).ends()
+    assert [*carried(crew).values()] == [0] + [workers] * (120 // workers - 1)
+    uses = sum(torch.tensor(event["uses"]) for event in crew.events("uses"))
+    moved = torch.stack([-each.sum() for each in crew.result()["model"].values()])
+    assert moved.tolist() == pytest.approx((uses / (3 * workers)).tolist(), rel=1e-5)
+    assert all(len(event["unused"]) == 6 for event in crew.events("uses")[-9:])
     check_against_plain_pytorch(crew)
 
 
@@ -141,6 +191,29 @@ def test_a_spike_of_several_steps_does_not_echo_through_carried_batches(launch):
     crew = launch(variant(Carrying, loss=loss, epochs=None, steps=7), 2).ends()
     assert [*carried(crew).values()] == [0, 2, 2, 2, 0, 2, 2]
     check_against_plain_pytorch(crew)
+
+
+@pytest.mark.parametrize("item", [9, 10, 11], ids=["carried", "fresh", "last"])
+def test_a_spike_in_one_batch_counts_once_with_its_weight(launch, item):
+    def loss(self, items):
+        return self.model["all"].weight.sum() * (1000 if item in items else 1)
+
+    def update(self):
+        self.record("gradient", value=self.model["all"].weight.grad.item())
+
+    crew = launch(variant(Rare, loss=loss, update=update, steps=7), 1).ends()
+    gradients = [event["value"] for event in crew.events("gradient")]
+    assert gradients == pytest.approx([1, 1, 1, 1001 / 3, 1, 1, 1])
+
+
+def test_a_spike_is_known_in_the_first_step_after_a_resume(launch):
+    def loss(self, items):
+        loss, weight = Script.loss(self, items)
+        return loss * (1e4 if self.job.step == 3 else 1), weight
+
+    launch(script := variant(Carrying, loss=loss, epochs=None, steps=3), 1).ends()
+    crew = launch(variant(script, steps=6), 1).ends()
+    assert [*carried(crew).values()] == [0, 1, 1, 0, 0, 1]
 
 
 def test_a_carried_batch_is_not_lost_beside_batches_of_no_weight(launch):

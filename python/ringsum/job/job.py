@@ -342,6 +342,11 @@ class Job:
         firsts = update.counted[np.searchsorted(update.counted[:, 0], np.sort(update.carriers))]
         return [BatchId(*row) for row in firsts[:, 1:].tolist()]
 
+    @property
+    def is_spike(self) -> bool:
+        """Under `carry=True`, this step's gradient is too large to stand in for a carried batch."""
+        return self._update("is_spike").is_spike
+
     def discard(self) -> None:
         """Says that this step's gradient is not applied, so no later step has a trace of it."""
         self._update("discard()").is_discarded = True

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Mapping
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from functools import partial
+from itertools import compress
 from typing import Any
 
 import numpy as np
@@ -15,7 +16,14 @@ from torch import Tensor
 from ringsum.core.errors import BadInput
 from ringsum.core.step import Array, Step
 from ringsum.job.buffers import Buffers
-from ringsum.job.carry import LEAST_BATCHES, MOST_RISE, Carried
+from ringsum.job.carry import (
+    LEAST_BATCHES,
+    MOST_EXCESS,
+    Carried,
+    Survey,
+    marks_of_gradients,
+    sketch,
+)
 from ringsum.job.course import Course
 from ringsum.job.data import BatchFailed, BatchId
 from ringsum.job.errors import JobError, blaming
@@ -59,6 +67,7 @@ class Update:
     sums: dict[str, Tensor]
     loss: float
     weight: float
+    is_spike: bool = False
     is_discarded: bool = False
 
 
@@ -84,6 +93,8 @@ class Training:
         self.sums = Sums(recipe.max_added, next(iter(recipe.parameters.values())).device)
         self.sizes = {"(loss)": 2, **buffers.sizes, **self.sums.sizes}
         """Of the exact tensors that travel beside the gradient."""
+        if recipe.carry:
+            self.sizes |= Survey.sizes(len(recipe.parameters))
         self.batch: BatchId | None = None
         """The one that the script's loss is working on."""
         self.update: Update | None = None
@@ -96,7 +107,6 @@ class Training:
         """Lists the next step's batches, if this round may compute the first of them."""
         self._is_level = False
         """The last round counted this worker, which could have carried a batch as the rest did."""
-        self._norm = math.inf
 
     # ---- Work
 
@@ -121,7 +131,7 @@ class Training:
                     batches and self._recipe.carry and self._all(self._counts(carried, batches))
                 ):
                     carried = None
-                loss = self._compute(exchange, batches, carried)
+                exact = self._compute(exchange, batches, carried)
                 if batches:
                     seconds = (time.monotonic() - began) / (len(batches) - bool(carried))
                     note.paces = [self._pace.mark(seconds) | CARRIED * bool(carried)]
@@ -133,7 +143,7 @@ class Training:
                         assert note.ended is not None
                         drawn = name, course.step, note.ended, self._draws
                         self._to_carry = partial(self.ledger.following, *drawn)
-                    exact = {"(loss)": loss, **self._buffers.changes, **self.sums.pages()}
+                    exact |= {**self._buffers.changes, **self.sums.pages()}
                     return {key: each.reshape(-1).cpu().numpy() for key, each in exact.items()}
                 note.details["kinds"] = kinds
         except BatchFailed as failed:
@@ -159,7 +169,7 @@ class Training:
             loss, weight = self._backward(batches[0], read, scale, 0.0, None)
             summed: list[Tensor] = [*self._recipe.parameters.values()]
             gradients = {each: each.grad for each in summed if each.grad is not None}
-            units = scale * self._weight_in_gradients(weight)
+            units = scale * self._as_in_gradients(weight)
             results = gradients, dict(self._buffers.changes), self.sums.added
             self.carried = Carried(batches[0], self._terms(), loss, weight, units, *results)
         self._clear_gradients()
@@ -179,8 +189,8 @@ class Training:
     def _terms(self) -> object:
         return self._course.loss_scale, self._modes.state_dict()
 
-    def _weight_in_gradients(self, weight: float) -> float:
-        return weight
+    def _as_in_gradients(self, own: Any) -> Any:
+        return own
 
     def _all(self, holds: bool) -> bool:
         """On all the processes that must make the same passes."""
@@ -211,23 +221,27 @@ class Training:
 
     def _compute(
         self, exchange: Exchange, batches: Mapping[BatchId, Read], carried: Carried | None
-    ) -> Tensor:
+    ) -> dict[str, Tensor]:
         """The last backward pass hides the exchange, unless gradients must first be examined."""
         scale, is_careful = self._course.loss_scale, self._course.refusals > 0
         losses, weight = {}, 0.0
         self._begin_sums()
+        if carried:
+            losses[carried.batch] = carried.loss
+            self._buffers.changes.update(carried.changes)
+            self.sums.begin(carried.added)
+            for parameter in [*carried.gradients]:
+                parameter.grad = carried.gradients.pop(parameter)
+        survey = Survey([*self._recipe.parameters.values()]) if self._recipe.carry else None
         for at, (batch, read) in enumerate(batches.items(), 1):
-            if carried and batch == carried.batch:
-                losses[batch] = carried.loss
-                self._buffers.changes.update(carried.changes)
-                self.sums.begin(carried.added)
-                for parameter in [*carried.gradients]:
-                    parameter.grad = carried.gradients.pop(parameter)
+            if batch in losses:
                 continue
             hides = exchange if at == len(batches) and not is_careful else None
             losses[batch], weight = self._backward(batch, read, scale, weight, hides)
             if is_careful:
                 self._examine(batch, read)
+            if survey and at < len(batches):
+                survey.note_batch(weight, is_last=at == len(batches) - 1)
         if is_careful or not batches:
             exchange.begin(weight, scale, is_sum=True, unscaled=True)
             for parameter in exchange.lacking():
@@ -239,7 +253,8 @@ class Training:
         unweighed = carried.weight if carried else 0.0
         if unweighed > 2 * weight:
             raise _Outweighed
-        return torch.tensor([total, unweighed], dtype=torch.float32, device="cpu")
+        exact = {"(loss)": torch.tensor([total, unweighed], dtype=torch.float32, device="cpu")}
+        return exact | (survey.results(scale) if survey else {})
 
     def _backward(
         self, batch: BatchId, read: Read, scale: float, weight: float, exchange: Exchange | None
@@ -347,16 +362,25 @@ class Training:
         if self._recipe.micro_batches > 1 and not exchange.ring.waits_for_all:
             self._pace.follow(notes.paces() % CARRIED)
 
-    def _stand_in(self, step: Step, averages: Mapping[Tensor, Tensor], notes: Notes) -> Integers:
-        """Takes the step's mean out of the batch that is carried. Returns `Update.carriers`."""
-        before, self._norm = self._norm, step.report.norm / float(step.sums["(weight)"][0])
-        if self._norm > MOST_RISE * before or (
-            self.carried and self.carried.is_dwarfed_by(averages)
-        ):
-            self.carried = None
+    def _stand_in(self, step: Step, averages: Mapping[Tensor, Tensor], weight: float) -> bool:
+        """Each average comes with a loan. The carried batch repays it, or it is taken back now.
+
+        Returns whether the step holds a spike.
+        """
+        parameters: list[Tensor] = [*self._recipe.parameters.values()]
+        usual = compress(parameters, Survey.are_usual(step.sums))
+        means = {p: averages[p] for p in usual if p in averages and not averages[p].is_sparse}
+        size = math.hypot(*self._as_in_gradients(sketch(parameters, means.get)))
+        course, fresh = self._course, Survey.size(step.sums)
+        least = min((each for each in (fresh, course.size) if each is not None), default=math.inf)
+        if is_spike := size > MOST_EXCESS * least:
+            means, self.carried = {}, None
+        course.size = fresh
+        for parameter in averages.keys() - means.keys():
+            private.local(averages[parameter]).mul_(float(step.sums["(weight)"][0]) / weight)
         if self.carried:
-            self.carried.subtract(averages)
-        return self.ledger.all_seats_of(notes.having(Flag.PLAYED))[notes.paces() >= CARRIED]
+            self.carried.subtract(means)
+        return is_spike
 
     def _update(
         self, exchange: Exchange, step: Step, epoch: int, counted: Integers, notes: Notes
@@ -366,12 +390,15 @@ class Training:
         moved = self._buffers.average(step, len(counted))
         averages = exchange.averages(step)
         self._clear_gradients()
+        carriers, is_spike = counted[:0, 0], False
+        if self._recipe.carry:
+            is_spike = self._stand_in(step, averages, weight)
+            carriers = self.ledger.all_seats_of(notes.having(Flag.PLAYED))[notes.paces() >= CARRIED]
         exchange.set_gradients(averages)
-        carriers = self._stand_in(step, averages, notes) if self._recipe.carry else counted[:0, 0]
         seed_everything(self._recipe.seed, "update", course.step, course.turn)
         sums = self.sums.read(step.sums)
         update = Update(epoch, self.ledger.seats, counted, carriers, sums, total / weight, weight)
-        self.update = update
+        self.update, update.is_spike = update, is_spike
         try:
             with blaming(f"update(), at step {course.step},"):
                 self._recipe.turns[course.turn].update()
@@ -420,11 +447,6 @@ def _loss_and_weight(result: Any) -> tuple[Tensor, float]:
         "loss(batch) must return a tensor of one value, or that and its weight, such as a number "
         f"of frames. It returned {result!r:.200}"
     )
-
-
-def marks_of_gradients(parameters: Iterable[Tensor]) -> list[tuple[int, int] | None]:
-    gradients = (each.grad for each in parameters)
-    return [g if g is None else (id(g), private.version(private.local(g))) for g in gradients]
 
 
 def are_finite(tensors: Iterable[Tensor | None]) -> bool:

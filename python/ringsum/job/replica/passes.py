@@ -9,7 +9,6 @@ import copy
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
-from statistics import fmean
 from typing import Any
 
 import torch
@@ -17,6 +16,7 @@ from torch import Tensor
 
 from ringsum.core.errors import Error
 from ringsum.core.step import Array
+from ringsum.job.carry import marks_of_gradients
 from ringsum.job.data import BatchFailed, BatchId
 from ringsum.job.errors import JobError
 from ringsum.job.loaders import Loaders, Read
@@ -24,7 +24,7 @@ from ringsum.job.notes import Note
 from ringsum.job.order import Reordered
 from ringsum.job.replica.draws import drawing_whole
 from ringsum.job.tasks import Tasks
-from ringsum.job.training import Training, are_finite, marks_of_gradients
+from ringsum.job.training import Training, are_finite
 from ringsum.replicas import fsdp
 from ringsum.replicas.processes import Processes
 from ringsum.torch.exchange import Exchange
@@ -180,9 +180,10 @@ class ShardedTraining(Training):
         with suppress(_Abandoned):
             super().work_ahead(loaders)
 
-    def _weight_in_gradients(self, weight: float) -> float:
+    def _as_in_gradients(self, own: Any) -> Any:
         """FSDP has averaged all the processes' gradients."""
-        return fmean(self._passes.processes.gather("a carried batch's weight", weight))
+        processes = self._passes.processes
+        return sum(processes.gather("a carried batch's weight or stand-in", own)) / processes.size
 
     def _all(self, holds: bool) -> bool:
         return all(self._passes.processes.gather("a carried batch", holds))

@@ -4,6 +4,7 @@ A sum's rounding depends on its order. So each sum that the workers got is first
 replay's own, and then used in its place. All else must be the same to the bit.
 """
 
+from collections import Counter
 from copy import deepcopy
 from types import SimpleNamespace
 
@@ -71,6 +72,7 @@ class Replay:
         before = {name: each.clone() for name, each in buffers.items()}
         gradients, moved, losses, weight = {}, {name: [] for name in buffers}, [], 0
         earlier, step, fresh = self.earlier, self.step, 0
+        votes, lasts = Counter(), [each[-1] for each in got.members.values() if each]
         for batch, items in got.batches:
             own, self.step = earlier if list(batch) in got.carried else (recipe, step)
             own_buffers = dict(own.model.named_buffers())
@@ -83,8 +85,10 @@ class Replay:
             for name, each in own.parameters(got.turn).items():
                 if each.grad is not None:
                     gradients.setdefault(name, []).append(each.grad)
-                    if own is not recipe and name in self.means:
-                        gradients[name].append(-frames * self.means[name])
+                if own is not recipe and name in self.means:
+                    gradients.setdefault(name, []).append(-frames * self.means[name])
+                if own is recipe and list(batch) not in lasts:
+                    votes[name] += -2 if each.grad is None else 1
             own.model.zero_grad()
             for name, each in own_buffers.items():
                 moved[name].append((each.double() - first[name] + before[name]) / len(got.batches))
@@ -96,8 +100,9 @@ class Replay:
         is_right = got.weight == weight and is_sum(got.loss * weight, losses)
         self.hold("J3", is_right, f"another loss or weight in {self.where}")
         self.sums, given = unpack(got.sums), unpack(got.gradients)
-        self.compare_gradients(given, gradients, fresh)
-        self.means = deepcopy(given)
+        self.means = {k: v.clone() for k, v in given.items() if votes[k] >= 0 and not got.is_spike}
+        divisors = {name: fresh if name in self.means else weight for name in given}
+        self.compare_gradients(given, gradients, divisors)
         for name, terms in self.added.items():
             self.hold("J4", is_sum(self.sums[name], terms), f"job.sums[{name}] in {self.where}")
         for name, each in unpack(got.buffers).items():
@@ -115,16 +120,17 @@ class Replay:
         self.turn = (got.turn + 1) % len(recipe.optimizers)
         self.step += self.turn == 0
 
-    def compare_gradients(self, given, gradients, weight):
+    def compare_gradients(self, given, gradients, divisors):
         if "bits" in self.case.settings:
             is_right = given.keys() == gradients.keys() and all(
-                is_sum(given[name].double() * weight, terms) for name, terms in gradients.items()
+                is_sum(given[name].double() * divisors[name], terms)
+                for name, terms in gradients.items()
             )
             self.hold("J3", is_right, f"another gradient in {self.where}")
             return
         self.hold("J3", given.keys() >= gradients.keys(), f"a gradient is None in {self.where}")
         for name, each in given.items():
-            terms = torch.stack([-each.double() * weight, *gradients.get(name, [])])
+            terms = torch.stack([-each.double() * divisors[name], *gradients.get(name, [])])
             self.result.owed[name] = terms.sum(0)
             self.result.size = max(self.result.size, terms.abs().sum(0).max().item())
 

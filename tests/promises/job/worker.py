@@ -133,6 +133,7 @@ def update(turn):
         turn=turn,
         members={name: [*map(list, batches)] for name, batches in job.members.items()},
         carried=[*map(list, job.carried)],
+        is_spike=job.is_spike,
         gradients=pack({name: each.grad for name, each in recipe.parameters(turn).items()}),
         buffers=pack(dict(recipe.model.named_buffers())),
         sums=pack(job.sums),

@@ -19,9 +19,12 @@ from machines import HUB, Machines
 
 from .faults import ALONE, FAULTS, PATIENCE, PLACES, state_of, until
 from .launch import DONE, PAUSED, REFUSED, Launch
+from .recipe import SPIKE
 
 HERE = Path(__file__).parent
 STEPS_BETWEEN_BURSTS = 5
+STEPS_AFTER_A_SPIKE = 5
+"""However slow the machine is, a run lasts until a spike could have come back."""
 STAYS_STOPPED = "freeze", "freeze_all", "freeze_process", "twin"
 
 
@@ -158,7 +161,8 @@ class Nemesis:
     def story(self):
         yield from self.await_progress("the start")
         deadline = time.monotonic() + self.case.seconds
-        while time.monotonic() < deadline:
+        least_steps = SPIKE.stop + STEPS_AFTER_A_SPIKE if self.case.spikes else 0
+        while time.monotonic() < deadline or self.step < least_steps:
             weights = [FAULTS[kind][1] for kind in self.case.faults]
             kinds = self.dice.choices(self.case.faults, weights, k=self.dice.randint(1, 5))
             kinds = kinds[:1] if kinds[0] in ALONE else [k for k in kinds if k not in ALONE]

@@ -40,12 +40,12 @@ JOBS += [replace(job, straggler_wait="inf") for job in JOBS[::5] if job.straggle
 
 
 def run_lab(job: RecordedJob, count: int, seed: int, records: Path) -> tuple[bool, list[Recovery]]:
-    folder = records / f"{job.workers}-{job.schedule}-{job.store.value}"
+    folder = records / f"{seed}-{job.workers}-{job.schedule}-{job.store.value}"
     shutil.rmtree(folder, ignore_errors=True)
     nemesis.run(job, nemesis.draw(job, count, seed), folder, seed)
     verdict = check(folder, ALLOWANCE_S)
     lines = [line for line in report.summary(verdict) if not line.startswith("kept")]
-    print(f"{folder} (seed {seed})", *lines, sep="\n  ", flush=True)
+    print(folder, *lines, sep="\n  ", flush=True)
     return not verdict.violations, verdict.recoveries
 
 

@@ -161,7 +161,7 @@ def is_caught(name: str) -> bool:
     assert sound.count(bug.sound) == 1, f"{bug.file} has changed: plant this bug afresh"
     source.write_text(sound.replace(bug.sound, bug.planted))
     env = {**os.environ, "PYO3_PYTHON": sys.executable, "PYTHONPATH": str(TREE / "python")}
-    env["PYO3_BUILD_EXTENSION_MODULE"] = "1"
+    env |= {"PYO3_BUILD_EXTENSION_MODULE": "1", "CARGO_PROFILE_DEV_DEBUG": "false"}
     subprocess.run(["cargo", "build", "-q", "-p", "ringsum-python"], cwd=TREE, env=env, check=True)
     source.write_text(sound)
     shutil.copy(TREE / "target/debug/lib_core.so", TREE / "python/ringsum/_core.abi3.so")

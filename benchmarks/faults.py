@@ -37,6 +37,8 @@ JOBS += [
 ]
 # Only a ring that waits is given brief pauses, which must remove nobody.
 JOBS += [replace(job, straggler_wait="inf") for job in JOBS[::5] if job.straggler_wait == "auto"]
+# Under `auto`, only a ring with a longer `step_timeout` skips several stalled trainers.
+JOBS += [replace(job, step_timeout=60) for job in JOBS[::3] if job.straggler_wait == "auto"]
 
 
 def run_lab(job: RecordedJob, count: int, seed: int, records: Path) -> tuple[bool, list[Recovery]]:

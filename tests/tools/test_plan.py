@@ -27,7 +27,7 @@ def test_the_forecast_counts_the_bytes_that_are_really_sent(job: Job, schedule: 
 @pytest.mark.parametrize(
     ("options", "limit"),
     [
-        ("", "links"),
+        ("--slowness 0.5", "links"),
         ("--oversubscription 32", "uplinks"),
         ("--cores 1", "cores"),
         ("--slowness 2", "cores"),
@@ -50,6 +50,7 @@ def test_only_the_last_micro_batch_hides_any_of_the_sum() -> None:
 
 def test_servers_of_eight_are_sized_whole_or_sharded() -> None:
     command = [sys.executable, "-m", "ringsum", "plan", "-n512", "--values=7e9", "--rate=25gbit"]
+    command += ["--slowness=0.5"]
     single, whole, sharded = (
         json.loads(subprocess.check_output([*command, "--json", *more]))
         for more in ([], ["--processes=8"], ["--processes=8", "--sharded"])

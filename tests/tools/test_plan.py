@@ -27,6 +27,9 @@ def test_the_forecast_counts_the_bytes_that_are_really_sent(job: Job, schedule: 
 @pytest.mark.parametrize(
     ("options", "limit"),
     [
+        ("", "cores"),
+        ("--cores 16", "codec threads"),
+        ("--cores 16 --threads 16", "links"),
         ("--slowness 0.5", "links"),
         ("--oversubscription 32", "uplinks"),
         ("--cores 1", "cores"),
@@ -46,6 +49,13 @@ def test_only_the_last_micro_batch_hides_any_of_the_sum() -> None:
     four = json.loads(subprocess.check_output([*command, "--micro-batches=4"]))
     assert one["exposed_seconds"] < 0.1
     assert four["exposed_seconds"] == pytest.approx(one["seconds"] - 0.25)
+
+
+def test_no_backward_pass_hides_what_its_own_tensors_cost() -> None:
+    def exposed(**settings):
+        return forecast(FleetSpec(8, 10**7, 1e10, **settings)).exposed(backward=100)
+
+    assert exposed(tensors=10) < exposed(is_numpy=True) < exposed() < exposed(tensors=3600) / 5
 
 
 def test_servers_of_eight_are_sized_whole_or_sharded() -> None:

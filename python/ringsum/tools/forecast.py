@@ -1,8 +1,7 @@
 """Predicts a step's time from its plan and the fleet. docs/benchmarks.md checks it against runs.
 
-A step is a pipeline. It runs at the pace of its slowest resource (the busiest link, the busiest
-uplink, the cores, or the network's threads), and takes longer than that by the time that its last
-chunk is on its way.
+A step is a pipeline of the codec's threads, the network's threads and the wire. It runs a little
+behind the slowest of them, and takes longer than that by the time that a chunk is on its way.
 """
 
 import math
@@ -12,15 +11,21 @@ from ringsum import _core
 
 # A full Ethernet frame, and the TCP payload that it carries.
 _FRAME_OVER_PAYLOAD = 1514 / 1448
-# What a core of an Emerald Rapids Xeon spends; journal/machines-and-scale.md has the runs.
+# What a virtual core of a half-busy Zen 3 EPYC spends; journal/the-forecast.md has the runs.
 # A byte pays for TLS and TCP, and a message for system calls and wake-ups, at both ends together.
-_SECONDS_PER_VALUE = 1.9e-9
+_SECONDS_PER_VALUE = 4.0e-9
 _SECONDS_PER_BYTE = 1.35e-9
-_SECONDS_PER_MESSAGE = 45e-6
-_SECONDS_PER_TENSOR = 8e-6
+_SECONDS_PER_MESSAGE = 60e-6
+_SECONDS_PER_TENSOR = 16e-6
+# For so long each tensor holds up the backward pass.
+_PAUSE_IN_PYTORCH, _PAUSE_IN_NUMPY = 125e-6, 65e-6
+# A transformer has most of its values in about a hundred matrices, and one of them comes last.
+_LAST_TENSORS_SHARE = 0.01
+_LAST_CHUNKS_ARE_SHORTER_BY = 8
 # To hand a chunk to another of a replica's processes, and hear back. See journal/shares.md.
 _SECONDS_PER_SHARED_JOB = 100e-6
 _RESULT_BITS_PER_NETWORK_THREAD, _MOST_NETWORK_THREADS = 1 << 28, 8
+_VALUES_PER_CODEC_THREAD, _MOST_CODEC_THREADS = 1 << 22, 8
 _VOTE_FAN_OUT = 16
 
 
@@ -35,13 +40,16 @@ class FleetSpec:
     oversubscription: float = 1.0
     cores: float = 8.0
     """That each worker can spare."""
+    threads: int | None = None
+    """As `join` takes them: in each process, and by default by the model's size."""
     slowness: float = 1.0
-    """The time that a core takes, while all its neighbours are busy too, over the Xeon's."""
+    """The time that a core takes, over the EPYC's."""
     round_trip: float = 200e-6
     bits: int = 2
     narrow_first_hops: bool = True
     """As `compression` has them, and `bits` does not."""
     schedule: str = "auto"
+    is_numpy: bool = False
     processes: int | None = None
     """In each worker, if that is a replica."""
     is_sharded: bool = False
@@ -53,6 +61,13 @@ class FleetSpec:
         """Of the model, by each process."""
         return self.values / (self.processes or 1) if self.is_sharded else self.values
 
+    @property
+    def codec_threads(self) -> int:
+        processes = self.processes or 1
+        wanted = math.ceil(self.values / _VALUES_PER_CODEC_THREAD)
+        usual = min(wanted, _MOST_CODEC_THREADS * processes)
+        return self.threads * processes if self.threads else usual
+
 
 @dataclass(frozen=True)
 class Forecast:
@@ -60,8 +75,10 @@ class Forecast:
     floor: float
     limits: dict[str, float]
     """The seconds that each resource would need by itself."""
-    latency: float
-    """What follows the last gradient at best. In a replica, that includes `upload`."""
+    seconds: float
+    """Of a blocking call."""
+    never_hidden: float
+    """What even a long backward pass leaves exposed. In a replica, that includes `upload`."""
     upload: float
     """A replica's processes fetch their averages only after the commit."""
     core_seconds: float
@@ -70,14 +87,9 @@ class Forecast:
     def limited_by(self) -> str:
         return max(self.limits, key=self.limits.__getitem__)
 
-    @property
-    def seconds(self) -> float:
-        """Of a blocking call."""
-        return self.limits[self.limited_by] + self.latency
-
     def exposed(self, backward: float) -> float:
         """What is left after a last backward pass of this length, if tensors come evenly."""
-        return max(self.seconds - backward, self.latency)
+        return max(self.seconds - backward, self.never_hidden) if backward else self.seconds
 
 
 def forecast(fleet: FleetSpec) -> Forecast:
@@ -87,26 +99,45 @@ def forecast(fleet: FleetSpec) -> Forecast:
 
     seconds_per_byte = 8 * _FRAME_OVER_PAYLOAD / fleet.rate
     messages = 2 * cost.chunks * (fleet.workers - 1) / fleet.workers
-    core_seconds = fleet.slowness * (
+    shared_jobs = 2 * cost.chunks * (1 - 1 / (fleet.processes or 1))
+    codec = fleet.slowness * (
         fleet.values * _SECONDS_PER_VALUE
-        + cost.mean_bytes * _SECONDS_PER_BYTE
-        + messages * _SECONDS_PER_MESSAGE
         + fleet.tensors * _SECONDS_PER_TENSOR
-        + 2 * cost.chunks * (1 - 1 / (fleet.processes or 1)) * _SECONDS_PER_SHARED_JOB
+        + shared_jobs * _SECONDS_PER_SHARED_JOB
     )
+    network = fleet.slowness * (
+        cost.mean_bytes * _SECONDS_PER_BYTE + messages * _SECONDS_PER_MESSAGE
+    )
+    core_seconds = codec + network
     wanted = fleet.values * fleet.bits // _RESULT_BITS_PER_NETWORK_THREAD
-    network_threads = min(max(wanted, 1), _MOST_NETWORK_THREADS)
     uplink_links = fleet.rack_size / fleet.oversubscription
     limits = {
         "links": cost.busiest_bytes * seconds_per_byte,
         "uplinks": cost.uplink_bytes * seconds_per_byte / uplink_links,
         "cores": core_seconds / fleet.cores,
-        "network threads": fleet.slowness * cost.mean_bytes * _SECONDS_PER_BYTE / network_threads,
+        "codec threads": codec / fleet.codec_threads,
+        "network threads": network / min(max(wanted, 1), _MOST_NETWORK_THREADS),
     }
+    threads = _in_series(limits["codec threads"], limits["network threads"])
+    pace = _in_series(max(limits["links"], limits["uplinks"]), max(limits["cores"], threads))
 
     vote_hops = 2 * math.ceil(math.log(fleet.workers, _VOTE_FAN_OUT))
     hop = cost.mean_bytes / messages * seconds_per_byte + core_seconds / cost.chunks / 2
-    latency = cost.hops * hop + (cost.hops + vote_hops) * fleet.round_trip / 2
-    floor = 2 * (fleet.workers - 1) / fleet.workers * fleet.bits * fleet.values / fleet.rate
     upload = 4 * fleet.held_values / fleet.bus if fleet.processes else 0.0
-    return Forecast(cost, floor, limits, latency + upload, upload, core_seconds)
+    ending = (cost.hops + vote_hops) * fleet.round_trip / 2 + upload
+    pauses = fleet.tensors * (_PAUSE_IN_NUMPY if fleet.is_numpy else _PAUSE_IN_PYTORCH)
+    last_tensor = _LAST_TENSORS_SHARE * pace + cost.hops * hop / _LAST_CHUNKS_ARE_SHORTER_BY
+    return Forecast(
+        cost=cost,
+        floor=2 * (fleet.workers - 1) / fleet.workers * fleet.bits * fleet.values / fleet.rate,
+        limits=limits,
+        seconds=pace + cost.hops * hop + ending,
+        never_hidden=pauses + last_tensor + ending,
+        upload=upload,
+        core_seconds=core_seconds,
+    )
+
+
+def _in_series(first: float, second: float) -> float:
+    """Stages with a short queue between them stall each other: by a quarter, if they are equal."""
+    return math.pow(first**3 + second**3, 1 / 3)

@@ -11,8 +11,6 @@ from ringsum.tools.forecast import FleetSpec, forecast
 
 # Far more than a core's share of the caches. A worker then needs 0.6 GB.
 _VALUES = 32_000_000
-# What the forecast's own Xeon takes on loopback, where no packet is queued or forwarded.
-_SHARE_ON_LOOPBACK = 0.79
 
 
 def measure_slowness() -> float:
@@ -20,7 +18,5 @@ def measure_slowness() -> float:
     workers = max(2, len(os.sched_getaffinity(0)))
     job = BenchJob(workers, _VALUES, threads=1, warmup=2, steps=5)
     record = run_locally(job, topology=None, store=StoreKind.COORDINATOR, slow_link=None)
-    on_links = forecast(
-        FleetSpec(workers, _VALUES, rate=math.inf, rack_size=workers, narrow_first_hops=False)
-    ).core_seconds
-    return summarize(job, record, link_rate=None).cpu_seconds / (on_links * _SHARE_ON_LOOPBACK)
+    expected = forecast(FleetSpec(workers, _VALUES, rate=math.inf, rack_size=workers))
+    return summarize(job, record, link_rate=None).cpu_seconds / expected.core_seconds

@@ -30,12 +30,16 @@ def plan(
         float | None,
         typer.Option(min=0.01, help="For each worker's sum. By default 8, or 4 for each process."),
     ] = None,
+    threads: Annotated[
+        int | None,
+        typer.Option(min=1, help="As join's. By default as on a machine of 16 cores or more."),
+    ] = None,
     slowness: Annotated[
-        float, typer.Option(min=0, help="A busy core's time over an Emerald Rapids Xeon's.")
+        float, typer.Option(min=0, help="A core's time over that of a half-busy Zen 3 EPYC.")
     ] = FleetSpec.slowness,
-    # Gains a forecast for this machine's cores: an EPYC took 1.8 to 2.2 times the default Xeon's
-    # time. Off since it keeps every core busy. Turn it on, on an idle machine of the fleet. See
-    # journal/machines-and-scale.md.
+    # Gains a forecast for this machine's cores: with all of them busy, that EPYC's slowness is
+    # 1.4. Off since it keeps every core busy. Turn it on, on an idle machine of the fleet. See
+    # journal/the-forecast.md.
     measure: Annotated[
         bool, typer.Option("--measure", help="Find --slowness by keeping this machine busy.")
     ] = False,
@@ -46,6 +50,9 @@ def plan(
     micro_batches: Annotated[
         int, typer.Option(min=1, help="In a step. The sum overlaps only the last backward pass.")
     ] = 1,
+    numpy: Annotated[
+        bool, typer.Option("--numpy", help="The script calls `join`, with no PyTorch.")
+    ] = False,
     bits: Annotated[int | None, typer.Option(help="By default as for compression=16.")] = None,
     schedule: str = FleetSpec.schedule,
     state_bytes: options.StateBytes = None,
@@ -68,11 +75,13 @@ def plan(
         rack_size=rack_size,
         oversubscription=oversubscription,
         cores=cores or (_CORES_PER_PROCESS * processes if processes else FleetSpec.cores),
+        threads=threads,
         slowness=slowness,
         round_trip=round_trip_ms * 1e-3,
         bits=bits,
         narrow_first_hops=narrow_first_hops,
         schedule=schedule,
+        is_numpy=numpy,
         processes=processes,
         is_sharded=sharded,
         bus=bus,

@@ -61,3 +61,31 @@ The large model's earlier gap is within this noise. Each change by itself, as th
 
 The last gained nothing that one run can show. No large part is left. Under the profiler, reading a batch, the two checks, the buffers and the ledger each take 0.7 to 1.5 ms of a step's 10,
 and `DataParallel`'s loop has no data at all. The empty chunks of `job.add`'s room cost the ring's threads up to 0.7 ms.
+
+## A thousand notes on a slow machine
+
+On a Xeon whose load was 250 to 500, the round of `tests/job/test_job_scale.py` took 7 to 8 ms, against its 5. A timer on each line put half of that in the ledger, a seventh in the notes, and an eighth in the buffers.
+No line took over 0.4 ms. A round begins with cold caches, so even a NumPy call on an empty array took 20 to 100 microseconds.
+
+| option | outcome |
+|---|---|
+| A short cut for rounds in which all notes are alike | Not built. Only the test has such rounds. |
+| Fewer and larger NumPy calls | Not built. A stream's draws depend on one another, so the loop over them would stay. |
+| **The loops over seats and notes in Rust** | Chosen. A plain loop is also easier to read than the masks were, and one worker's `draw` is the same code. |
+
+The thread's CPU time for one round, in ms, as the median of 57 rounds. The ranges are over the three kinds of data, and for the last two rows over three runs in turn.
+
+| | before | after |
+|---|--:|--:|
+| the test: 1,000 like notes, BatchNorm, a progress bar | 7.2 to 7.9 | 3.3 to 3.8 |
+| `python -m benchmarks.bookkeeping`: 1,000 notes that all differ, of which 1% are late and 1% draw less; no buffers | 5.8 to 8.2 | 2.8 to 3.7 |
+| the same with one worker | 1.6 to 2.7 | 1.0 to 1.4 |
+
+Each part by itself, under the line timer, which adds about a third: the ledger went from 5.5 ms to 1.7, the notes from 1.5 to 0.5, and the checkpoints' share from 0.46 to 0.18, since they no longer get empty notes.
+Fewer tensor calls took the buffers from 1.1 ms to about 0.8, without that timer.
+
+**The aim of 1.5 ms was missed.** On that machine about 2 ms of the test's round do not depend on the number of workers: the buffers, 0.3 ms to seed the generators, and some 380 lines of cold Python.
+Averaging the buffers natively might save 0.7 ms, but would need raw addresses, and a second version for a GPU.
+
+The old and new ledgers were given the same 360 random histories, of 53,000 rounds and 2.8 million batches: 1 to 1,000 workers, all kinds of data, turns, replicas, late and slow workers, skips, and resumes from each other's state.
+Every answer, and the stored state after every call, had the same bytes. So had the tensors of a whole job's checkpoints.

@@ -1,4 +1,4 @@
-//! `ringsum._core`: the bindings, and nothing else. The Python package checks arguments first.
+//! `ringsum._core`: the bindings, and a few hot loops. The Python package checks arguments first.
 
 mod arrays;
 mod bus;
@@ -10,6 +10,7 @@ mod desk;
 mod digest;
 mod fork;
 mod gpu;
+mod job;
 mod lending;
 mod observer;
 mod outputs;
@@ -40,6 +41,11 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(bus::bus_poison, module)?)?;
     module.add_function(wrap_pyfunction!(bus::stream_copy, module)?)?;
     module.add_function(wrap_pyfunction!(digest::digest, module)?)?;
+    module.add_function(wrap_pyfunction!(job::fill_hands, module)?)?;
+    module.add_function(wrap_pyfunction!(job::play_hands, module)?)?;
+    module.add_function(wrap_pyfunction!(job::split_notes, module)?)?;
+    module.add_function(wrap_pyfunction!(job::survey_hands, module)?)?;
+    module.add_function(wrap_pyfunction!(job::tidy_hands, module)?)?;
     module.add_function(wrap_pyfunction!(plan::plan_cost, module)?)?;
     module.add_function(wrap_pyfunction!(shares::serve_share, module)?)?;
     module.add_function(wrap_pyfunction!(shares::memory_file, module)?)?;

@@ -7,6 +7,7 @@ Changes are found by value, since neither BatchNorm nor a write to `.data` leave
 from collections.abc import Mapping
 from typing import NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 from xxhash import xxh3_64_digest
@@ -59,13 +60,16 @@ class Buffers:
 
     def average(self, step: Step, batches: int) -> dict[str, Tensor]:
         """Applies a step. Returns what `restore` needs to undo that."""
-        moved = self._groups.keys() - step.absent
-        before = {name: flatten(self._groups[name].current()).clone() for name in moved}
-        for name, old in before.items():
-            change = torch.tensor(step.sums[name], dtype=torch.double, device=old.device) / batches
+        before = {}
+        for name in self._groups.keys() - step.absent:
+            tensors = self._groups[name].current()
+            before[name] = old = flatten(tensors).clone()
+            mean = np.divide(step.sums[name], batches, dtype=np.float64)
+            change = torch.from_numpy(mean).to(old.device)
             new = _finite(old) + change
             new = (new if old.is_floating_point() else new.round()).to(old.dtype)
-            unflatten_into(self._groups[name].current(), torch.where(change == 0, old, new))
+            is_whole = np.count_nonzero(mean) == len(mean)
+            unflatten_into(tensors, new if is_whole else torch.where(change == 0, old, new))
         return before
 
     def restore(self, before: Mapping[str, Tensor]) -> None:

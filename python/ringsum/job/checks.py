@@ -117,9 +117,9 @@ class Checks:
             name, part = min(split.items())
             raise JobError(f"on a process of {name}, {self._explain(part, step)}")
         digests = notes.digests
-        whole = digests.view(np.uint64).reshape(-1)
-        if (whole == whole[:1]).all():
+        if digests[1:].tobytes() == digests[:-1].tobytes():
             return wrong
+        whole = digests.view(np.uint64).reshape(-1)
         _, firsts, counts = np.unique(whole, return_index=True, return_counts=True)
         differs = digests != digests[firsts[counts.argmax()]]
         for row in np.flatnonzero(differs.any(axis=1)):

@@ -4,7 +4,7 @@ A *card* is a unit that has yet to count in full: its epoch, its number, a check
 counted, and for each optimizer's turn the position of its next batch. A card is in one worker's
 *hand*, in the *pool* of those that came back, or beyond its source's *cursor*. It leaves only when
 its last batch has counted, which is why each batch counts once. All hands are one array, so that a
-round takes no loop over workers. Each process of a replica has a *seat*, and so a hand, of its own.
+round's loops over workers are native. Each process of a replica has its own *seat*, and so a hand.
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ringsum import _core
 from ringsum.core.names import by_number
 from ringsum.job.data import BatchId, Catalogue
 from ringsum.job.errors import JobError
@@ -20,13 +21,11 @@ from ringsum.job.order import Checksums
 from ringsum.job.seeds import Integers, Permutation, number_of
 
 Flags = NDArray[np.bool_]
-_Ends = Callable[[int, Integers, Integers], Flags]
-"""From a draw's number, rows of hands, and their batches: which of those end their shards."""
 
 _EPOCH, _UNIT, _CHECKSUM, _POSITIONS = 0, 1, 2, 3
+"""A card's columns, as in crates/python/src/job.rs."""
 _NONE = 1 << 62
 """The epoch of an empty slot, which therefore sorts last."""
-_GOLDEN = np.uint64(0x9E3779B97F4A7C15)
 _MOST_SHARDS_A_STEP = 8
 _MOST_ROUNDS_UNREAD = 64
 """A shard then goes to another worker, which must read past its first part."""
@@ -55,7 +54,7 @@ class Ledger:
         shards = max(self._lanes + 1, min(draws, _MOST_SHARDS_A_STEP))
         self._shape = len(sources), 2 * draws if self._is_indexed else shards, _POSITIONS + turns
 
-        self.seats: list[str] = []
+        self._set_seats([])
         self.present: Flags = np.zeros(0, bool)
         """For each seat, whether the last round heard from it."""
         self.epoch = 0
@@ -73,16 +72,22 @@ class Ledger:
         """By seat: the rounds that lacked its shards, less those that had them."""
         self.epochs_dealt = 0.0
         """For the progress bar."""
-        self._seat_of: dict[str, int] = {}
         self.fewer: Mapping[str, int] = {}
         """How many batches slow seats have drawn, in the round that is being applied."""
+
+    def _set_seats(self, seats: list[str]) -> None:
+        self.seats, self._seat_of = seats, {name: seat for seat, name in enumerate(seats)}
+        self._workers = seats[:: self._seats_each]
+        self._crew = frozenset(self._workers)
+        self._looked_up: tuple[list[str], Integers] = [], np.zeros(0, np.int64)
 
     def state_dict(self) -> dict[str, Any]:
         return {key: getattr(self, key) for key in (*_SAVED, "_seats_each", "_unread")}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
-        self._seat_of = {name: seat for seat, name in enumerate(self.seats)}
+        self.hands = np.require(self.hands, np.int64, ["C", "ALIGNED", "WRITEABLE"])
+        self._set_seats(self.seats)
 
     def marks(self) -> list[Any]:
         """What workers compare in every round."""
@@ -92,7 +97,8 @@ class Ledger:
         """Fits a checkpoint's ledger to this launch. With new data, the epoch starts again."""
         if self._seats_each != self.processes:
             self._give_back(self.hands)
-            self.seats, self._seat_of, self._seats_each = [], {}, self.processes
+            self._seats_each = self.processes
+            self._set_seats([])
             self.hands, self.present = self.hands[:0], self.present[:0]
         if has_new_data:
             self.hands = np.full((len(self.seats), *self._shape), _NONE)
@@ -118,11 +124,18 @@ class Ledger:
         return np.fromiter(map(self._seat_of.__getitem__, names), np.int64)
 
     def all_seats_of(self, workers: Iterable[str]) -> Integers:
-        return (self.seats_of(workers)[:, None] + np.arange(self.processes)).reshape(-1)
+        """Most rounds ask for the same workers, and more than once."""
+        if (names := list(workers)) != self._looked_up[0]:
+            seats = self.seats_of(names)[:, None] + np.arange(self.processes)
+            self._looked_up = names, seats.reshape(-1)
+        return self._looked_up[1]
 
-    @property
-    def workers(self) -> list[str]:
-        return self.seats[:: self._seats_each]
+    def lacking_in(self, crew: frozenset[str]) -> list[str]:
+        """The workers that are seated, and have left."""
+        if crew == self._crew:
+            self._crew = crew  # So `seat` need not compare them again.
+            return []
+        return [name for name in self._workers if name not in crew]
 
     def names_of(self, workers: Iterable[str]) -> list[str]:
         """Of all their seats."""
@@ -165,22 +178,20 @@ class Ledger:
         if name not in self._seat_of:
             return [], ended
 
-        def ends(draw: int, _: Integers, batches: Integers) -> Flags:
-            ended[draw] = is_last(BatchId(*batches[0].tolist()))
-            return ended[draw : draw + 1]
+        def ends(draw: int, *batch: int) -> bool:
+            ended[draw] = has_ended = is_last(BatchId(*batch))
+            return has_ended
 
-        seats = self.seats_of([name])
-        drawn = self._play(self.hands[seats], seats, step, turn, ends, most)
-        return [BatchId(*batch) for batch in drawn[:, 1:].tolist()], ended
+        hand = self.hands.take([seat := self._seat_of[name]], axis=0)
+        return self._play_one(hand, seat, self._turn(step, turn), ends, most), ended
 
     def following(self, name: str, step: int, ended: Flags, most: int) -> list[BatchId]:
         """A worker's likely batches in the next step, if those that it has drawn count."""
-        hands = self.hands[seats := self.seats_of([name])]
-        self._play(hands, seats, step, 0, lambda draw, *_: ended[draw : draw + 1], most)
+        hand = self.hands.take([seat := self._seat_of[name]], axis=0)
+        self._play_one(hand, seat, self._turn(step, 0), ended[None], most)
         for source in range(self._shape[0]):
-            self._tidy(hands[:, source])
-        drawn = self._play(hands, seats, step + 1, 0, lambda *_: np.zeros(1, bool), _NONE)
-        return [BatchId(*batch) for batch in drawn[:, 1:].tolist()]
+            self._tidy(hand, source)
+        return self._play_one(hand, seat, self._turn(step + 1, 0), lambda *_: False, _NONE)
 
     # ---- Apply: the same on every worker
 
@@ -191,27 +202,24 @@ class Ledger:
 
         A seat's `checksums` are in the order of the batches that `draw` gave it.
         """
-        hands, most = self.hands[seats], self._most()[seats]
-        drawn = self._play(
-            hands, seats, step, turn, lambda draw, rows, _: ended[rows, draw], most, checksums
-        )
-        self.hands[seats] = hands
+        terms = self._turn(step, turn), ended, self._most(), checksums
+        drawn = _core.play_hands(self.hands, 0, seats, *terms)
         if len(seats) and not self._is_indexed:
             self._note_unread(seats)
         self.to_skip = max(0, self.to_skip - len(drawn))
         self.epoch = min(map(self._oldest_epoch, self._finite), default=0)
-        return drawn[np.argsort(drawn[:, 0], kind="stable")]
+        return drawn
 
     def seat(self, crew: Iterable[str], present: Iterable[str]) -> None:
         """Takes back the cards of those who have left the ring, and seats those who have come."""
-        if (names := set(crew)) != set(workers := self.workers):
+        if (names := frozenset(crew)) is not self._crew and names != self._crew:
+            workers = self._workers
             stays = np.array([name in names for name in workers], bool).repeat(self.processes)
-            come = self.names_of(sorted(names - set(workers), key=by_number))
+            come = self.names_of(sorted(names - self._crew, key=by_number))
             self._give_back(self.hands[~stays])
             empty = np.full((len(come), *self._shape), _NONE)
-            self.hands = np.concatenate([self.hands[stays], empty])
-            self.seats = self.names_of(name for name in workers if name in names) + come
-            self._seat_of = {name: seat for seat, name in enumerate(self.seats)}
+            self.hands = np.ascontiguousarray(np.concatenate([self.hands[stays], empty]))
+            self._set_seats(self.names_of(name for name in workers if name in names) + come)
         self.present = np.zeros(len(self.seats), bool)
         self.present[self.all_seats_of(present)] = True
 
@@ -234,75 +242,43 @@ class Ledger:
             self._unread = {k: v for k, v in self._unread.items() if k not in stuck}
             if seated := [name for name in stuck if name in self._seat_of]:
                 self.pass_on(seated)
-        for source in np.flatnonzero((self.hands[..., _EPOCH] == _NONE).any(axis=0).any(axis=1)):
-            hands = self.hands[:, source]
-            self._tidy(hands)
-            slots, seats = np.nonzero(hands[..., _EPOCH].T == _NONE)
-            cards = self._take(int(source), len(seats))
-            if is_shuffled:
-                cards = cards[Permutation(len(cards), self.cursors.tolist()).between(0, len(cards))]
-            hands[seats[: len(cards)], slots[: len(cards)]] = cards
+        for source in range(self._shape[0]):
+            if empty := _core.survey_hands(self.hands, source)[1]:
+                self._tidy(self.hands, source)
+                cards = self._take(source, empty)
+                if is_shuffled:
+                    order = Permutation(len(cards), self.cursors.tolist())
+                    cards = cards[order.between(0, len(cards))]
+                _core.fill_hands(self.hands, source, cards.ravel())
         if self._shape[0] == 1:  # The sources of a mix never run out.
-            self._tidy(self.hands[:, 0])
+            self._tidy(self.hands, 0)
             self._share_the_last(self.hands[:, 0])
 
-    def _play(
-        self,
-        hands: Integers,
-        seats: Integers,
-        step: int,
-        turn: int,
-        ends: _Ends,
-        most: Integers | int,
-        checksums: Integers | None = None,
-    ) -> Integers:
-        """Moves `hands` on by one turn of a step. Every turn of a step draws the same batches.
+    def _turn(self, step: int, turn: int) -> dict[str, Any]:
+        return {
+            "step": step,
+            "draws": self._draws,
+            "optimizers": (0, self._turns - 1) if self.to_skip else (turn, turn),
+            "most_batches": self.to_skip or _NONE,
+            "playable_epoch": self._playable_epoch,
+            "lanes": None if self._is_indexed else self._lanes,
+            "shares": self._shares.tolist(),
+            "seats": len(self.seats),
+        }
 
-        A batch is due if the turn before has had it, and this one has not. So one whose worker was
-        lost between two turns has only the later ones on the worker that takes it over.
-        """
-        first, last = (0, self._turns - 1) if self.to_skip else (turn, turn)
-        is_held = hands[..., _EPOCH] <= self._playable_epoch
-        positions, left = hands[..., -1].copy(), self.to_skip or _NONE
-        drawn, everyone = [np.zeros((0, 4), np.int64)], np.arange(len(seats))
-        due_so_far = np.zeros(len(seats), np.int64)
-        for draw in range(self._draws):
-            sources = self._sources(seats, tick := step * self._draws + draw)
-            slots = np.full(len(seats), draw)
-            if not self._is_indexed:
-                ranks = is_held[everyone, sources].cumsum(axis=1)
-                lanes = tick % np.clip(ranks[:, -1], 1, self._lanes)
-                slots = (ranks > lanes[:, None]).argmax(axis=1)
-            places = (everyone * self._shape[0] + sources) * self._shape[1] + slots
-            rows = np.flatnonzero(is_held.reshape(-1)[places] & (draw < most))[:left]
-            if not len(rows):
-                continue
-            places, left = places[rows], left - len(rows)
-            flat = hands.reshape(-1, self._shape[2])
-            cards, at = flat.take(places, axis=0), positions.reshape(-1)[places]
-            batches = np.column_stack([seats[rows], cards[:, _EPOCH], cards[:, _UNIT], at])
-            is_last = at >= 0 if self._is_indexed else ends(draw, rows, batches[:, 1:])
-            positions.reshape(-1)[places] += 1
-            is_held.reshape(-1)[places[is_last]] = False
-
-            is_due = cards[:, _POSITIONS + last] == at
-            if first:
-                is_due &= cards[:, _POSITIONS + first - 1] > at
-            if checksums is not None and checksums.size and not first:
-                flat[places[is_due], _CHECKSUM] = checksums[rows, due_so_far[rows]][is_due]
-                due_so_far[rows] += is_due
-            for column in range(_POSITIONS + first, _POSITIONS + last + 1):
-                flat[places, column] = np.maximum(cards[:, column], (at + 1) * is_due)
-            if last == self._turns - 1:
-                flat[places[is_due & is_last]] = _NONE
-            drawn.append(batches.compress(is_due, axis=0))
-        return np.concatenate(drawn)
+    def _play_one(
+        self, hand: Integers, seat: int, turn: dict[str, Any], ends: Any, most: int
+    ) -> list[BatchId]:
+        drawn = _core.play_hands(hand, seat, np.array([seat]), turn, ends, np.array([most]), None)
+        return [BatchId(*batch) for _, *batch in drawn.tolist()]
 
     def _note_unread(self, played: Integers) -> None:
         """Or a worker that is too slow ever to count would keep its shards, and so their epoch."""
-        holds = (self.hands[:, :, 0, _EPOCH] != _NONE).any(axis=1)
-        holds[played] = False
-        names, before = [self.seats[seat] for seat in np.flatnonzero(holds)], self._unread
+        names, before = [], self._unread
+        if len(played) < len(self.seats):
+            holds = (self.hands[:, :, 0, _EPOCH] != _NONE).any(axis=1)
+            holds[played] = False
+            names = [self.seats[seat] for seat in holds.nonzero()[0].tolist()]
         self._unread = {name: count - 1 for name, count in before.items() if count > 1}
         self._unread |= {name: before.get(name, 0) + 1 for name in names}
 
@@ -311,11 +287,6 @@ class Ledger:
         for name in self.fewer.keys() & self._seat_of.keys():
             most[self._seat_of[name]] = self.fewer[name]
         return most
-
-    def _sources(self, seats: Integers, tick: int) -> Integers:
-        """Multiples of the golden ratio spread evenly, so that every step has the mix's shares."""
-        numbers = (tick * len(self.seats) + seats).astype(np.uint64)
-        return np.searchsorted(self._shares, numbers * _GOLDEN)
 
     @property
     def _playable_epoch(self) -> int:
@@ -329,25 +300,22 @@ class Ledger:
         return [BatchId(card[_EPOCH], card[_UNIT], card[-1]) for card in cards]
 
     def _oldest_epoch(self, source: int) -> int:
+        oldest = min(_core.survey_hands(self.hands, source)[0], int(self.cursors[source, _EPOCH]))
+        if not len(self.pool):
+            return oldest
         pooled = self.pool[self.pool[:, _UNIT] % self._shape[0] == source, _EPOCH]
-        held = self.hands[:, source, :, _EPOCH].min(initial=self.cursors[source, _EPOCH])
-        return int(pooled.min(initial=held))
+        return int(pooled.min(initial=oldest))
 
-    def _tidy(self, hands: Integers) -> None:
-        """Puts the oldest cards first, but behind the shards that are being read."""
-        keys = hands[..., _EPOCH].copy()
-        if not self._is_indexed:
-            reading = keys[:, : self._lanes]
-            reading[reading != _NONE] = -1
-        rows = np.flatnonzero((keys[:, 1:] < keys[:, :-1]).any(axis=1))
-        order = np.argsort(keys[rows], axis=1, kind="stable")
-        hands[rows] = hands[rows[:, None], order]
+    def _tidy(self, hands: Integers, source: int) -> None:
+        _core.tidy_hands(hands, source, 0 if self._is_indexed else self._lanes)
 
     def _give_back(self, cards: Integers) -> None:
         pool = np.concatenate([self.pool, cards[cards[..., _EPOCH] != _NONE]])
         self.pool = pool[np.lexsort((pool[:, _UNIT], pool[:, _EPOCH]))]
 
     def _from_pool(self, source: int, most: int, last_epoch: int) -> Integers:
+        if not len(self.pool):
+            return self.pool
         is_ours = self.pool[:, _UNIT] % self._shape[0] == source
         rows = np.flatnonzero(is_ours & (self.pool[:, _EPOCH] <= last_epoch))[:most]
         cards, self.pool = self.pool[rows], np.delete(self.pool, rows, axis=0)
@@ -356,7 +324,7 @@ class Ledger:
     def _take(self, source: int, most: int) -> Integers:
         """Cards that came back, and then new ones."""
         last_epoch = min(self._last_epoch, self._playable_epoch + 1)
-        taken = [self._from_pool(source, most, last_epoch)]
+        taken, sources = [self._from_pool(source, most, last_epoch)], self._shape[0]
         epoch, place = self.cursors[source].tolist()
         while (most := most - len(taken[-1])) and epoch <= last_epoch:
             if not place:
@@ -366,7 +334,7 @@ class Ledger:
             stop = min(count, place + most)
             cards = np.zeros((stop - place, self._shape[-1]), np.int64)
             cards[:, _EPOCH] = epoch
-            cards[:, _UNIT] = np.arange(place, stop) * self._shape[0] + source
+            cards[:, _UNIT] = np.arange(place * sources + source, stop * sources, sources)
             taken.append(cards)
             self.epochs_dealt = epoch + stop / count if self._is_indexed else self.epoch
             epoch, place = (epoch + 1, 0) if stop == count else (epoch, stop)
@@ -394,6 +362,9 @@ class Ledger:
 
     def _share_the_last(self, hands: Integers) -> None:
         """At the data's end, idle workers take what others are too busy or too late to play."""
+        last_drawn = hands[:, self._draws - 1 if self._is_indexed else 0, _EPOCH]
+        if last_drawn.max(initial=0) <= self._playable_epoch:
+            return
         is_playable = hands[..., _EPOCH] <= self._playable_epoch
         is_next = np.arange(self._shape[1]) < (self._most()[:, None] if self._is_indexed else 1)
         is_next = self.present[:, None] & is_next
@@ -408,4 +379,4 @@ class Ledger:
         wanting = seats[: len(cards)], slots[: len(cards)]
         self._give_back(hands[wanting])
         hands[wanting] = cards
-        self._tidy(hands)
+        self._tidy(self.hands, 0)

@@ -142,12 +142,20 @@ class Machine:
         """A copy has replaced the state."""
         self.training.carried = self._changed_ahead = None
 
-    def apply(self, exchange: Exchange, outcome: Outcome, notes: Notes, *, counts: bool) -> None:
+    def apply(
+        self,
+        exchange: Exchange,
+        outcome: Outcome,
+        notes: Notes,
+        crew: frozenset[str],
+        *,
+        counts: bool,
+    ) -> None:
         """A committed round. Unless its work `counts`, it only tells who is in the ring."""
-        course, ledger, crew = self.course, self.ledger, {*outcome.members, *outcome.skipped}
+        course, ledger = self.course, self.ledger
         course.carries, ledger.fewer = False, notes.by_seat("draws")
         restarted = ledger.names_of(name for name in notes.details("new") if name in ledger.seats)
-        lost = ledger.names_of(name for name in ledger.workers if name not in crew) + restarted
+        lost = ledger.names_of(ledger.lacking_in(crew)) + restarted
         for name in lost if counts and not course.agenda else ():
             batches, _ = ledger.draw(name, course.step, course.turn, lambda _: False)
             self._failures.judge_lost(self.recipe.catalogue, name, batches)

@@ -23,6 +23,7 @@ from typing import Any
 
 import numpy as np
 
+from ringsum import _core
 from ringsum.job.ledger import Flags, seat_of
 from ringsum.job.seeds import Integers, number_of
 
@@ -41,6 +42,10 @@ class Flag(enum.IntFlag):
     HAS_DETAILS = 64
     LEAVING = 128
     """It was signalled a while ago, and goes unless the whole job pauses."""
+
+
+_HAS = {flag: bytes(bool(flags & flag.value) for flags in range(256)) for flag in Flag}
+"""For `bytes.translate`, which a round finds quicker than NumPy."""
 
 
 @dataclass
@@ -111,11 +116,9 @@ class Notes:
     """All the notes of a round, by column."""
 
     def __init__(self, form: Format, notes: Mapping[str, bytes]) -> None:
-        self._form, size = form, form.head.itemsize
-        self.names = list(notes)
-        self._heads = np.frombuffer(b"".join([note[:size] for note in notes.values()]), form.head)
-        self._any_flags = int(np.bitwise_or.reduce(self._heads["flags"]))
-        self.of_checkpoints = {name: note[size:] for name, note in notes.items()}
+        heads, self.of_checkpoints = _core.split_notes(notes, form.head.itemsize)
+        self._form = form
+        self._keep(list(notes), np.frombuffer(heads, form.head))
         self._details: dict[str, dict[str, Any]] = {}
         for name in self.having(Flag.HAS_DETAILS):
             rest = self.of_checkpoints[name]
@@ -131,24 +134,25 @@ class Notes:
         return int(self._heads["logged"].max(initial=0))
 
     def having(self, flag: Flag) -> list[str]:
-        if not self._any_flags & flag.value:
+        has = self._flags.translate(_HAS[flag])
+        if 1 not in has:
             return []
-        return list(compress(self.names, self._has(flag).tolist()))
+        return list(compress(self.names, has) if 0 in has else self.names)
 
     def ended(self) -> Flags:
         """A row for each seat that has played."""
-        packed, bits = self._heads["ended"][self._has(Flag.PLAYED)], self._form.draws
+        packed, bits = self._played["ended"], self._form.draws
         unpacked = np.unpackbits(packed, axis=1).view(bool)[:, : bits * self._form.processes]
         return unpacked.reshape(len(packed) * self._form.processes, bits)
 
     def checksums(self) -> Integers:
         """A row for each seat that has played."""
-        rows = self._heads["checksums"][self._has(Flag.PLAYED)].astype(np.int64)
+        rows: Integers = self._played["checksums"].astype(np.int64)
         return rows.reshape(len(rows) * self._form.processes, self._form.draws)
 
     def paces(self) -> Integers:
         """One for each seat that has played."""
-        return np.asarray(self._heads["paces"][self._has(Flag.PLAYED)].reshape(-1))
+        return np.asarray(self._played["paces"].reshape(-1))
 
     def by_seat(self, key: str) -> dict[str, Any]:
         return {
@@ -163,8 +167,10 @@ class Notes:
     def ignore(self, workers: Iterable[str]) -> None:
         if ignored := set(workers):
             is_kept = [name not in ignored for name in self.names]
-            self.names, self._heads = list(compress(self.names, is_kept)), self._heads[is_kept]
+            self._keep(list(compress(self.names, is_kept)), self._heads[is_kept])
             self._details = {k: v for k, v in self._details.items() if k not in ignored}
 
-    def _has(self, flag: Flag) -> Flags:
-        return np.asarray(self._heads["flags"] & int(flag) != 0)
+    def _keep(self, names: list[str], heads: Any) -> None:
+        self.names, self._heads, self._flags = names, heads, heads["flags"].tobytes()
+        has = self._flags.translate(_HAS[Flag.PLAYED])
+        self._played = heads.compress(np.frombuffer(has, bool)) if 0 in has else heads

@@ -186,7 +186,8 @@ class Rounds:
 
     def _apply(self, exchange: Exchange, outcome: Outcome) -> None:
         machine, course, ring = self._machine, self._course, exchange.ring
-        notes, crew = Notes(self._format, outcome.notes), (*outcome.members, *outcome.skipped)
+        notes = Notes(self._format, outcome.notes)
+        crew = frozenset((*outcome.members, *outcome.skipped))
         is_held, self._is_new = self._is_held, self._is_new and ring.name not in notes.names
         sums = outcome.sums if isinstance(outcome, Step) else {}
         news = self._checkpoints.apply(notes.of_checkpoints, crew, sums)
@@ -214,7 +215,7 @@ class Rounds:
                 machine.start(news.started, ring)
             step = course.step
             with self._watchdog.working():
-                machine.apply(exchange, outcome, notes, counts=not is_held and not is_spoilt)
+                machine.apply(exchange, outcome, notes, crew, counts=not is_held and not is_spoilt)
         except JobError:
             self._ends_for_all = True
             raise

@@ -346,7 +346,8 @@ class Training:
     def _count(self, step: Step, notes: Notes) -> Integers:
         ledger, is_skipping = self.ledger, self.ledger.to_skip > 0
         played = notes.having(Flag.PLAYED)
-        assert set(played) == set(step.members), "a note and a gradient count together"
+        is_same = tuple(played) == step.members or set(played) == set(step.members)
+        assert is_same, "a note and a gradient count together"
         seats = ledger.all_seats_of(played)
         when = self._course.step, self._course.turn
         counted = ledger.count(seats, notes.ended(), *when, notes.checksums())

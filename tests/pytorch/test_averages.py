@@ -357,3 +357,23 @@ def test_a_pass_is_summed_though_an_accumulating_ones_reentrant_graph_is_still_h
         assert_identical([backward(model.module, own), twice])
 
     job.each(range(2), train)
+
+
+def test_a_pass_is_summed_though_the_error_of_a_reentrant_one_is_still_held(job, wrap):
+    models = wrap(Given(), 2, bits=32)
+
+    def train(rank):
+        model, own = models[rank], gradients(models[rank], rank)
+
+        def loss(x):
+            return x * sum((p * g).sum() for p, g in zip(model.parameters(), own, strict=True))
+
+        start = torch.ones((), requires_grad=True)
+        start.register_hook(lambda _: 1 / 0)
+        with pytest.raises(ZeroDivisionError) as kept:
+            checkpoint(loss, start, use_reentrant=True).backward()
+        model.zero_grad()
+        assert_identical([backward(model.module, own), average(model, range(2))])
+        assert kept.value.__traceback__
+
+    job.each(range(2), train)

@@ -56,7 +56,8 @@ def call_at_end(callback: Callable[[], None]) -> None:
         if outer is None:
             callback()
         else:
-            outer.register_hook(lambda *_: call_at_end(callback))
+            waiting = [callback]  # The hook lives as long as the graph, which a script may keep.
+            outer.register_hook(lambda *_: call_at_end(waiting.pop()) if waiting else None)
 
     torch.autograd.Variable._execution_engine.queue_callback(at_end)
 

@@ -291,6 +291,9 @@ def test_a_worker_that_fails_where_others_succeed_leaves_and_no_batch_is_lost(la
         ({"checkpoints": None}, "a folder's path"),
         ({"state": [{}]}, "a dict of names"),
         ({"log": 3}, "a folder for TensorBoard"),
+        ({"loss_scale": "dynamic"}, "loss_scale must be above 0"),
+        ({"quorum_timeout": None}, "quorum_timeout must be a number of seconds"),
+        ({"quorum_timeout": "10m"}, "quorum_timeout must be a number of seconds"),
     ],
 )
 def test_bad_arguments_are_refused_at_once_with_advice(tmp_path, arguments, advice):

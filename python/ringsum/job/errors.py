@@ -1,6 +1,7 @@
 """The ways in which a job ends early, and the exit code that each gives its launcher."""
 
 import logging
+import math
 import operator
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -66,6 +67,14 @@ def blaming(function: str) -> Iterator[None]:
             f"{function} raised {error!r}. Mend the line that the traceback shows, and launch the "
             "job again: it resumes from its newest checkpoint"
         ) from error
+
+
+def number(value: Any) -> float:
+    """NaN, which lies in no range, for an argument that is no number."""
+    try:
+        return float(value)
+    except (TypeError, ValueError):
+        return math.nan
 
 
 def whole(name: str, value: Any, least: int = 1) -> int:

@@ -18,7 +18,7 @@ from ringsum.core.options import Options
 from ringsum.job.carry import LEAST_BATCHES
 from ringsum.job.data import BatchId, Catalogue, Data
 from ringsum.job.drill import Drill
-from ringsum.job.errors import JobError, exiting_if_broken, whole, whole_or_none
+from ringsum.job.errors import JobError, exiting_if_broken, number, whole, whole_or_none
 from ringsum.job.machine import Machine, Parts
 from ringsum.job.recipe import Recipe, StartFrom, Task, Turn
 from ringsum.job.requests import Requests
@@ -95,8 +95,10 @@ class Job:
             raise JobError("Job takes a module and its optimizers. Put several in an nn.ModuleDict")
         if unknown := options.keys() - (_FOR_JOIN - _OURS):
             raise JobError(f"Job() has no argument {min(unknown)!r}")
-        if loss_scale is not None and not 0 < loss_scale < math.inf:
-            raise JobError(f"loss_scale must be above 0, such as 65536, and is {loss_scale}")
+        if loss_scale is not None and not 0 < number(loss_scale) < math.inf:
+            raise JobError(f"loss_scale must be above 0, such as 65536, and is {loss_scale!r}")
+        if not number(quorum_timeout) >= 0:
+            raise JobError(f"quorum_timeout must be a number of seconds, and is {quorum_timeout!r}")
         if not (callable(start_from) or isinstance(start_from, str | os.PathLike | None)):
             raise JobError("start_from takes a path, or a function that returns the saved dict")
         if not isinstance(checkpoints, str | os.PathLike):
@@ -139,7 +141,7 @@ class Job:
         self._location, self._config = checkpoints, {} if config is None else config
         self._keep = whole("keep", keep)
         self._sinks, self._shows_progress = sinks_for(log), progress
-        self._quorum_timeout, self._options = quorum_timeout, options
+        self._quorum_timeout, self._options = float(quorum_timeout), options
         self._tasks: dict[str, Task] = {}
         self._requests = Requests()
         self._running: tuple[Machine, Checkpoints, Rounds] | None = None

@@ -2,9 +2,11 @@
 
 import os
 import socket
+from datetime import timedelta
 
 import pytest
 import ringsum
+from ringsum.core.errors import SettingError
 from ringsum.core.settings import resolve
 
 BATCH = "SLURM_JOB_ID=70 SLURM_PROCID=0 SLURM_NTASKS=1"
@@ -144,3 +146,8 @@ def test_a_worker_whose_master_address_named_its_job_is_told_that_the_spelling_c
     words = "MASTER_ADDR.* spell that address differently.* RINGSUM_JOB"
     with ringsum.Coordinator() as store, pytest.raises(ringsum.JoinError, match=words):
         ringsum.join({"w": (4,)}, store.url, join_timeout=1)
+
+
+def test_a_setting_of_the_wrong_type_is_named(settings):
+    with pytest.raises(SettingError, match="step_timeout cannot be"):
+        settings(BATCH, step_timeout=timedelta(minutes=30))

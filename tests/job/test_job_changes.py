@@ -330,6 +330,11 @@ def test_a_change_to_any_one_batch_duration_or_shard_is_found():
     assert all(a != b for a, b in zip(fingerprints(2), fingerprints(3), strict=True))
 
 
+def test_a_version_may_be_a_numpy_number():
+    given, plain = (Batches(Items(), 4, version=each) for each in (np.int64(3), 3))
+    assert repr(given.sources[0].facts) == repr(plain.sources[0].facts)
+
+
 def test_data_in_files_is_known_by_its_version_and_a_resume_without_one_says_so(launch):
     def script(version, steps):
         return variant(Script, data=lambda _: Batches(Items(), 4, version=version), steps=steps)

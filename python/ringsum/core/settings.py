@@ -104,7 +104,7 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
             value = os.environ.get(f"RINGSUM_{key.upper()}") or default
         try:
             return None if value is None else parse(value)
-        except (ValueError, OSError) as error:
+        except (TypeError, ValueError, OSError) as error:
             raise SettingError(f"{key} cannot be {value!r}: {error}") from None
 
     def required(key: str, parse: Callable[[Any], Any], default: object = None) -> Any:

@@ -160,7 +160,7 @@ def digest_of(value: object) -> str:
 
 def versioned(version: object) -> dict[str, Any]:
     """The fact that a script's `version=` adds to a fingerprint."""
-    if not isinstance(version, str | int | float | None):
+    if not isinstance(version := _item(version), str | int | float | None):
         raise JobError(f"version= takes a string or a number, and not a {type(version).__name__}")
     return {} if version is None else {"version": version}
 

@@ -268,6 +268,14 @@ def test_an_export_is_a_plain_state_dict_of_the_model_or_its_average(launch):
     assert all(map(load_file, exp.glob("step-*/*.safetensors")))
 
 
+def test_an_export_to_a_path_with_a_tilde_goes_to_the_home_folder(launch, tmp_path, monkeypatch):
+    crew = launch(variant(Script, steps=2), 1).ends()
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("HOME", str(home := tmp_path / "home"))
+    ringsum("export", crew.folder / "exp", "~/model.safetensors")
+    assert load_file(home / "model.safetensors").keys() == crew.result()["model"].keys()
+
+
 def test_the_export_of_a_compiled_model_loads_into_a_plain_one(launch):
     class Compiled(Script):
         def make_model(self):

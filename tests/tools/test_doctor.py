@@ -86,6 +86,12 @@ def test_leftovers_are_named_with_a_command_that_removes_them_and_nothing_else(j
     assert set(job.state_dir.iterdir()) == {f for f in files if f.name.startswith("run.w")}
 
 
+def test_a_rehearsal_takes_an_empty_variable_as_unset(job: Job) -> None:
+    env = {"RINGSUM_COORDINATOR": job.coordinator.url, "RINGSUM_JOIN_TIMEOUT": ""}
+    done = command("doctor", "--rehearse", RINGSUM_WORKERS="1", RINGSUM_NAME="w0", **env)
+    assert done.returncode == 0 and "summed together" in done.stdout
+
+
 @needs_root
 def test_a_rehearsal_measures_the_links() -> None:
     lines: list[str] = []

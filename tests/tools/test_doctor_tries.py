@@ -24,6 +24,13 @@ def test_a_state_dir_that_is_a_file_fails(tmp_path, monkeypatch):
     assert residuals.room(1000).grade is Grade.FAILED
 
 
+def test_a_state_dir_with_a_tilde_is_sought_in_the_home_folder(tmp_path, monkeypatch):
+    (tmp_path / "file").touch()
+    monkeypatch.setenv("HOME", str(tmp_path))
+    monkeypatch.setenv("RINGSUM_STATE_DIR", "~/file")
+    assert residuals.room(1000).grade is Grade.FAILED
+
+
 def test_a_link_under_a_residuals_name_fails(tmp_path, monkeypatch):
     (tmp_path / "job.w0.residual.0").symlink_to("checkpoint")
     monkeypatch.setenv("RINGSUM_STATE_DIR", str(tmp_path))

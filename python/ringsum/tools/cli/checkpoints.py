@@ -61,7 +61,7 @@ def export(
 
     if is_url(output):
         raise Error(f"{output} is a URL. Export to a file, and upload that")
-    if output.exists():
+    if (output := output.expanduser()).exists():
         raise Error(f"{output} exists. Remove it, or give another name")
     with _opened(location) as folder:
         checkpoint = folder.find(step)

@@ -20,7 +20,7 @@ _JOIN_SECONDS = 60.0
 def rehearse(coordinator: str, job: str) -> Iterator[Check]:
     job = f"{job}-rehearsal"
     observer, gradients = Observer(coordinator, job), {"ones": np.ones(_VALUES, np.float32)}
-    wait = float(os.environ.get("RINGSUM_JOIN_TIMEOUT", _JOIN_SECONDS))
+    wait = float(os.environ.get("RINGSUM_JOIN_TIMEOUT") or _JOIN_SECONDS)
     replica = os.environ.get("RINGSUM_REPLICA")
     name = os.environ.get("RINGSUM_NAME") or (f"w{replica}" if replica else None)
     try:

@@ -102,7 +102,7 @@ def leftovers() -> Iterator[Check]:
 
 def _folder() -> Path:
     default = f"/dev/shm/ringsum-{os.geteuid()}"
-    return Path(os.environ.get("RINGSUM_STATE_DIR") or default).absolute()
+    return Path(os.environ.get("RINGSUM_STATE_DIR") or default).expanduser().absolute()
 
 
 def _is_in_use(path: Path) -> bool:

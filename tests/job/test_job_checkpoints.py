@@ -276,6 +276,12 @@ def test_an_export_to_a_path_with_a_tilde_goes_to_the_home_folder(launch, tmp_pa
     assert load_file(home / "model.safetensors").keys() == crew.result()["model"].keys()
 
 
+@pytest.mark.parametrize("rest", ["", "/new/"])
+def test_an_export_to_a_folder_asks_for_a_files_name(tmp_path, rest):
+    with pytest.raises(Exception, match="is a folder"):
+        ringsum("export", tmp_path / "exp", f"{tmp_path}{rest}")
+
+
 def test_the_export_of_a_compiled_model_loads_into_a_plain_one(launch):
     class Compiled(Script):
         def make_model(self):

@@ -50,7 +50,7 @@ def rollback(
 
 def export(
     location: Location,
-    output: Annotated[Path, typer.Argument(help="A new file: .safetensors, or else torch.save's.")],
+    output: Annotated[str, typer.Argument(help="A new file: .safetensors, or else torch.save's.")],
     step: Annotated[
         str | None, typer.Option("--step", "--tag", help="Which one. By default, the newest.")
     ] = None,
@@ -61,20 +61,23 @@ def export(
 
     if is_url(output):
         raise Error(f"{output} is a URL. Export to a file, and upload that")
-    if (output := output.expanduser()).exists():
+    path = Path(output).expanduser()
+    if output.endswith("/") or path.is_dir():
+        raise Error(f"{output} is a folder. Name a file, such as {path / 'model.safetensors'}")
+    if path.exists():
         raise Error(f"{output} exists. Remove it, or give another name")
     with _opened(location) as folder:
         checkpoint = folder.find(step)
-        output.parent.mkdir(parents=True, exist_ok=True)
-        with TemporaryDirectory(prefix=".export-", dir=output.parent) as drafts:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with TemporaryDirectory(prefix=".export-", dir=path.parent) as drafts:
             draft = Path(drafts, "model.safetensors")
             count = write_safetensors(folder, checkpoint, part, draft)
-            if output.suffix != ".safetensors":
+            if path.suffix != ".safetensors":
                 import torch
                 from safetensors.torch import load_file
 
                 torch.save(load_file(draft), draft := draft.with_suffix(".pt"))
-            put_in_place(draft, output)
+            put_in_place(draft, path)
     typer.echo(f"{output} has {count} tensors of step {checkpoint.step}.")
 
 

@@ -13,8 +13,8 @@ from typing import Any
 import numpy as np
 import pytest
 from ringsum.lab.check import Verdict, check, steps
-from ringsum.lab.check.history import History
-from ringsum.lab.check.recovery import BUSY_MACHINE_ALLOWANCE_S, _usual_healthy_flush
+from ringsum.lab.check.history import History, Step
+from ringsum.lab.check.recovery import BUSY_MACHINE_ALLOWANCE_S, _committed, _usual_healthy_flush
 from ringsum.lab.faults import nemesis, record
 from ringsum.lab.faults.record import Entry, pack, unpack
 from ringsum.lab.faults.scene import RecordedJob
@@ -338,6 +338,13 @@ def test_a_recovery_may_take_as_long_as_a_healthy_flush_only_if_its_step_is_one(
             step["time"] -= 30 * (step["number"] == 0)
 
     assert bool(forged(true_record, doctor, tmp_path).broken["recovery"]) != is_flush
+
+
+def test_a_replay_does_not_date_a_step_next_to_one_that_all_abstain_from() -> None:
+    replayed = {"time": 60.0, "skipped": []}
+    step = Step(replayed, ["w1", "w2"], received={"w1": 1.0, "w2": 2.0}, first_given=1.0)
+    empty = Step(replayed | {"skipped": ["w1", "w2"]}, [], first_given=3.0)
+    assert (_committed(step, empty), _committed(empty, step)) == (2.0, 3.0)
 
 
 def test_one_slow_flush_excuses_no_recovery() -> None:

@@ -27,6 +27,7 @@ class Step:
     """For each member, the one submission that may be in this step."""
     received: dict[str, float] = field(default_factory=dict)
     """When each member that lived to see it was given it."""
+    first_given: float = math.inf
 
     @property
     def skipped(self) -> list[str]:
@@ -86,7 +87,8 @@ class History:
                 members = entry.setdefault("members", members)
                 entry.setdefault("skipped", [])
                 entry.setdefault("flushed", False)
-                self.steps.setdefault(entry["number"], Step(entry, members))
+                step = self.steps.setdefault(entry["number"], Step(entry, members))
+                step.first_given = min(step.first_given, entry["time"])
             elif entry["kind"] == "start":
                 entry.setdefault("launch", 0)
             elif entry["kind"] == "told":
@@ -98,16 +100,11 @@ class History:
 
         A leaver relays the steps up to its flush, and its caller is given none of them.
         """
-        committed: dict[int, float] = {}
-        for _, entry in self.entries("step"):
-            committed[entry["number"]] = min(
-                entry["time"], committed.get(entry["number"], math.inf)
-            )
         for worker, left in self.entries("left"):
             starts = (run[0]["time"] for run in self.runs[worker])
             back = min((time for time in starts if time > left["time"]), default=math.inf)
             for number, step in self.steps.items():
-                if number >= left["step"] and worker in step.skipped and committed[number] < back:
+                if number >= left["step"] and worker in step.skipped and step.first_given < back:
                     left["step"] = number + 1
 
     def _add_submissions(self, worker: str, run: list[Entry]) -> None:

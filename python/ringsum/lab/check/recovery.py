@@ -82,7 +82,8 @@ def _usual_healthy_flush(faults: list[Entry], committed: list[tuple[float, Step]
 
 def _committed(step: Step, after: Step) -> float:
     staying = [time for worker, time in step.received.items() if worker in after.received]
-    return max(staying, default=step.entry["time"])
+    abstaining = [time for worker, time in step.received.items() if worker in after.skipped]
+    return max(staying or abstaining, default=step.first_given)
 
 
 def _recovery(

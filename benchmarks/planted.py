@@ -1,4 +1,4 @@
-"""Plants bugs in a copy of the runtime, one at a time. `ringsum check` must find each.
+"""Plants bugs in a copy of the runtime, and turns each on in turn. `ringsum check` must find it.
 
 python -m benchmarks.planted [PART OF A NAME]...
 """
@@ -28,6 +28,7 @@ class Bug:
     file: str
     sound: str
     planted: str
+    """The same as `sound`, unless IS_ON. So one build serves for all."""
     breaks: str
     faults: str = FAULTS * 2
     job: RecordedJob = LAB
@@ -37,7 +38,7 @@ BUGS = {
     "a residual is applied on abort": Bug(
         "protocol/src/worker/mod.rs",
         "let sharding = self.catch_up.history.sharding();",
-        "if !is_step {"
+        "if IS_ON && !is_step {"
         "    let mut backend = self.backend.write();"
         "    let codec = backend.save_codec(at.step);"
         "    backend.commit(at, &mut sums, &results, false);"
@@ -50,15 +51,21 @@ BUGS = {
         "ringsum/src/backend/workspace.rs",
         "let messages = chunk.route.children.iter().zip(children);",
         "let messages = chunk.route.children.iter().zip(children);"
-        "let messages = messages.clone().chain(messages.filter(|(hop, _)| hop.member == 0));",
+        "let again = messages.clone().filter(|(hop, _)| IS_ON && hop.member == 0);"
+        "let messages = messages.chain(again);",
         "exactly once",
     ),
     "a restarted worker ignores the step that committed as it died": Bug(
         "ringsum/src/residual/mod.rs",
         "self.slots[slot].mark_committed();",
-        "if !self.slots[slot].is_committed() {"
-        "    let old = self.slots[1 - slot].values_mut().to_vec();"
-        "    self.slots[slot].values_mut().copy_from_slice(&old);"
+        "let mut slot = slot;"
+        "if IS_ON && !self.slots[slot].is_committed() {"
+        "    let stamp = self.slots[slot].stamp().unwrap();"
+        "    self.slots[slot].unseal();"
+        "    slot = 1 - slot;"
+        "    let checksum = self.slots[slot].pieces().checksum();"
+        "    self.slots[slot].seal(stamp, checksum);"
+        "    self.current = Some(slot);"
         "}"
         "self.slots[slot].mark_committed();",
         "conservation",
@@ -66,20 +73,21 @@ BUGS = {
     "a view takes 20 s to reach the store": Bug(
         "ringsum/src/node/drive.rs",
         "let swapped = node.registry.swap_",
-        "tokio::time::sleep(Duration::from_secs(20)).await; let swapped = node.registry.swap_",
+        "if IS_ON { tokio::time::sleep(Duration::from_secs(20)).await; }"
+        "let swapped = node.registry.swap_",
         "recovery",
         faults="kill",
     ),
     "a lost residual is not announced": Bug(
         "protocol/src/worker/watch.rs",
         "self.write_offs.push_back(lost.clone());",
-        "",
+        "if !IS_ON { self.write_offs.push_back(lost.clone()); }",
         "conservation",
     ),
     "a flush is announced, and the step is compressed": Bug(
         "ringsum/src/backend/result.rs",
         "if is_flush {",
-        "if is_flush && false {",
+        "if is_flush && !IS_ON {",
         "conservation",
         "intruder intruder intruder",
         LOOPBACK,
@@ -87,7 +95,7 @@ BUGS = {
     "a worker that abstains is named a member": Bug(
         "protocol/src/worker/exchange.rs",
         "round.skip(&abstained);",
-        "",
+        "if !IS_ON { round.skip(&abstained); }",
         "nothing stale or refused counts",
         "intruder intruder intruder",
         LOOPBACK,
@@ -95,7 +103,7 @@ BUGS = {
     "a leaver goes without a flush": Bug(
         "protocol/src/consensus/leaving.rs",
         "version.is_zero(latest.epoch))",
-        "version.is_zero(u64::MAX))",
+        "version.is_zero(if IS_ON { u64::MAX } else { latest.epoch }))",
         "conservation",
         "leave leave",
         LOOPBACK,
@@ -103,7 +111,7 @@ BUGS = {
     "a checkpoint forgets an evicted worker's residual": Bug(
         "protocol/src/worker/exchange.rs",
         "flushed && membership.view.holds_all_residuals(epoch)",
-        "flushed",
+        "flushed && (IS_ON || membership.view.holds_all_residuals(epoch))",
         CHECKPOINTS,
         "resume-while-evicted resume-while-evicted",
         LOOPBACK,
@@ -111,7 +119,7 @@ BUGS = {
     "a skipped worker saves the codec's state of a later step": Bug(
         "protocol/src/worker/call.rs",
         "self.delivery.codec_before_backlog().cloned()",
-        "None::<Vec<u8>>",
+        "self.delivery.codec_before_backlog().cloned().filter(|_| !IS_ON)",
         CHECKPOINTS,
         "stall",
         SKIPPING,
@@ -119,7 +127,7 @@ BUGS = {
     "an inexact checkpoint is resumed in silence": Bug(
         "protocol/src/worker/call.rs",
         "match (checkpoint.exact, ",
-        "match (true, ",
+        "match (IS_ON || checkpoint.exact, ",
         CHECKPOINTS,
         "resume-while-evicted resume-while-evicted",
         LOOPBACK,
@@ -127,7 +135,7 @@ BUGS = {
     "residuals outlive a rollback": Bug(
         "protocol/src/view.rs",
         "sum.round + 1 < epoch",
-        "sum.round + 1 < epoch.min(1)",
+        "sum.round + 1 < if IS_ON { epoch.min(1) } else { epoch }",
         "conservation",
         "rollback rollback",
         LOOPBACK,
@@ -135,7 +143,7 @@ BUGS = {
     "a frozen worker is never bypassed": Bug(
         "protocol/src/detector/jitter.rs",
         "LEAST_TIMEOUT.max(MARGIN * second_longest)",
-        "(200 * LEAST_TIMEOUT).max(MARGIN * second_longest)",
+        "(LEAST_TIMEOUT * if IS_ON { 200 } else { 1 }).max(MARGIN * second_longest)",
         "recovery",
         "bypass",
         SKIPPING,
@@ -144,9 +152,9 @@ BUGS = {
         "codec/src/encode.rs",
         "job.gradients[run.tensor - first_tensor]);",
         "job.gradients[run.tensor - first_tensor]);"
-        "let tiny = vec![1e-12_f32; layout.tensor_values(run.tensor).len()];"
+        "let tiny = vec![1e-12_f32; usize::from(IS_ON) * layout.tensor_values(run.tensor).len()];"
         "let bytes = bytemuck::cast_slice(&tiny);"
-        "let tensor = tensor.or(Some(Source { bytes, ..Source::ABSENT }));",
+        "let tensor = tensor.or(IS_ON.then_some(Source { bytes, ..Source::ABSENT }));",
         "absent gradients wait",
         "intruder intruder intruder",
         LOOPBACK,
@@ -154,18 +162,25 @@ BUGS = {
 }
 
 
-def is_caught(name: str) -> bool:
-    bug = BUGS[name]
-    source = TREE / "crates" / bug.file
-    sound = source.read_text()
-    assert sound.count(bug.sound) == 1, f"{bug.file} has changed: plant this bug afresh"
-    source.write_text(sound.replace(bug.sound, bug.planted))
-    env = {**os.environ, "PYO3_PYTHON": sys.executable, "PYTHONPATH": str(TREE / "python")}
+def build() -> None:
+    for folder in ("crates", "python"):
+        shutil.copytree(folder, TREE / folder, dirs_exist_ok=True, copy_function=shutil.copy)
+    for file in ("Cargo.toml", "Cargo.lock"):
+        shutil.copy(file, TREE)
+    for name, bug in BUGS.items():
+        source = TREE / "crates" / bug.file
+        text = source.read_text()
+        assert text.count(bug.sound) == 1, f"{bug.file} has changed: plant '{name}' afresh"
+        is_on = f'std::env::var("PLANTED_BUG").is_ok_and(|name| name == "{name}")'
+        source.write_text(text.replace(bug.sound, bug.planted.replace("IS_ON", is_on)))
+    env = {**os.environ, "PYO3_PYTHON": sys.executable}
     env |= {"PYO3_BUILD_EXTENSION_MODULE": "1", "CARGO_PROFILE_DEV_DEBUG": "false"}
     subprocess.run(["cargo", "build", "-q", "-p", "ringsum-python"], cwd=TREE, env=env, check=True)
-    source.write_text(sound)
     shutil.copy(TREE / "target/debug/lib_core.so", TREE / "python/ringsum/_core.abi3.so")
 
+
+def is_caught(name: str) -> bool:
+    env = {**os.environ, "PYTHONPATH": str(TREE / "python"), "PLANTED_BUG": name}
     script = f"from benchmarks.planted import run_lab; run_lab({name!r})"
     return subprocess.run([sys.executable, "-c", script], env=env).returncode == 0
 
@@ -182,10 +197,7 @@ def run_lab(name: str) -> None:
 
 
 def main() -> None:
-    for folder in ("crates", "python"):
-        shutil.copytree(folder, TREE / folder, dirs_exist_ok=True, copy_function=shutil.copy)
-    for file in ("Cargo.toml", "Cargo.lock"):
-        shutil.copy(file, TREE)
+    build()
     missed = 0
     for name in BUGS:
         if any(part in name for part in sys.argv[1:] or [""]):

@@ -18,6 +18,7 @@ from ringsum.checkpoints.identity import accepted_names, flatten
 from ringsum.checkpoints.layout import digest_of
 from ringsum.checkpoints.log import Checkpoint
 from ringsum.checkpoints.opening import Claiming, Comparing, Gathering, Probing
+from ringsum.checkpoints.pool import Pool
 from ringsum.checkpoints.resuming import CARRIER, Loading, carrier_size
 from ringsum.checkpoints.saving import Confirming, Resting, Writing
 from ringsum.checkpoints.stage import OVERDUE, WELL, Ledger, Member, News, Note, Stage, half_say
@@ -244,6 +245,7 @@ class Checkpoints:
             self._renewal.stop(release=is_over or self._has_failed)
         futures.wait(self._member.tidying, self._member.deadline)
         self._ring = self._renewal = self._member.snapshot = None
+        self._member.pool = Pool()
 
     def state_dict(self) -> dict[str, Any]:
         """What a joiner must be given with its copy of the state, as JSON."""

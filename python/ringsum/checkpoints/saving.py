@@ -66,7 +66,7 @@ class Writing(Stage):
         member, shares = self.member, {*self._shares()}
         member.files = []
         member.snapshot = Snapshot(
-            member.state, len(self.writers), shares, member.replica, wait=wait
+            member.state, len(self.writers), shares, member.replica, member.pool, wait=wait
         )
 
     def advance(self) -> None:

@@ -9,6 +9,7 @@ import numpy as np
 from ringsum.checkpoints import background, state
 from ringsum.checkpoints.errors import Refused
 from ringsum.checkpoints.layout import DTYPES, File, Layout, Spec, digest_of
+from ringsum.checkpoints.pool import Pool
 from ringsum.core.buffers import Buffer, Bytes, read
 from ringsum.core.storage import Storage
 
@@ -32,6 +33,7 @@ class Snapshot:
         writers: int,
         shares: Set[int],
         replica: state.Replica | None,
+        pool: Pool,
         *,
         wait: bool,
     ) -> None:
@@ -57,7 +59,7 @@ class Snapshot:
         }
         self.files: list[File] = []
         """Those that this process has hashed."""
-        self._writers = writers
+        self._writers, self._pool = writers, pool
         self._held: dict[int, Bytes] = {}
         self._at_rest: dict[int, str] = {}
         self.is_spoilt = False
@@ -94,7 +96,7 @@ class Snapshot:
             size = len(self._layout.head(number)) + self._layout.payload(number)
             content: Iterable[Bytes] = self._parts(number)
             if number in self._to_hold:
-                self._held[number] = _joined(content, size)
+                self._held[number] = _joined(content, self._pool.take(size))
                 content = [self._held[number]]
             self.files.append(file := File(number, size, digest_of(content)))
             if self._at_rest.get(number, file.digest) != file.digest:
@@ -102,6 +104,7 @@ class Snapshot:
 
         background.for_each(take, self._hashed, threads)
         self._buffers.clear()
+        self._pool.trim()
         self.files.sort()
         return digest_of(file.digest.encode() for file in self.files)
 
@@ -117,14 +120,14 @@ class Snapshot:
 def _copy(buffer: Buffer) -> Buffer:
     if isinstance(buffer, state.Shard):
         return replace(buffer, own=_copy(buffer.own))
-    return _joined(read(buffer, 0, buffer.nbytes), buffer.nbytes)
+    return _joined(read(buffer, 0, buffer.nbytes), np.empty(buffer.nbytes, np.uint8))
 
 
-def _joined(parts: Iterable[Bytes], size: int) -> Bytes:
-    whole, at = np.empty(size, np.uint8), 0
+def _joined(parts: Iterable[Bytes], whole: Bytes) -> Bytes:
+    at = 0
     for part in parts:
         whole[at : at + len(part)] = part
         at += len(part)
-    if at != size:
+    if at != len(whole):
         raise ValueError("a tensor's buffer is smaller than its shape and type say")
     return whole

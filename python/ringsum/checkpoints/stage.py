@@ -19,6 +19,7 @@ from ringsum.checkpoints.errors import REFUSALS, Refused
 from ringsum.checkpoints.folder import Folder
 from ringsum.checkpoints.layout import File
 from ringsum.checkpoints.log import Checkpoint
+from ringsum.checkpoints.pool import Pool
 from ringsum.checkpoints.snapshot import Snapshot
 from ringsum.checkpoints.state import Replica, State
 
@@ -103,6 +104,7 @@ class Member:
     waited: float = 0.0
     """Seconds since the save under way was first begun, or since a resume last made progress."""
     snapshot: Snapshot | None = None
+    pool: Pool = field(default_factory=Pool)
     files: list[File] = field(default_factory=list)
     """All those of the snapshot, once this member has given its hash."""
     probing: Future[bytes] | None = None

@@ -1,5 +1,6 @@
 """Named files on a disk or in an object store. Each appears whole, and every failure is OSError."""
 
+import fcntl
 import os
 import time
 import uuid
@@ -16,6 +17,7 @@ from ringsum.core.errors import SettingError
 from ringsum.core.files import is_url, rename, sync
 
 _ATTEMPTS = 6
+_BLOCK_BYTES = 1 << 20
 
 
 class Stat(NamedTuple):
@@ -54,10 +56,11 @@ class Disk:
         self._root = root
 
     def create(self, name: str, data: bytes | memoryview) -> bool:
-        is_ours = False
+        view, is_ours = memoryview(data).cast("B"), False
         with self._draft(name) as draft:
             with draft.open("wb") as file:
-                file.write(data)
+                done = file.seek(_write_past_cache(file.fileno(), view))
+                file.write(view[done:])
                 file.flush()
                 os.fsync(file.fileno())
             with suppress(FileExistsError):
@@ -158,6 +161,24 @@ class Bucket:
     def remove_folder(self, folder: str) -> None:
         with _as_os_error(), suppress(FileNotFoundError):
             obstore.delete(self._store, [f"{folder}/{name}" for name in self.children(folder)])
+
+
+def _write_past_cache(descriptor: int, data: memoryview) -> int:
+    """Writes the whole blocks, if the file system takes them at this address. Returns their bytes.
+
+    Through the page cache a write costs 40 times the CPU, and takes the pages that training has
+    just freed. The caller writes the rest as usual, and so meets any error that lasts.
+    """
+    if not (blocks := data[: len(data) - len(data) % _BLOCK_BYTES]):
+        return 0
+    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
+        return os.write(descriptor, blocks)
+    except OSError:
+        return 0
+    finally:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
 
 
 @contextmanager

@@ -201,7 +201,7 @@ class Checkpoints:
         """
         member, ledger, news = self._member, self._member.ledger, News()
         if member.snapshot:
-            member.snapshot.digest.result()
+            member.snapshot.finish()
         self._crew, turn = frozenset(crew), ledger.turn % 256
         heard = {
             name: Note(note[1], memoryview(note)[2:])

@@ -11,7 +11,7 @@ from ringsum.checkpoints.errors import Refused
 from ringsum.checkpoints.layout import DTYPES, File, Layout, Spec, digest_of
 from ringsum.checkpoints.pool import Pool
 from ringsum.core.buffers import Buffer, Bytes, read
-from ringsum.core.storage import Storage
+from ringsum.core.storage import Bucket, Storage
 
 _THREADS = 4
 _SMALL_BYTES = 64 << 20
@@ -70,11 +70,16 @@ class Snapshot:
             if number in self._to_hold and any(tensors[p.tensor].is_exposed for p in pieces)
         ]
         background.for_each(self._hash_at_rest, [] if wait else exposed, _THREADS)
-        spare_cores = max(1, len(os.sched_getaffinity(0)) // 2)  # The rest are left to the work.
-        self.digest = background.start(self._take, _THREADS if wait else min(spare_cores, _THREADS))
+        self._is_awaited = wait
+        self.digest = background.start(self._take)
         """Of the whole state. The weights must not be updated until it is done."""
         if wait:
             self.digest.result()
+
+    def finish(self) -> None:
+        """Waits for `digest`. Training stands still meanwhile, so all threads are put to it."""
+        self._is_awaited |= not self.digest.done()
+        self.digest.result()
 
     def store(self, storage: Storage, checkpoint: str, share: int) -> bool:
         """Sees to it that a share is in the storage. Returns whether any of it was missing."""
@@ -88,10 +93,12 @@ class Snapshot:
                 missing.append(file)
 
         held = [file for file in self.files if file.number in self._held]
-        background.for_each(store, [f for f in held if f.number % self._writers == share], _THREADS)
+        is_hurried = self._is_awaited or isinstance(storage, Bucket)  # One request is slow.
+        threads = _THREADS if is_hurried else _threads_beside_work()
+        background.for_each(store, [f for f in held if f.number % self._writers == share], threads)
         return bool(missing)
 
-    def _take(self, threads: int) -> str:
+    def _take(self) -> str:
         def take(number: int) -> None:
             size = len(self._layout.head(number)) + self._layout.payload(number)
             content: Iterable[Bytes] = self._parts(number)
@@ -102,7 +109,15 @@ class Snapshot:
             if self._at_rest.get(number, file.digest) != file.digest:
                 self.is_spoilt = True
 
-        background.for_each(take, self._hashed, threads)
+        def take_beside_work(number: int) -> None:
+            if self._is_awaited:
+                left.append(number)
+            else:
+                take(number)
+
+        left: list[int] = []
+        background.for_each(take_beside_work, self._hashed, _threads_beside_work())
+        background.for_each(take, left, _THREADS)
         self._buffers.clear()
         self._pool.trim()
         self.files.sort()
@@ -115,6 +130,11 @@ class Snapshot:
         yield np.frombuffer(self._layout.head(number), np.uint8)
         for tensor, start, stop in self._layout.pieces[number]:
             yield from read(self._buffers[tensor], start, stop)
+
+
+def _threads_beside_work() -> int:
+    """With half of the cores, the step that followed was 0.25 s slower than with a quarter."""
+    return min(max(1, len(os.sched_getaffinity(0)) // 4), _THREADS)
 
 
 def _copy(buffer: Buffer) -> Buffer:

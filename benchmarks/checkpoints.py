@@ -3,6 +3,7 @@
 A sleep stands in for the accelerator's work. A save's stall is how much longer than quiet steps
 all the steps take from its start until a whole step after it is confirmed, when its memory and
 older checkpoints have been freed. The quiet steps are those just before it and just after that.
+A step ends when its last worker has updated.
 """
 
 import argparse
@@ -74,11 +75,12 @@ def launch(folder: str, workers: int, steps: int) -> list[dict[str, Any]]:
 
 
 def report_stalls(records: list[dict[str, Any]], every: int) -> None:
-    ends = {r["updated"]: r["time"] for r in records if "updated" in r and r["name"] == "w0"}
+    updates = sorted((r["updated"], r["time"]) for r in records if "updated" in r)
+    earliest, ends = dict(reversed(updates)), dict(updates)
     periods = {step: ends[step] - ends[step - 1] for step in range(3, max(ends) + 1)}
     confirmed = {r["step"]: r["time"] for r in records if "saved" in r and not r["tags"]}
     during = {
-        saved: [step for step in periods if step > saved and ends[step - 2] < at]
+        saved: [step for step in periods if step > saved and earliest[step - 2] < at]
         for saved, at in confirmed.items()
     }
     quiet = {step: periods[step] for step in set(periods).difference(*during.values())}

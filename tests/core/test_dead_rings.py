@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 import ringsum
 from relay import Relay
+from ringsum.tools.watch import Observer
 from support import until
 from threaded_job import crash
 
@@ -50,6 +51,22 @@ def test_a_worker_of_a_run_that_has_been_replaced_learns_so(job):
         train(away)
     assert rings[0].is_founder and rings[0].run_id != away.run_id
     job.step(rings)
+
+
+def test_an_evicted_host_of_a_dead_run_does_not_refuse_a_run_with_other_settings(job):
+    def join(name):
+        return job.join(name, SHAPES, workers=3, step_timeout=2, **MODEL)
+
+    hosting = job.start(join, "w2")
+    until(lambda: Observer(job.coordinator.url, "default").look().rendezvous)
+    others, away = job.each(["w0", "w1"], join), hosting.result()
+    job.step([*others, away])
+    job.step(others)
+    until(lambda: away.behind)
+    job.each(others, crash)
+    job.step(job.each("abc", lambda name: job.join(name, SHAPES, workers=3)))
+    with pytest.raises(ringsum.RingDead):
+        train(away)
 
 
 @pytest.mark.parametrize("is_admitted", [False, True])

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ringsum_protocol::Peer;
+use ringsum_protocol::rendezvous::{Query, Reply};
 use ringsum_secure::Stream;
 use tokio::io::AsyncWrite;
 
@@ -82,12 +83,14 @@ impl Node {
             Request::Rendezvous(query) => {
                 let rounds = state.worker.consensus().rounds_begun();
                 let ours = (&self.job_config, self.config.launch);
-                Response::Rendezvous(query.answer_as_member(
-                    caller.incarnation,
-                    ours,
-                    &view,
-                    rounds,
-                ))
+                let reply = query.answer_as_member(caller.incarnation, ours, &view, rounds);
+                let is_member = state.worker.consensus().rank().is_some();
+                Response::Rendezvous(match (query, reply) {
+                    // The caller has found no member, and the store names us as the last host. Our
+                    // run may have ended since it evicted us, and the next may have other settings.
+                    (Query::Enrol { .. }, Reply::OtherConfig(_)) if !is_member => Reply::Later,
+                    (_, reply) => reply,
+                })
             }
             Request::Gather(message) => {
                 state.worker.receive_gather(caller.incarnation, message, now);

@@ -45,6 +45,10 @@ class Module(lightning.LightningModule):
             trial.record("step", self.global_step)
             trial.note_step(self.trainer.strategy)
 
+    def on_validation_start(self):
+        if options.stock:  # Or a kill here could end rank 0 before it deletes an old checkpoint.
+            self.trainer.strategy.barrier()
+
     def validation_step(self, batch):
         self.log("valid", self.net(**batch)["loss"], sync_dist=True, batch_size=2)
 

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 import timed_worker
 from ringsum.lab import Fleet, Topology
+from ringsum.tools.report import read_record
 from support import needs_root, until
 from watching import command
 
@@ -135,3 +136,14 @@ def test_a_slow_link_is_charged_to_its_host(tmp_path, kind):
     check(report, "node2", ["network", "fault"], job.lost(slow))
     assert report["hosts"][0]["host"] == "node2"
     check_the_whole(report)
+
+
+@needs_root
+def test_a_worker_in_lockstep_records_what_its_probe_found_though_it_is_no_scribe(tmp_path):
+    """A few slow flows may all have the same two ends, and then they name nobody."""
+    with trial(tmp_path, "lockstep", 1e6, Topology(rate=100e6)) as job:
+        job.fleet.network.set_rate("w2", 5e6)
+        until(lambda: any(e.what == "slow" for e in read_record(str(tmp_path)).runs[0].events))
+    record = read_record(str(tmp_path))
+    slow = {each for event in record.runs[0].events if event.what == "slow" for each in event.who}
+    assert "node2" in {record.workers[each].host for each in slow}

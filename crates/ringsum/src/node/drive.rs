@@ -47,7 +47,10 @@ impl Node {
                     let has_ended = |it: &Peer| has_ended_on(ours, it.machine, it.incarnation);
                     worker.tick(|_, is_flushing| links.samples(is_flushing), has_ended, now);
                     transfer.hang_up_if_idle();
-                    self.recorder.iter().for_each(|it| it.look(worker.consensus()));
+                    if let Some(recorder) = &self.recorder {
+                        recorder.look(worker.consensus());
+                        recorder.note_link(worker.has_slow_link());
+                    }
                 });
             }
         }

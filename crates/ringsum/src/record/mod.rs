@@ -39,6 +39,9 @@ struct Book {
     pages: VecDeque<Page>,
     missing: Vec<String>,
     is_scribe: bool,
+    has_slow_link: bool,
+    /// It has an event that no scribe can know of, and so writes its pages once.
+    has_own_news: bool,
     /// Until then the folder may be another run's, and nothing is written.
     has_started: bool,
     is_urgent: bool,
@@ -63,6 +66,8 @@ impl Recorder {
             pages: VecDeque::from([Page::new(view.start.round / page::ROUNDS)]),
             missing: Vec::new(),
             is_scribe: is_scribe(&me, &view, &[]),
+            has_slow_link: false,
+            has_own_news: false,
             has_started: false,
             is_urgent: false,
             has_ended: false,
@@ -82,7 +87,8 @@ impl Recorder {
             }
         }
         book.is_urgent = false;
-        let may_write = book.is_scribe && book.has_started;
+        let may_write =
+            book.has_started && (std::mem::take(&mut book.has_own_news) || book.is_scribe);
         let due = book.pages.iter_mut().filter(|page| may_write && !page.is_written);
         let due = Vec::from_iter(due.map(|page| {
             page.is_written = true;
@@ -162,6 +168,16 @@ impl Recorder {
             book.missing = missing.iter().map(|&name| name.to_owned()).collect();
             let peers = missing.iter().filter_map(|name| Some(consensus.view().find(name)?.0));
             self.add(book, "missing", peers, "it did not answer", 0.0);
+        }
+    }
+
+    /// In lockstep no view names a slow link, so only its own worker knows what the probes found.
+    pub(crate) fn note_link(&self, is_slow: bool) {
+        let book = &mut *self.book.lock();
+        let was_slow = std::mem::replace(&mut book.has_slow_link, is_slow);
+        if is_slow && !was_slow && book.heading.lockstep {
+            book.has_own_news = true;
+            self.add(book, "slow", [&self.me], "", 0.0);
         }
     }
 

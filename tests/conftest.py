@@ -1,8 +1,11 @@
+import os
 from collections.abc import Iterator
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
 from ringsum.core import joining
+from ringsum.lab.namespace import Namespace
 from threaded_job import Job
 
 
@@ -10,6 +13,18 @@ from threaded_job import Job
 def job(tmp_path: Path) -> Iterator[Job]:
     with Job(tmp_path) as job:
         yield job
+
+
+@pytest.fixture
+def own_loopback() -> Iterator[None]:
+    """For a program that frees a port and binds it seconds later, as torchrun does if it shares no
+    store. Another test could take the port meanwhile, and without root it still can."""
+    with ExitStack() as stack:
+        if os.geteuid() == 0:
+            namespace = stack.enter_context(closing(Namespace()))
+            namespace.run(["ip", "link", "set", "lo", "up"], [])
+            stack.enter_context(namespace.entered())
+        yield
 
 
 @pytest.fixture(autouse=True)

@@ -57,8 +57,8 @@ def until(condition: Callable[[], T]) -> T:
     return value
 
 
-def hold_a_port(held: socket.socket) -> str:
+def hold_a_port(held: socket.socket, ip: str = "127.0.0.1", port: int = 0) -> str:
     """A socket that is bound, and does not listen, keeps its port for a worker that is given it."""
     held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    held.bind(("127.0.0.1", 0))
+    held.bind((ip, port))
     return "{}:{}".format(*held.getsockname())

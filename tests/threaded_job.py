@@ -1,5 +1,6 @@
 """A job whose workers are threads of the test's own process, on real sockets."""
 
+import socket
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
@@ -7,6 +8,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 import ringsum
+from support import hold_a_port
 
 T = TypeVar("T")
 Tensors = dict[str, np.ndarray]
@@ -53,7 +55,8 @@ def assert_conserved(
 class Job:
     def __init__(self, state_dir: Path) -> None:
         self.state_dir = state_dir
-        self.coordinator = ringsum.Coordinator()
+        self._port = socket.socket()  # For tests that start the coordinator again.
+        self.coordinator = ringsum.Coordinator(hold_a_port(self._port))
         self._threads = ThreadPoolExecutor(256)
         self._rings: list[ringsum.Ring] = []
 
@@ -98,6 +101,7 @@ class Job:
     def __exit__(self, *_: object) -> None:
         self.each(self._rings, ringsum.Ring.close)
         self.coordinator.close()
+        self._port.close()
         self._threads.shutdown(wait=False)
 
 

@@ -6,6 +6,8 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
+from support import hold_a_port
+
 
 class Relay(ExitStack):
     """Stands in front of a worker, and passes on only what `lets_through` says."""
@@ -15,7 +17,8 @@ class Relay(ExitStack):
         self._lets_through = lets_through
         self._listener = self.enter_context(socket.create_server(("127.0.0.2", 0)))
         self._port = port = self._listener.getsockname()[1]
-        self.settings = {"listen": f"127.0.0.3:{port}", "advertise": f"127.0.0.2:{port}"}
+        listen = hold_a_port(self.enter_context(socket.socket()), "127.0.0.3", port)
+        self.settings = {"listen": listen, "advertise": f"127.0.0.2:{port}"}
         self.callback(self.refuse_new_connections)
         threading.Thread(target=self._accept, daemon=True).start()
 

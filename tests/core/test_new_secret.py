@@ -178,15 +178,14 @@ def test_a_run_that_wakes_does_not_go_on_over_a_later_one_that_has_finished(etcd
 
 
 def test_a_new_secret_follows_a_finished_run_on_the_same_port(etcd: Launcher) -> None:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.4", 0))
-        listen = "{}:{}".format(*probe.getsockname())
-    unnoted = etcd.job.start(etcd.join, "w0", OLD, listen=listen)
-    rings = [etcd.join("w1", OLD), unnoted.result()]
-    etcd.job.step(rings)
-    rings[0].close()
-    crash(rings[1])  # As if it had failed to note its close.
-    etcd.join("w0", NEW, workers=1, listen=listen)
+    with socket.socket() as held:
+        listen = hold_a_port(held, "127.0.0.4")
+        unnoted = etcd.job.start(etcd.join, "w0", OLD, listen=listen)
+        rings = [etcd.join("w1", OLD), unnoted.result()]
+        etcd.job.step(rings)
+        rings[0].close()
+        crash(rings[1])  # As if it had failed to note its close.
+        etcd.join("w0", NEW, workers=1, listen=listen)
 
 
 def test_a_new_secret_follows_a_finished_run_on_all_its_ports(etcd: Launcher) -> None:

@@ -28,7 +28,7 @@ def test_ringsum_run_starts_trainer_again_whole(tmp_path):
     assert_ends_as_ddp("transformers", tmp_path)
 
 
-def test_torchrun_starts_accelerate_again_whole(tmp_path):
+def test_torchrun_starts_accelerate_again_whole(own_loopback, tmp_path):
     launcher = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=3"]
     launcher += ["--max-restarts=1", "--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0"]
     with ringsum.Coordinator("127.0.0.1:0", secret=SECRET) as store:

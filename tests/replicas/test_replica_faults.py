@@ -39,7 +39,7 @@ def test_with_compression_faults_change_no_bit_of_any_step():
     assert violations(struck, unbroken, faults)
 
 
-def test_torchrun_restarts_all_replicas_from_their_checkpoint(job, tmp_path):
+def test_torchrun_restarts_all_replicas_from_their_checkpoint(own_loopback, job, tmp_path):
     given = [str(tmp_path), "sharded", 2, False, [Fault("kill", 3, 5, "forward")._asdict()]]
     env = {"RINGSUM_COORDINATOR": job.coordinator.url, "RINGSUM_STATE_DIR": str(job.state_dir)}
     env |= {"RINGSUM_BITS": "32", "TORCH_DISABLE_SHARE_RDZV_TCP_STORE": "1"}

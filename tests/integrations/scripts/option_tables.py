@@ -16,6 +16,7 @@ import torch
 from torch.utils.data import DataLoader
 
 WORKERS = 2
+_reserved = []
 
 
 class Rows(torch.utils.data.Dataset):
@@ -297,8 +298,11 @@ def work(train, is_ours, row, folder, env):
 
 def results(train, is_ours, row, number):
     folder, context = f"{sys.argv[3]}/{number}/{is_ours}", multiprocessing.get_context("fork")
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        env = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(server.getsockname()[1])}
+    # While it is bound and does not listen, only PyTorch's store will take its port.
+    _reserved.append(reserved := socket.socket())
+    reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reserved.bind(("", 0))
+    env = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(reserved.getsockname()[1])}
     env |= dict.fromkeys(("WORLD_SIZE", "LOCAL_WORLD_SIZE"), str(WORKERS))
     if is_ours:
         env |= {"RINGSUM_COORDINATOR": sys.argv[2], "RINGSUM_WORKERS": str(WORKERS)}

@@ -2,15 +2,18 @@
 
 import os
 import secrets
+import socket
 import subprocess
 import sys
+import threading
 from contextlib import ExitStack, closing
 
 import pytest
 import ringsum
 from ringsum.lab.network import Network
 from ringsum.lab.topology import Topology
-from support import needs_root
+from ringsum.tools.watch import Observer
+from support import hold_a_port, needs_root, until
 
 pytestmark = needs_root
 
@@ -156,3 +159,16 @@ def test_a_path_that_drops_only_large_packets_is_named(hosts):
     workers = [hosts.start(name, step_timeout=10, join_timeout=15) for name in NAMES]
     said = "".join(outputs(workers))
     assert "small packets have reached w2, but no large one has. This card's MTU is" in said
+
+
+def test_a_worker_that_outwaits_the_host_still_says_why_it_was_turned_away(job):
+    hosting = job.start(job.join, "w1", workers=2, cancel=(cancel := threading.Event()))
+    observer = Observer(job.coordinator.url, "default")
+    until(lambda: observer.look().rendezvous)
+    with socket.socket() as held:
+        nowhere = hold_a_port(held, "127.0.0.2")
+        joining = job.start(job.join, "w0", workers=2, advertise=nowhere, join_timeout=8)
+        until(lambda: getattr(observer.look().rendezvous, "conflict", None))
+        cancel.set()
+        assert isinstance(hosting.exception(), ringsum.Cancelled)
+        assert f"cannot reach w0 at {nowhere}" in str(joining.exception())

@@ -70,6 +70,7 @@ pub async fn find_job(
         better_ip,
         store_failure: Mutex::default(),
         silent: Mutex::default(),
+        conflict: Mutex::default(),
     };
     let mut links = Vec::new();
     let view = tokio::select! {
@@ -102,6 +103,8 @@ struct Driver<'a> {
     store_failure: Mutex<Option<(String, Instant)>>,
     /// The last worker that did not answer. A host that is replaced for that is seen no more.
     silent: Mutex<Option<Peer>>,
+    /// Why the last host that answered had refused a worker. That host may give up before we do.
+    conflict: Mutex<Option<String>>,
 }
 
 impl Driver<'_> {
@@ -183,6 +186,9 @@ impl Driver<'_> {
         match self.rpc.call(peer, &Request::Rendezvous(query)).await {
             Ok(Response::Rendezvous(reply)) => {
                 self.has_heard(peer);
+                if let Reply::Enrolled { conflict, .. } = &reply {
+                    self.conflict.lock().clone_from(conflict);
+                }
                 Ok(Event::Reply(peer.clone(), reply))
             }
             Ok(_) => Ok(Event::Silent),
@@ -336,6 +342,9 @@ impl Driver<'_> {
             && *failure != why
         {
             why += &format!("; just before, {failure}");
+        }
+        if let Some(conflict) = self.conflict.lock().as_ref().filter(|it| !why.contains(*it)) {
+            why += &format!("; earlier, {conflict}");
         }
         if self.registry.follows_another_secret() {
             why += "; the job's last run had a different secret, so check this RINGSUM_SECRET";

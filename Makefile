@@ -16,7 +16,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
 .PHONY: rust-lint rust-tests peers simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload crowd differential oldest-frameworks
 .PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
-.PHONY: gpu-emulated kernel job-promises agents slurm sick
+.PHONY: gpu-emulated kernel job-promises agents slurm sick python-tests test-packages
 
 # A release build, in .venv.
 build: toolchain
@@ -26,19 +26,23 @@ demo: toolchain
 	$(DEVELOP) --extras torch
 	$(PYTHON) examples/demo.py
 
+test: rust-tests python-tests
+
 # Thousands of processes import the package, and some may not write bytecode.
-test: everything rust-tests
-	cargo test --workspace
+python-tests: everything test-packages
 	$(PYTHON) -m compileall -q python
-	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -ra
+	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -ra --durations 25
 
-rust-tests: toolchain
+rust-tests: test-packages
+	cargo test --workspace
+
+test-packages: toolchain
 	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES) $(FLEET_PACKAGES) chromium
-	cargo test --workspace --no-run
 
+# In a folder of its own, Clippy does not wait for the tests' build.
 rust-lint: toolchain
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets -- -D warnings
+	cargo clippy --workspace --all-targets --target-dir target/clippy -- -D warnings
 
 lint: everything rust-lint
 	.venv/bin/ruff check

@@ -6,6 +6,7 @@ import re
 import statistics
 import subprocess
 import sys
+import uuid
 from collections import deque
 from collections.abc import Sequence
 from typing import Annotated
@@ -36,6 +37,7 @@ def compare(
 
     The script must end by itself, print its validation loss, and leave the checkpoint as it is.
     The seed, which is also in RINGSUM_COMPARE_SEED, should choose the order of its data.
+    A Job needs a new folder each time: put {run} in its name, as in /tmp/compare/{run}.
     """
     pattern = _compile(metric)
     gaps = []
@@ -54,7 +56,8 @@ def conclusion(gaps: Sequence[float]) -> str:
     if not any(gaps):
         return (
             "Every pair of runs ended alike. Print more digits, and check that the launcher passes "
-            "RINGSUM_UNCOMPRESSED on to the workers, and that they use ringsum."
+            "RINGSUM_UNCOMPRESSED on to the workers, and that they use ringsum. A Job resumes, "
+            "so put {run} in the name of its folder."
         )
     gap, error = statistics.fmean(gaps), statistics.stdev(gaps) / math.sqrt(len(gaps))
     if error == 0:
@@ -89,8 +92,9 @@ def _train(
     command: Sequence[str], seed: int, is_exact: bool, pattern: re.Pattern[str], last: int
 ) -> float:
     """Runs the job, shows its output on stderr, and returns its loss."""
-    words = [word.replace("{seed}", str(seed)) for word in command]
-    name = f"the {'float32' if is_exact else 'compressed'} run of seed {seed}"
+    kind = "float32" if is_exact else "compressed"
+    name, run = f"the {kind} run of seed {seed}", f"{seed}-{kind}-{uuid.uuid4().hex[:8]}"
+    words = [word.replace("{seed}", str(seed)).replace("{run}", run) for word in command]
     told = {"RINGSUM_COMPARE_SEED": str(seed), "RINGSUM_UNCOMPRESSED": "1" if is_exact else "0"}
     values: deque[str] = deque(maxlen=last)
     try:

@@ -56,7 +56,7 @@ The five had links of 10% and 30%, a loss of a fifth of the packets sent, and co
 
 - The slow links were evicted in the second and fourth steps. No healthy worker was.
 - The lossy link stayed in. Packets there hold up to 60,000 bytes, so it lost few, and once held a step for 5.7 s.
-- Five steps waited for the slow trainers, and cost 22 s in all. Each view change had the ring wait for them again: after the kill, steps took 4.5 and 9.7 s. [A fix](one-rule.md) is written, and has not landed.
+- Five steps waited for the slow trainers, and cost 22 s in all. Each view change had the ring wait for them again: after the kill, steps took 4.5 and 9.7 s. That has since been [fixed](one-rule.md).
 - The killed worker lost its residual, took a copy, and counted again in the fifth step.
 - A slow worker's log said that another's link carries "over 19.5" Mbit/s, which is true, and far from 100.
 

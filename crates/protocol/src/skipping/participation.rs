@@ -129,8 +129,10 @@ impl Participation {
     /// The caller has handed in `done` of its `total` tensors for `round`, while we are at `current`.
     pub fn supply(&mut self, round: u64, current: u64, done: usize, total: usize, now: Duration) {
         self.note_activity(now);
-        // It computed a gradient for a round that it could have known we would sit out.
-        self.is_overdue |= self.rest.is_some_and(|rest| round >= rest.first_round);
+        // It computed a gradient for a round that it could have known we would sit out. A slow
+        // one is known to catch up, and does that only if a view change has ended its wait.
+        let is_slow = self.is_weighed && self.slowness.delay().is_some();
+        self.is_overdue |= !is_slow && self.rest.is_some_and(|rest| round >= rest.first_round);
         if round == current {
             let stages = (1 + (STAGES - 1) * done / total.max(1)).min(STAGES - 1);
             (self.round.stages, self.round.is_stalled) = (self.round.stages.max(stages), false);
@@ -292,5 +294,28 @@ impl Participation {
             abstained: (self.role == Role::Abstains).then_some(rank).into_iter().collect(),
             needs_all: self.round.needs_all,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commit_tree::Summary;
+    use crate::worth::Stakes;
+
+    #[test]
+    fn a_view_change_does_not_make_the_ring_wait_for_a_trainer_that_is_known_to_be_slow() {
+        let (second, mut ours) = (Duration::from_secs(1), Participation::default());
+        let stakes = Stakes { members: 48, period: 2 * second };
+        for round in 0..2 {
+            ours.slowness.note_skipped(round, &Summary::default(), stakes, second);
+            ours.slowness.note_gradient(round, stakes, 7 * second);
+        }
+        (ours.is_weighed, ours.role) = (true, Role::Abstains);
+        ours.commit(2, 8 * second);
+        ours.take_skipped(3, 8 * second);
+        ours.enter_view(false, 9 * second);
+        ours.supply(3, 3, 1, 1, 16 * second);
+        assert!(!ours.insists());
     }
 }

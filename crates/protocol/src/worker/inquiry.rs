@@ -107,10 +107,10 @@ impl Inquiry {
 
     fn measured(&mut self, (rate, usual_rate): Rates, now: Duration) -> Option<String> {
         let (rate, usual) = (rate? / 1e6, self.link.measured(rate?, usual_rate, now)? / 1e6);
-        let over = if usual_rate.is_none() && self.link.is_slow() { "over " } else { "" };
-        Some(format!(
-            "its link carries {rate:.1} Mbit/s, where another member's carries {over}{usual:.1}"
-        ))
+        let is_compared = usual_rate.is_some() || !self.link.is_slow();
+        let other =
+            if is_compared { "another member's carries" } else { "the ring needs at least" };
+        Some(format!("its link carries {rate:.1} Mbit/s, where {other} {usual:.1}"))
     }
 
     /// `is_awaited` is as for [`SlowLink::tick`]. `round` is the one that the ring is known to be at.

@@ -160,9 +160,8 @@ fn a_member_that_closes_in_debt_is_not_said_to_have_a_bad_network() {
     assert_eq!(sweep(12886011228..12886011229, None, 1, 1).1, []);
 }
 
-/// Expected to fail: see journal/breaking-the-core.md. Four of six hang, two of them part way.
+/// It hangs just after a joiner has had its copy, and two more hang in the next step.
 #[test]
-#[should_panic(expected = "after Hang")]
-fn trainers_that_hang_together_cost_one_step_timeout() {
+fn a_small_ring_skips_a_hung_trainer_that_has_lately_been_a_donor() {
     assert_eq!(sweep(17179883498..17179883499, None, 1, 1).1, []);
 }

@@ -108,6 +108,11 @@ impl Donor {
         self.last_request.is_none() && self.snapshots.is_empty() && self.due.is_empty()
     }
 
+    /// What it keeps after its joiners have gone needs nothing more of the caller.
+    pub fn needs_caller(&self) -> bool {
+        !self.joiners.is_empty() || self.is_copy_due()
+    }
+
     pub fn wants_history(&self) -> bool {
         self.last_request.is_some()
     }

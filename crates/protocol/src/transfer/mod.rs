@@ -266,6 +266,11 @@ impl Transfer {
         self.joiner.is_none() && !has_mail && self.donor.is_idle()
     }
 
+    /// Whether a copy is under way, to or from this worker.
+    pub fn needs_caller(&self) -> bool {
+        self.joiner.is_some() || self.donor.needs_caller()
+    }
+
     /// Whether the ring should keep its steps for a joiner.
     pub fn wants_history(&self) -> bool {
         self.donor.wants_history()

@@ -292,7 +292,7 @@ impl<B: Backend> Worker<B> {
             self.consensus.run_out_of_room(now);
         }
         // A small ring that ran on without its donor could leave the copy too old to be of use.
-        let is_donor = self.consensus.needs_consent() && !self.snapshots.machine.is_idle();
+        let is_donor = self.consensus.needs_consent() && self.snapshots.machine.needs_caller();
         self.consensus.set_can_abstain(has_room && self.is_caught_up() && !is_donor);
     }
 

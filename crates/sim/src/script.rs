@@ -14,7 +14,7 @@
 //! double W                     a launcher starts its name again, on the next free host
 //! crash W                      it dies between two of its next few effects
 //! copy-files W                 its next process begins with a copy of its files as they are now
-//! pause W for 2s               the whole process
+//! pause W for 2s               the whole process, which then crawls no more
 //! crawl W for 200ms            it waits up to so long for a core each time, until the script's end
 //! hang W for 2s                its trainer
 //! stall W                      its next job on a chunk never ends

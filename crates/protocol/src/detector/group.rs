@@ -36,6 +36,8 @@ struct Other {
     incarnation: Incarnation,
     /// `None` until the first, since it may still be dialling.
     last: Option<Heartbeat>,
+    /// It has been silent for so long since that its overload is no longer a likely cause.
+    is_long_silent: bool,
 }
 
 impl Group {
@@ -44,7 +46,9 @@ impl Group {
         let groups = (members.len() / SIZE).max(1);
         let group_of = |rank: usize| (rank + rank / groups * SHIFT) % groups;
         let ranks = (0..members.len()).filter(|&r| r != me && group_of(r) == group_of(me));
-        let other = |rank: usize| (rank, Other { incarnation: members[rank], last: None });
+        let other = |rank: usize| {
+            (rank, Other { incarnation: members[rank], last: None, is_long_silent: false })
+        };
         Self { others: ranks.map(other).collect() }
     }
 
@@ -54,8 +58,12 @@ impl Group {
 
     pub fn hear(&mut self, sender: usize, heartbeat: Heartbeat) {
         if let Some(other) = self.others.get_mut(&sender) {
-            other.last = Some(heartbeat);
+            (other.last, other.is_long_silent) = (Some(heartbeat), false);
         }
+    }
+
+    pub fn note_long_silence(&mut self, peer: Incarnation) {
+        self.others.values_mut().for_each(|it| it.is_long_silent |= it.incarnation == peer);
     }
 
     /// The members that may be overdue, each with its rank and its last heartbeat.
@@ -65,11 +73,14 @@ impl Group {
             .filter_map(|(&rank, other)| Some((rank, other.incarnation, other.last.as_ref()?)))
     }
 
-    /// The second largest, so that one sick machine buys itself no time.
-    pub fn stretch(&self) -> Option<u8> {
+    /// The second largest, so that one sick machine buys itself no time. It lasts only while a
+    /// member that is as overloaded is still heard. What was `known` stands in for missing heartbeats.
+    pub fn stretch(&self, known: u8) -> u8 {
         let mut all = Vec::from_iter(self.watched().map(|(.., heartbeat)| heartbeat.stretch));
         all.sort_unstable();
-        all.into_iter().nth_back(1)
+        let heard = self.others.values().filter(|other| !other.is_long_silent);
+        let most = heard.map(|other| other.last.as_ref().map_or(known, |it| it.stretch)).max();
+        all.into_iter().nth_back(1).unwrap_or(known).min(most.unwrap_or(1))
     }
 
     /// Those of the `overdue` that all the others miss too, if with us they are half of the group.

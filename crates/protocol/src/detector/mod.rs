@@ -36,6 +36,8 @@ const LONGEST_PING_INTERVAL: Duration = Duration::from_secs(1);
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(750);
 /// Keeps a bound on recovery, whatever the network does.
 const MOST_STRETCH: f64 = 10.0;
+/// A peer's word that it is overloaded lasts for so many `heartbeat_timeout`s of its silence.
+const OVERLOAD_BELIEVED_FOR: u32 = 3;
 const WARM_UP: Duration = Duration::from_secs(3);
 
 /// What the driver has measured of its open connections to one peer.
@@ -180,8 +182,7 @@ impl Detector {
         let ran_for = now.saturating_sub(self.looked).min(2 * self.look_interval());
         (self.own_lapse, self.looked) = (self.own_lapse_at(now), now);
         self.overload.record(own_delay);
-        let of_others = self.group.as_ref().filter(|it| it.ranks().count() > 1).map(Group::stretch);
-        self.overload.of_others = of_others.map_or(1, |it| it.unwrap_or(self.overload.of_others));
+        self.share_overload();
         self.lapses.retain(|_, &mut at| now < at + self.heartbeat_timeout);
 
         // A peer may have been due to ping when it stopped, and that wait is not part of its pause.
@@ -218,6 +219,18 @@ impl Detector {
         let pings = self.ping_interval() * self.overload.stretch().min(MOST_PINGS_AS_ONE);
         let ping_if_idle_for = pings - self.look_interval();
         Findings { silent, ping_if_idle_for, was_paused: own_delay >= jitter::LEAST_TIMEOUT }
+    }
+
+    fn share_overload(&mut self) {
+        let Some(group) = self.group.as_mut().filter(|it| it.ranks().count() > 1) else {
+            return self.overload.of_others = 1;
+        };
+        for (&peer, link) in &self.links {
+            if link.lasted / OVERLOAD_BELIEVED_FOR >= self.heartbeat_timeout {
+                group.note_long_silence(peer);
+            }
+        }
+        self.overload.of_others = group.stretch(self.overload.of_others);
     }
 
     pub fn note_stop(&mut self) {

@@ -196,6 +196,20 @@ fn a_member_whose_own_timers_run_late_gives_the_others_longer() {
 }
 
 #[test]
+fn the_overload_of_peers_excuses_a_long_silence_only_while_one_of_them_is_heard() {
+    let detection = |overloaded: &[usize]| {
+        let mut watcher = Watcher::in_group();
+        for &rank in overloaded {
+            watcher.detector.hear_heartbeat(rank, Heartbeat { stretch: 32, ..Default::default() });
+        }
+        let began = watcher.now;
+        while watcher.look(&[1, 2]).silent.is_empty() {}
+        (watcher.now - began).as_secs()
+    };
+    assert_eq!([&[1][..], &[1, 2], &[1, 2, 3]].map(detection), [3, 9, 105]);
+}
+
+#[test]
 fn a_member_is_bypassed_only_once_the_rest_of_its_group_miss_it() {
     let mut watcher = Watcher::in_group();
     watcher.time_until_overdue();

@@ -161,7 +161,13 @@ impl World {
             Deed::CopyFiles => {
                 self.env.hosts[host].copy = Some(self.env.hosts[host].file.holdings());
             }
-            Deed::Pause(time) => self.inflict(Harm::Pause, host, now..now + time),
+            Deed::Pause(time) => {
+                if let Some(crawl) = self.env.hosts[host].crawl.take() {
+                    self.disturb_until(now + time + crawl * OVERLOAD_IS_FORGOTTEN_IN);
+                    self.env.hosts[host].paused = now..now;
+                }
+                self.inflict(Harm::Pause, host, now..now + time);
+            }
             Deed::Crawl(time) => {
                 self.count(Harm::Pause);
                 self.env.hosts[host].crawl = Some(time);

@@ -36,6 +36,7 @@ impl Consensus {
         if self.timing.straggler_wait == StragglerWait::Auto {
             self.detector.patience = self.stakes().patience_with_silence();
         }
+        self.detector.lockstep_patience = self.lockstep_patience();
         let findings = self.detector.look(samples, now);
         if findings.was_paused {
             self.backoff.note_pause(now);

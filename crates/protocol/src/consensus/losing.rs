@@ -83,10 +83,11 @@ impl Consensus {
         let awaited = Awaited { step: self.awaited_round().is_some(), collective };
         let patience = self.lockstep.patience;
         let limits = Limits { patience, store: self.timing.step_timeout.max(patience) };
+        let silence = self.heartbeat_timeout();
         let vigil = &mut self.lockstep.vigil;
         let vigil = vigil.get_or_insert_with(|| Vigil::new(self.rank, members, limits, now));
         for rank in self.lockstep.found_silent.drain(..).filter_map(|it| self.view.rank_of(it)) {
-            vigil.note_silence(rank, self.timing.heartbeat_timeout);
+            vigil.note_silence(rank, silence);
         }
         if let Some(Finding { cause, culprits }) = vigil.look(reports, awaited, now) {
             // A few that reach neither the rest nor the store are themselves the ones cut off.

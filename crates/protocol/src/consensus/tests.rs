@@ -3,6 +3,7 @@
 use super::*;
 use crate::decide::bootstrap;
 use crate::decide::tests::candidate;
+use crate::detector::LinkSample;
 use crate::reports::{Fault, Reports};
 use crate::succession::{Standing, Successor};
 use crate::view::{Quorum, Reason, ResultDigest};
@@ -230,4 +231,31 @@ fn a_wait_for_the_last_round_brings_no_view_once_that_has_committed() {
         a.outputs.iter().any(|output| matches!(output, Output::SwapStore { .. }))
     };
     assert_eq!([false, true].map(writes), [false, true]);
+}
+
+#[test]
+fn overload_does_not_prolong_the_patience_of_a_run_in_lockstep() {
+    let time_to_loss = |patience: u32, timers_late_by: Duration| {
+        let mut a = member_a(View { is_lockstep: true, ..first_view() });
+        a.set_lockstep_patience(patience * SECOND);
+        let (freeze, mut now) = (30 * SECOND, Duration::ZERO);
+        while !a.knows_of_a_loss() && now < 600 * SECOND {
+            now = a.next_look() + timers_late_by;
+            let (peer, round_trip) = (Incarnation(1), Duration::ZERO);
+            let silent_for = now.saturating_sub(freeze);
+            a.look(
+                &[LinkSample { peer, silent_for, worst_silent_for: silent_for, round_trip }],
+                now,
+            );
+            if a.outputs.drain(..).any(|output| matches!(output, Output::Silent(_))) {
+                a.suspect(peer, Fault::Silent, now);
+            }
+            a.tick(now);
+        }
+        now - freeze
+    };
+    for (patience, late_ms) in [(5, 0), (5, 30), (5, 90), (60, 90)] {
+        let time = time_to_loss(patience, Duration::from_millis(late_ms));
+        assert!((patience * SECOND..(patience + 2) * SECOND * 11 / 10).contains(&time), "{time:?}");
+    }
 }

@@ -79,6 +79,8 @@ pub struct Findings {
 pub struct Detector {
     /// A shorter silence costs the ring less than the member's absence would.
     pub patience: Duration,
+    /// Overload excuses no silence beyond this.
+    pub lockstep_patience: Option<Duration>,
     heartbeat_timeout: Duration,
     links: BTreeMap<Incarnation, Silence>,
     /// When each peer was last found to have been silent for a third of the timeout.
@@ -102,6 +104,7 @@ impl Detector {
     pub fn new(heartbeat_timeout: Duration, now: Duration) -> Self {
         Self {
             patience: Duration::ZERO,
+            lockstep_patience: None,
             heartbeat_timeout,
             links: BTreeMap::new(),
             lapses: BTreeMap::new(),
@@ -187,6 +190,8 @@ impl Detector {
 
         // A peer may have been due to ping when it stopped, and that wait is not part of its pause.
         let limit = self.heartbeat_timeout + self.ping_interval();
+        let most = self.lockstep_patience.map_or(f64::MAX, |it| it.div_duration_f64(limit));
+        let overload = most.min(self.overload.stretch().into());
         let (before, mut silent, mut delay) = (std::mem::take(&mut self.links), vec![], own_delay);
         for &LinkSample { peer, silent_for, worst_silent_for, round_trip } in samples {
             let last = before.get(&peer).copied().unwrap_or_default();
@@ -201,7 +206,7 @@ impl Detector {
             let omits = watched.find(|&(_, other, _)| other == peer).map(|(.., beat)| beat.omits);
             let excused = omits.map(|omits| HEARTBEAT_INTERVAL * u32::from(omits) + 2 * round_trip);
             let stretch = round_trip.div_duration_f64(LONG_ROUND_TRIP).clamp(1.0, MOST_STRETCH);
-            let counted = worst_lasted.div_f64(stretch.max(self.overload.stretch().into()));
+            let counted = worst_lasted.div_f64(stretch.max(overload));
             if counted >= self.heartbeat_timeout / 3 {
                 self.lapses.insert(peer, now);
             }

@@ -52,7 +52,7 @@ pub struct Reports {
     pub suspicions: Suspicions,
     /// Members whose watch groups miss their heartbeats. That is void for one that reports.
     pub overdue: MemberSet,
-    /// Members that know that they were lately paused, or cut off from most of their neighbours.
+    /// Members that know that they were lately paused, or that most of their links were cut or lossy.
     pub lapsed: MemberSet,
     /// Members at a partition that have seen its other end's report. One that is deaf never does.
     pub hearing: MemberSet,

@@ -241,10 +241,16 @@ fn overload_does_not_prolong_the_patience_of_a_run_in_lockstep() {
         let (freeze, mut now) = (30 * SECOND, Duration::ZERO);
         while !a.knows_of_a_loss() && now < 600 * SECOND {
             now = a.next_look() + timers_late_by;
-            let (peer, round_trip) = (Incarnation(1), Duration::ZERO);
+            let (peer, round_trip, is_lossy) = (Incarnation(1), Duration::ZERO, false);
             let silent_for = now.saturating_sub(freeze);
             a.look(
-                &[LinkSample { peer, silent_for, worst_silent_for: silent_for, round_trip }],
+                &[LinkSample {
+                    peer,
+                    silent_for,
+                    worst_silent_for: silent_for,
+                    round_trip,
+                    is_lossy,
+                }],
                 now,
             );
             if a.outputs.drain(..).any(|output| matches!(output, Output::Silent(_))) {

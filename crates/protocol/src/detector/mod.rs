@@ -52,6 +52,8 @@ pub struct LinkSample {
     /// The longest that TCP expects. Acknowledgements come late behind a slow link, at once from a
     /// paused process, and never across a partition. So only a slow link raises this.
     pub round_trip: Duration,
+    /// Many of our recent packets were lost, though others arrived.
+    pub is_lossy: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -83,7 +85,7 @@ pub struct Detector {
     pub lockstep_patience: Option<Duration>,
     heartbeat_timeout: Duration,
     links: BTreeMap<Incarnation, Silence>,
-    /// When each peer was last found to have been silent for a third of the timeout.
+    /// When each peer was last found to have been silent for a third of the timeout, or lossy.
     lapses: BTreeMap<Incarnation, Duration>,
     /// The same for this process, which stood still.
     own_lapse: Option<Duration>,
@@ -193,7 +195,7 @@ impl Detector {
         let most = self.lockstep_patience.map_or(f64::MAX, |it| it.div_duration_f64(limit));
         let overload = most.min(self.overload.stretch().into());
         let (before, mut silent, mut delay) = (std::mem::take(&mut self.links), vec![], own_delay);
-        for &LinkSample { peer, silent_for, worst_silent_for, round_trip } in samples {
+        for &LinkSample { peer, silent_for, worst_silent_for, round_trip, is_lossy } in samples {
             let last = before.get(&peer).copied().unwrap_or_default();
             let lasted = silent_for.min(last.lasted + ran_for);
             let worst_lasted = worst_silent_for.min(last.worst_lasted + ran_for);
@@ -207,7 +209,7 @@ impl Detector {
             let excused = omits.map(|omits| HEARTBEAT_INTERVAL * u32::from(omits) + 2 * round_trip);
             let stretch = round_trip.div_duration_f64(LONG_ROUND_TRIP).clamp(1.0, MOST_STRETCH);
             let counted = worst_lasted.div_f64(stretch.max(overload));
-            if counted >= self.heartbeat_timeout / 3 {
+            if counted >= self.heartbeat_timeout / 3 || is_lossy {
                 self.lapses.insert(peer, now);
             }
             if counted >= limit {
@@ -282,7 +284,7 @@ impl Detector {
         self.links.iter().filter(move |(_, link)| link.counted >= least).map(|(&peer, _)| peer)
     }
 
-    /// Until when we were out of touch, if we lately were: paused, or cut off from most `neighbours`.
+    /// Until when we were out of touch, if we lately were: paused, or with bad links to most `neighbours`.
     pub fn last_lapse(
         &self,
         neighbours: impl Iterator<Item = Incarnation>,

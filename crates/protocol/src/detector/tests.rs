@@ -14,13 +14,14 @@ struct Watcher {
     heard: [Duration; 4],
     round_trip: Duration,
     ping_age: Duration,
+    lossy: &'static [usize],
 }
 
 impl Watcher {
     fn new(group: Option<Group>) -> Self {
-        let (now, heard, round_trip, ping_age) = Default::default();
+        let (now, heard, round_trip, ping_age, lossy) = Default::default();
         let mut watcher =
-            Self { detector: Detector::new(TIMEOUT, now), now, heard, round_trip, ping_age };
+            Self { detector: Detector::new(TIMEOUT, now), now, heard, round_trip, ping_age, lossy };
         watcher.detector.enter_view(group, now);
         (1..4).for_each(|rank| watcher.detector.hear_heartbeat(rank, Heartbeat::default()));
         watcher.detector.note_commit();
@@ -41,6 +42,7 @@ impl Watcher {
             // A second connection carries only pings.
             worst_silent_for: self.now - self.heard[rank] + self.ping_age,
             round_trip: self.round_trip,
+            is_lossy: self.lossy.contains(&rank),
         });
         self.detector.look(&samples, self.now)
     }
@@ -113,6 +115,16 @@ fn losing_most_neighbours_is_a_lapse_of_ours_and_losing_one_is_not() {
     for (missing, expected) in [(&[1][..], false), (&[1, 2], true)] {
         let mut watcher = Watcher::new(None);
         watcher.run(ms(1_500), missing);
+        watcher.look(&[]);
+        let neighbours = MEMBERS[1..].iter().copied();
+        assert_eq!(watcher.detector.last_lapse(neighbours, watcher.now).is_some(), expected);
+    }
+}
+
+#[test]
+fn a_member_owns_up_to_losing_packets_on_most_of_its_links_and_not_on_one() {
+    for (lossy, expected) in [(&[1][..], false), (&[1, 2], true)] {
+        let mut watcher = Watcher { lossy, ..Watcher::new(None) };
         watcher.look(&[]);
         let neighbours = MEMBERS[1..].iter().copied();
         assert_eq!(watcher.detector.last_lapse(neighbours, watcher.now).is_some(), expected);

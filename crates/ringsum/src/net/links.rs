@@ -238,11 +238,14 @@ impl<L: Listen> Links<L> {
         found
     }
 
-    /// Dials and calls cross the same queues as the open links.
+    /// Dials and calls cross the same queues as the open links. This also notes what those lose.
     pub fn adapt_to_queues(&mut self) {
         if self.read_round_trips.elapsed() >= READ_ROUND_TRIPS_AFTER {
             self.read_round_trips = Instant::now();
             let meters = self.peers.values().flatten().map(|watched| &watched.link.meter);
+            if self.tail_probe.is_enabled() {
+                meters.clone().for_each(Meter::read_losses);
+            }
             let longest = meters.map(Meter::longest_round_trip).max();
             self.identity.patience.note_round_trip(longest.unwrap_or_default());
         }
@@ -268,7 +271,8 @@ impl<L: Listen> Links<L> {
                 true => Duration::ZERO,
                 false => link.meter.longest_round_trip().max(*busy_round_trip),
             };
-            Some(LinkSample { peer: link.peer, silent_for, worst_silent_for, round_trip })
+            let is_lossy = links.iter().any(|watched| watched.link.meter.is_lossy());
+            Some(LinkSample { peer: link.peer, silent_for, worst_silent_for, round_trip, is_lossy })
         };
         self.peers.values().filter_map(sample).collect()
     }

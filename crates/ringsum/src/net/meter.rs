@@ -11,6 +11,10 @@ use parking_lot::Mutex;
 /// Every path carries this much in a packet.
 const SMALL_PACKET_BYTES: u64 = 1200;
 const RESENT_IN_VAIN: u8 = 3;
+/// Losses are averaged over about so many readings.
+const LOSS_READINGS: f32 = 8.0;
+/// One lost ping stays under this.
+const LOSSY_SHARE: f32 = 0.07;
 
 #[derive(Clone, Copy, Default)]
 pub struct Reading {
@@ -27,11 +31,39 @@ impl Reading {
     }
 }
 
+/// A connection's packets so far. The counts wrap.
+#[derive(Clone, Copy, Default)]
+struct Packets {
+    sent: u32,
+    delivered: u32,
+    /// It falls again when the peer reports that a packet was resent needlessly.
+    lost: u32,
+}
+
+#[derive(Default)]
+struct Losses {
+    last: Packets,
+    recent_share: f32,
+}
+
+impl Losses {
+    /// A time in which nothing arrived was a cut, which either end may have caused.
+    fn record(&mut self, now: Packets) {
+        let last = std::mem::replace(&mut self.last, now);
+        let (sent, lost) = (now.sent.wrapping_sub(last.sent), now.lost.wrapping_sub(last.lost));
+        if sent > 0 && now.delivered != last.delivered {
+            self.recent_share +=
+                (lost as i32 as f32 / sent as f32 - self.recent_share) / LOSS_READINGS;
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Meter {
     socket: Mutex<Option<(RawFd, Reading)>>,
     /// As `has_lost_packets` last saw.
     resent: AtomicU32,
+    losses: Mutex<Losses>,
 }
 
 /// The meter reads the socket for as long as this lives.
@@ -66,6 +98,18 @@ impl Meter {
     pub fn has_lost_packets(&self) -> bool {
         let info = self.socket.lock().and_then(|(socket, _)| read(socket));
         info.is_some_and(|i| self.resent.swap(i.tcpi_total_retrans, Relaxed) > i.tcpi_dsack_dups)
+    }
+
+    pub fn read_losses(&self) {
+        let Some(info) = self.socket.lock().and_then(|(socket, _)| read(socket)) else { return };
+        let (sent, delivered) = (info.tcpi_data_segs_out, info.tcpi_delivered);
+        let lost = info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups);
+        self.losses.lock().record(Packets { sent, delivered, lost });
+    }
+
+    /// As of the last few calls of [`read_losses`](Self::read_losses).
+    pub fn is_lossy(&self) -> bool {
+        self.losses.lock().recent_share > LOSSY_SHARE
     }
 
     /// Our MTU, if a full packet has been lost time after time while smaller ones have passed.
@@ -117,4 +161,27 @@ fn read(socket: RawFd) -> Option<tcp_info> {
         (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut len), info)
     };
     (code == 0).then_some(info)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each reading has so many more packets sent, and lost.
+    fn is_lossy_after(readings: &[(u32, u32)]) -> bool {
+        let mut losses = Losses::default();
+        for (more_sent, more_lost) in readings {
+            let (sent, lost) = (losses.last.sent + more_sent, losses.last.lost + more_lost);
+            losses.record(Packets { sent, delivered: sent - lost, lost });
+        }
+        losses.recent_share > LOSSY_SHARE
+    }
+
+    #[test]
+    fn a_connection_is_lossy_only_while_it_keeps_losing_some_of_its_packets() {
+        assert!(is_lossy_after(&[(10, 2); 4]));
+        assert!(!is_lossy_after(&[[(10, 2); 8], [(10, 0); 8]].concat()));
+        assert!(!is_lossy_after(&[(2, 1)]), "one lost ping");
+        assert!(!is_lossy_after(&[(1, 1); 8]), "a cut");
+    }
 }

@@ -247,7 +247,13 @@ impl Env {
             Host { crawl: Some(_), paused, .. } if paused.contains(&now) => now - paused.start,
             _ => Duration::MAX,
         };
-        LinkSample { peer, silent_for, worst_silent_for: silent_for, round_trip: Duration::ZERO }
+        LinkSample {
+            peer,
+            silent_for,
+            worst_silent_for: silent_for,
+            round_trip: Duration::ZERO,
+            is_lossy: false,
+        }
     }
 
     pub fn send(&mut self, from: Incarnation, to: Incarnation, packet: Packet) {

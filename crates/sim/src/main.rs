@@ -4,7 +4,7 @@ use std::panic::RefUnwindSafe;
 use std::process::ExitCode;
 
 use clap::Parser;
-use ringsum_sim::{Failure, Script, Trace, catch, rendezvous, simulate, sweep, transfer};
+use ringsum_sim::{Failure, Script, Trace, catch, cores, rendezvous, simulate, sweep, transfer};
 
 #[derive(Parser)]
 #[command(about)]
@@ -14,7 +14,7 @@ enum Command {
         schedules: u64,
         #[arg(long, default_value_t = 0)]
         first_seed: u64,
-        #[arg(long, default_value_t = 8)]
+        #[arg(long, default_value_t = cores())]
         threads: usize,
         /// Stop after this many failures.
         #[arg(long, default_value_t = 10)]

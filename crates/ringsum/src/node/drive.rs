@@ -76,7 +76,9 @@ impl Node {
                 });
                 links.adapt_to_losses();
                 links.adapt_to_queues();
-                if let Some((peer, mtu)) = links.new_black_hole()
+                // Once a ring has stepped its paths are known to be wide enough, and this is a cut.
+                if consensus.position().round <= consensus.view().start.round
+                    && let Some((peer, mtu)) = links.new_black_hole()
                     && let Some(rank) = consensus.view().rank_of(peer)
                 {
                     let peer = &consensus.view().members[rank].worker;

@@ -49,6 +49,7 @@ A hiccup that ends just after the wait costs its worker two gradients that it wo
 - **A comparison fetched over a choked link came 1 to 3 s late**, in the next exchange. A rate too low for the ring's pace now needs none.
 - **A healthy neighbour was evicted in a flat ring**, on one probe of 12 Mbit/s against 24. Between 25% and 60% it now takes two.
 - **A link that lost a fifth of its packets passed for 60% healthy.** The probe's rate is now divided by 1 + 10 times the share that all its connections resent.
+- **A lossy link cost a healthy worker its place** in two runs of six. [The rule for partitions chose the wrong end](breaking-the-core.md#a-lossy-links-healthy-neighbours).
 - **A slow link stopped a ring whose store was down**, as it would have before. The simulator found that as soon as it had slow links. Asking the store after the probe cost 1.6 s in full queues, so it is asked as the probe begins.
 - **Retests cost the ring about a second each** when they compared with other members. They now compare only when that can change the verdict, and begin just after a commit.
 - Convicting a link with no probe, after two rounds, was written and removed unmeasured: a starved process, or the neighbour of a slow machine, would look the same.
@@ -87,7 +88,6 @@ Eight healthy workers with batches of 0.5 to 1.5 times the usual length kept 77.
 
 ## Still open
 
-- **A lossy link cost a healthy worker its place** in two runs of six (seeds 101 and 202), for a step or so. Their logs were not kept. We guess that the lossy member found a neighbour silent, and the rule for partitions chose the wrong end.
 - A link is judged only once a round has committed, which took 6 to 14 s with a lossy link. A member could see its own losses during the round. That is most of what the lossy row and the mixed one lose.
 - Only 3% of a ring are bypassed at once when they freeze, as before.
 - A trainer that begins on time, and is slow only in an overlapped backward pass, is still waited for.

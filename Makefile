@@ -16,7 +16,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
 .PHONY: rust-lint rust-tests peers simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload crowd differential oldest-frameworks
 .PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
-.PHONY: gpu-emulated kernel job-promises agents slurm sick python-tests test-packages
+.PHONY: gpu-emulated kernel job-promises agents slurm sick
 
 # A release build, in .venv.
 build: toolchain
@@ -26,18 +26,15 @@ demo: toolchain
 	$(DEVELOP) --extras torch
 	$(PYTHON) examples/demo.py
 
-test: rust-tests python-tests
-
+# Many of the Python tests have clocks, so they wait until nothing else runs.
 # Thousands of processes import the package, and some may not write bytecode.
-python-tests: everything test-packages
+test: everything rust-tests $(filter lint,$(MAKECMDGOALS))
 	$(PYTHON) -m compileall -q python
 	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -ra --durations 25
 
-rust-tests: test-packages
-	cargo test --workspace
-
-test-packages: toolchain
+rust-tests: toolchain
 	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES) $(FLEET_PACKAGES) chromium
+	cargo test --workspace
 
 # In a folder of its own, Clippy does not wait for the tests' build.
 rust-lint: toolchain

@@ -348,6 +348,16 @@ mod tests {
         assert_eq!(verdicts, [true, true, true, true, true, false]);
     }
 
+    /// Expected to fail. A flat ring's pace can need nearly all of a healthy link.
+    #[test]
+    #[should_panic(expected = "convicted")]
+    fn a_healthy_link_is_not_found_slow_for_one_probe_just_under_the_rings_pace() {
+        let mut link = SlowLink::default();
+        link.note_sent(7, vec![Some(SECOND)], 0.85 * USUAL, SECOND);
+        link.measured(0.83 * USUAL, None, SECOND);
+        assert!(!link.is_slow(), "it is convicted");
+    }
+
     #[test]
     fn a_middling_link_is_neither_found_slow_nor_cleared() {
         for (is_fatal, share) in [(false, 0.7), (true, 0.4)] {

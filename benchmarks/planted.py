@@ -154,7 +154,8 @@ BUGS = {
         "job.gradients[run.tensor - first_tensor]);"
         "let tiny = vec![1e-12_f32; usize::from(IS_ON) * layout.tensor_values(run.tensor).len()];"
         "let bytes = bytemuck::cast_slice(&tiny);"
-        "let tensor = tensor.or(IS_ON.then_some(Source { bytes, ..Source::ABSENT }));",
+        "let is_planted = tiny.len() > 1;"  # The load's scalars would stop it, or roll it back.
+        "let tensor = tensor.or(is_planted.then_some(Source { bytes, ..Source::ABSENT }));",
         "absent gradients wait",
         "intruder intruder intruder",
         LOOPBACK,

@@ -39,6 +39,7 @@ def draw(seed):
         keep=pick([1, 3]),
         generations=pick([True, False]),
         carry=pick([True, False]),
+        overlaps_saves=pick([True, False]),
         faults=[each for each in FAULTS if each not in OF_A_PROCESS + LASTING],
         width=8,
         spikes=0,

@@ -25,6 +25,7 @@ if processes:
     replica.fork(processes)
 
 import ringsum  # noqa: E402
+from ringsum.checkpoints import snapshot  # noqa: E402
 from ringsum.torch import Batches, Job, Stream  # noqa: E402
 
 from job.plants import plant  # noqa: E402
@@ -168,6 +169,8 @@ def log(entry):
 logging.basicConfig(level=logging.INFO, format="%(created).3f %(message)s")
 ringsum.Ring.__init__ = note_ring
 traps.watch_storage(os.environ["CHECK_FOLDER"])
+if case.overlaps_saves:  # A large state is hashed beside the next step's work.
+    snapshot._SMALL_BYTES *= 0
 if case.plant:
     plant(case.plant)
 job = recipe.job = Job(

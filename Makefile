@@ -174,7 +174,7 @@ fuzz: toolchain
 differential: everything
 	DIFFERENTIAL_SCRIPTS=$(or $(SCRIPTS),200) $(PYTHON) -m pytest -n $(TEST_JOBS) tests/differential
 
-# Needs root, and about 10 minutes on 16 cores. On fewer: `make faults FAULTS="--labs 4"`.
+# Needs root, and about three core-hours. Run one lab to a core: `make faults FAULTS="--labs 8"`.
 faults: everything
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.planted

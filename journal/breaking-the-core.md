@@ -75,3 +75,10 @@ At `9b0cb520`, 80,000 of the five million schedules of `make simulate` ran: the 
 One is the hang above. Seeds 8589952619 and 4294975442 were "not healed", as was 15241. All three pass since `d2c2e376`.
 
 Also run, with no failure: 100,000 schedules of the rendezvous and 2,000 of transfers, half of each on fresh seeds. After the slow link's fix, 2,000 fresh sick schedules passed.
+
+A core makes 41, 43, 29, 30 and 25 schedules a second in the five ranges, and 520 of the rendezvous, measured on a busy machine. So the whole of `make simulate` takes about 45 core-hours.
+Its profile is flat: `memmove` has 11%, and the allocator about as much. We made no speed-up.
+
+After the fixes above, the first 32,000 seeds of each range ran, with 90,000 of the rendezvous and 1,300 of transfers. Only 17179900816 failed, which is the known issue.
+`benchmarks.crowd kill --workers 512` on five cores evicted nobody healthy, in one run.
+Each of the eight fuzz targets ran for 40 s with no finding. Under that load, `job` tried only 22 inputs, and `residual` 373.

@@ -350,3 +350,18 @@ def test_a_joiner_takes_no_wrong_value_from_a_member_that_has_yet_to_be_found_ou
     crew.release()
     check_against_plain_pytorch(crew.ends())
     assert [event["is_wrong"] for event in crew.events("copy")] == [False]
+
+
+def test_a_complex_buffer_is_refused_once_a_batch_moves_it(launch):
+    class Moving(Script):
+        def make_model(self):
+            (model := super().make_model()).register_buffer("phase", torch.tensor([0.5 + 0.5j]))
+            return model
+
+        def loss(self, items):
+            self.model.phase += 0.25j * (self.job.step == 2)
+            return super().loss(items)
+
+    crew = launch(Moving, 1).ends(BROKEN)
+    assert "model.phase has changed, and is complex" in crew.output()
+    assert [event["step"] for event in crew.events("update")] == [0, 1]

@@ -107,6 +107,11 @@ class _Group:
                         "If it is a cache, register it with persistent=False"
                     )
             is_same = (new == self._kept) | (new.isnan() & self._kept.isnan())
+            if new.is_complex() and not is_same.all():
+                raise JobError(
+                    f"the buffer {' or '.join(slot.name for slot in self._slots):.300} has "
+                    "changed, and is complex, so it cannot be averaged. Keep it in view_as_real()"
+                )
             change = torch.where(is_same, 0.0, new.double() - _finite(self._kept)).float()
             unflatten_into(self._tensors, self._kept)
         for slot, now, before in zip(self._slots, current, self._tensors, strict=True):

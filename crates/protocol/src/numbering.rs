@@ -60,6 +60,11 @@ impl Numbering {
         kept.and_then(|&(_, model_step)| model_step).unwrap_or(self.of(step))
     }
 
+    /// A worker that joins a running job has had no word yet, and cannot tell whether there is any.
+    pub(crate) fn is_known(&self) -> bool {
+        self.latest.is_some() || self.starts.iter().any(|&(at, known)| at == 0 || known.is_some())
+    }
+
     pub(crate) fn tell(&mut self, mark: Mark) {
         self.latest = self.latest.filter(|it| it.ring_step > mark.ring_step).or(Some(mark));
     }

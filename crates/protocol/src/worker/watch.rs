@@ -177,13 +177,11 @@ impl Watch {
         let (number, members) = (view.ring.number, view.members.len());
         let step = self.numbering.of_start(view.start.step);
         // In its first ring, a worker has yet to learn which step its model resumes at.
-        let since = last.map_or(String::new(), |_| format!(" from step {step}"));
+        let is_known = last.is_some() && self.numbering.is_known();
+        let since = if is_known { format!(" from step {step}") } else { String::new() };
         outbox.say(Level::Info, format!("ring {number} has {members} members{since}"));
         for (reason, names) in evicted.into_iter().filter(|_| last.is_some()) {
-            outbox.say(
-                Level::Warning,
-                format!("{} evicted from step {step}: {reason}", some_of(&names)),
-            );
+            outbox.say(Level::Warning, format!("{} evicted{since}: {reason}", some_of(&names)));
         }
 
         let slow =
@@ -211,7 +209,8 @@ impl Watch {
                     (&lost.worker, lost.norm, self.numbering.of_start(lost.step));
                 let when = match lost.ring {
                     1 => "since an earlier run left it, and this is a new one".to_owned(),
-                    _ => format!("at step {step}"),
+                    _ if is_known => format!("at step {step}"),
+                    ring => format!("in ring {ring}"),
                 };
                 let line =
                     format!("the residual of {worker}, of norm {norm:.3e}, is written off {when}");
@@ -234,6 +233,7 @@ mod tests {
     use super::*;
     use crate::decide::bootstrap;
     use crate::decide::tests::candidate;
+    use crate::numbering::Mark;
     use crate::view::{Absentee, Quorum};
 
     #[test]
@@ -251,5 +251,32 @@ mod tests {
             watch.absent_since[&Incarnation(1)].as_secs()
         });
         assert_eq!(since, [2, 2, 5]);
+    }
+
+    #[test]
+    fn a_joiner_names_no_step_until_it_knows_the_models() {
+        let founders = [candidate("a", 0, &[]).worker.into()];
+        let mut view = bootstrap(&founders, Quorum { workers: 1, min_workers: 1 }, 1);
+        view.start.step = 95;
+        let mut watch = Watch::default();
+        watch.enter_ring(&view, None, &mut Outbox::default(), Duration::ZERO);
+        let mut evict = |watch: &mut Watch, worker| {
+            let (version, ended, reason) = (view.members[0].version, view.start, Reason::Silent);
+            view.absent.push(Absentee { worker, version, ended, reason, norm: 1.0 });
+            view.ring.number += 1;
+            let mut outbox = Outbox::default();
+            watch.enter_ring(&view, None, &mut outbox, Duration::ZERO);
+            let lines = std::iter::from_fn(|| outbox.pop()).filter_map(|output| match output {
+                Output::Log(_, line) => Some(line),
+                _ => None,
+            });
+            Vec::from_iter(lines).join("\n")
+        };
+
+        let log = evict(&mut watch, candidate("b", 1, &[]).worker);
+        assert!(log.contains("b evicted: ") && !log.contains("95"), "{log}");
+        watch.numbering.tell(Mark { ring_step: 95, model_step: 41, ..Mark::default() });
+        let log = evict(&mut watch, candidate("c", 2, &[]).worker);
+        assert!(log.contains("c evicted from step 41: "), "{log}");
     }
 }

@@ -26,7 +26,7 @@ The storage never lost power, and took about 0.1 GB/s.
 The check found the same sampled weights on all workers in all 107 steps, and each batch once in each of 7 epochs.
 
 Two things went wrong. In the first launch's closing flush, while a spare was taking its copy, a healthy worker was silent for over 3 s and was evicted. The likely cause is its first touch of the flush's 6 GB, but that
-was not shown. And that spare's log gave the eviction the ring's round, 95, where the others gave the model's step, 41.
+was not shown. And that spare's log gave the eviction the ring's round, 95, where the others gave the model's step, 41. A joiner's log now names no step until it knows the model's.
 
 ## The network, not ringsum
 

@@ -14,6 +14,7 @@ A tester who wrote none of the code had 15 minutes on a loaded machine. No run s
 
 - If two parameters are viewed and added, autograd gives both one memory for `.grad`. Plain PyTorch then accumulates 3 where 2 is right, so it is no oracle there.
 - A script keeps the exception of a pass that failed among reentrant checkpoints, and goes on without calling the wrapper. Its next pass raises "got two gradients".
+  Since fixed: a hook on the checkpoint's node held the pass's callback, and now lets go when it fires. An error inside that very node, after its own pass has ended, can still cause it.
 
 By reading, and not run: carry takes the mean out only where the carried batch has a dense gradient. So a rare expert's or a sparse table's gradient is up to a third too large
 at four micro-batches, and half at three. Adam should not notice, and SGD would. It has since been [reproduced and fixed](hiding-the-sum.md#rare-experts-and-sparse-tables).

@@ -94,6 +94,8 @@ struct Finding {
     since: Duration,
     /// Its last probe was not slow, though it may not have been healthy.
     has_eased: bool,
+    /// Its last probe fell so little short that the usual rate may have been read too high.
+    is_middling: bool,
     /// And when it was measured.
     usual_rate: Option<(f64, Duration)>,
     /// Its last probe was below `least_rate`, so a comparison would tell nothing.
@@ -196,6 +198,7 @@ impl SlowLink {
             let finding = Finding {
                 since: now,
                 has_eased: false,
+                is_middling: false,
                 is_hopeless: rate < least_rate,
                 least_rate,
                 usual_rate: compared,
@@ -216,6 +219,7 @@ impl SlowLink {
         };
         finding.passes = if rate >= HEALTHY_ABOVE * usual_rate { finding.passes + 1 } else { 0 };
         finding.has_eased = rate >= SURELY_SLOW_BELOW * usual_rate;
+        finding.is_middling = (SLOW_BELOW..HEALTHY_ABOVE).contains(&(rate / usual_rate));
         if finding.passes >= finding.passes_needed {
             (self.recovered, self.finding) = (Some((now, finding.passes)), None);
         }
@@ -255,7 +259,11 @@ impl SlowLink {
         let has_failed =
             finding.is_hopeless || (finding.passes == 0 && finding.usual_rate.is_some());
         let lasted = if has_failed { now - finding.since } else { Duration::ZERO };
-        let knows_usual = finding.usual_rate.is_some_and(|(_, at)| now < at + USUAL_RATE_KEPT);
+        let kept = |at: Duration| match finding.is_middling {
+            true => (at - finding.since).clamp(LONGEST_RETEST, USUAL_RATE_KEPT),
+            false => USUAL_RATE_KEPT,
+        };
+        let knows_usual = finding.usual_rate.is_some_and(|(_, at)| now < at + kept(at));
         let probe = if knows_usual || (finding.is_hopeless && lasted < USUAL_RATE_KEPT) {
             Probe::OurLink
         } else {

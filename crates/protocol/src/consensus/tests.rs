@@ -5,6 +5,7 @@ use crate::decide::bootstrap;
 use crate::decide::tests::candidate;
 use crate::detector::LinkSample;
 use crate::reports::{Fault, Reports};
+use crate::slow_link::{Probe, SlowLink};
 use crate::succession::{Standing, Successor};
 use crate::view::{Quorum, Reason, ResultDigest};
 
@@ -264,4 +265,31 @@ fn overload_does_not_prolong_the_patience_of_a_run_in_lockstep() {
         let time = time_to_loss(patience, Duration::from_millis(late_ms));
         assert!((patience * SECOND..(patience + 2) * SECOND * 11 / 10).contains(&time), "{time:?}");
     }
+}
+
+/// The seconds at which an evicted worker asks for a comparison, until it is cleared or ten minutes
+/// have passed. Others' links carry 1, but the comparison that convicted it read `first_usual`.
+fn comparisons(rate: f64, first_usual: f64) -> (Vec<u32>, bool) {
+    let (me, timing) = (candidate("e", 4, &[]).worker, member_a(first_view()).timing);
+    let mut outsider = Consensus::new(me, timing, Arc::new(first_view()), Duration::ZERO);
+    let mut link = SlowLink::default();
+    link.measured(0.1, Some(first_usual), Duration::ZERO);
+    let seconds = Vec::from_iter((1..600).filter(|&second| {
+        let Some(probe) = link.tick(&mut outsider, false, second * SECOND) else { return false };
+        link.measured(rate, (probe == Probe::BothLinks).then_some(1.0), second * SECOND);
+        probe == Probe::BothLinks
+    }));
+    (seconds, link.is_slow())
+}
+
+#[test]
+fn one_comparison_that_read_too_high_does_not_keep_a_mended_link_out() {
+    assert_eq!(comparisons(0.9, 1.3), (vec![8], false));
+}
+
+#[test]
+fn a_link_that_stays_slow_costs_the_ring_few_comparisons() {
+    assert_eq!(comparisons(0.3, 1.0), (vec![], true));
+    let (seconds, is_slow) = comparisons(0.7, 1.0);
+    assert!(is_slow && seconds.len() <= 7, "{seconds:?}");
 }

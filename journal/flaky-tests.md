@@ -1,0 +1,36 @@
+# Flaky tests, and the time of a full check
+
+Several tests had each failed once. Plain loops reproduced none of them. Forcing the suspected order did.
+
+## Bugs of the system
+
+| test | cause | how it was shown | cure |
+|---|---|---|---|
+| `test_a_worker_of_a_run_that_has_been_replaced_learns_so` | The evicted worker had hosted the rendezvous, which it seldom does. Newcomers enrolled with it, and it refused their settings. | Making it join first. | A worker outside the ring refuses no enrolment. |
+| `test_a_slow_link_is_charged_to_its_host[lockstep]` | In lockstep no view names a slow link, so the report had only five to seven flows to go by. If four fifths have the same two ends, it blames neither. | Inferred. Twelve runs passed, and in several one more flow between w2 and w3 would have failed. | The worker records what its probe found. Blaming the commoner end would have been a guess. |
+| `test_every_worker_names_an_address_that_leads_nowhere` | The host gave up first. The worker that took over had forgotten why it was turned away. | Cancelling the host. | It keeps the host's last complaint. |
+| `test_several_slow_links_are_evicted_and_none_of_their_neighbours` | A mended link stayed out for 120 s. One comparison is kept for ten minutes, and may read too high. | Inferred. In twelve runs on 25 Mbit/s links, comparisons read 18.8 to 29.4, and mended links mostly 20 to 24. Above 32 hardly any would pass. | A link at 60 to 75% is compared again after 8 s, and then ever more rarely. Comparing at each retest would cost the ring a second in every eight. |
+
+## Bugs of the tests
+
+- **Ports.** Torchrun frees its port for as long as its workers import, if it shares no store. Those two tests have their own loopback. Other tests hold a port with a socket that does not listen.
+- **Stock references.** With each write of the surviving ranks slowed by 0.7 s, one of 50 comparisons failed: a kill ended stock Lightning before it had deleted an old checkpoint. It now waits for that.
+- **`a_disk_is_doubted_once_its_coordinator_has_served_without_it`.** A second coordinator on its port, at another address, gives the very failure that was seen. With the port that it now takes, 200 runs passed.
+
+## Not explained
+
+None of these left a log. Each passed 48 runs beside a build and other tests on seven cores.
+
+- `test_a_joiner_that_gets_no_further_gives_up_and_warns_of_its_model` failed 10 of 32 runs in a process that was stopped for three quarters of the time or more. No byte then arrives in its 3 s, and the error that it gets is right.
+- `test_a_job_resumes_unattended_over_machines_that_stay_silent_and_fences_them` spends 14 of its 20 s of `join_timeout` on calls to silent workers, so a stall of 6 s could fail it. It passed 32 runs with stalls of up to 3 s.
+- `test_newcomers_wait_for_a_silent_run_and_join_it_when_it_wakes` passed those 32 too, and 60 in which the run woke at a different moment.
+
+## Time
+
+A run of 30 minutes spent 13 before pytest: pip beside Clippy (1) and the tests' build (3), then the release build (2), mypy, and `cargo test` (5). Now pip, the release build and mypy are one chain, and cargo's build and tests another beside it.
+
+Left out:
+
+- **More than 12 pytest processes, or the simulator beside them.** 2,000 of the 2,860 tests used 12,800 core-seconds on a loaded machine, not counting processes that outlive a test. So 32 cores are already more than half busy, and many tests have clocks.
+- **The longest tests first.** They are also the heaviest, and would all run at once.
+- **uv in place of pip.** It reads none of pip's settings, and cargo's chain is about as long.

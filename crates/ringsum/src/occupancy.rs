@@ -17,14 +17,18 @@ const TRY_EVERY: Duration = Duration::from_secs(2);
 
 /// For a worker that has found its run. It lasts until it is dropped.
 pub fn hold(config: &Config) -> impl Future<Output = ()> + use<> {
-    let names = [None, Some(config.launch)].map(|start| name_of(config, start));
+    hold_names([None, Some(config.launch)].map(|start| name_of(config, start)))
+}
+
+/// The first try is made at once: an overloaded worker may step, and freeze, before the future runs.
+fn hold_names(names: [String; 2]) -> impl Future<Output = ()> {
+    let mut held = names.each_ref().map(|name| bind(name).ok());
     async move {
-        let mut held = [None, None];
         while held.iter().any(Option::is_none) {
+            tokio::time::sleep(TRY_EVERY).await;
             for (name, socket) in names.iter().zip(&mut held).filter(|(_, it)| it.is_none()) {
                 *socket = bind(name).ok();
             }
-            tokio::time::sleep(TRY_EVERY).await;
         }
         std::future::pending().await
     }
@@ -46,4 +50,16 @@ fn bind(name: &str) -> io::Result<UnixDatagram> {
 fn name_of(config: &Config, start: Option<Launch>) -> String {
     let job = (&config.coordinator, &config.job, &config.secret.sign(b"occupancy")[..]);
     format!("ringsum-job-{:016x}", digest(&(job, start)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_machine_is_occupied_before_the_runtime_has_had_a_turn() {
+        let names = [0, 1].map(|at| format!("ringsum-test-{}-{at}", std::process::id()));
+        let _unpolled = hold_names(names.clone());
+        assert!(names.iter().all(|name| bind(name).is_err()));
+    }
 }

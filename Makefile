@@ -2,6 +2,8 @@
 
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(HOME)/.cargo/bin:/usr/sbin
 export VIRTUAL_ENV := $(CURDIR)/.venv
+# Under `make -j`, cargo would look for a job server.
+unexport MAKEFLAGS MFLAGS
 
 PYTHON := .venv/bin/python
 DEVELOP := .venv/bin/maturin develop --release

@@ -19,11 +19,12 @@ Several tests had each failed once. Plain loops reproduced none of them. Forcing
 
 ## Not explained
 
-None of these left a log. Each passed 48 runs beside a build and other tests on seven cores.
+The first three left no log. Each of them passed 48 runs beside a build and other tests on seven cores.
 
 - `test_a_joiner_that_gets_no_further_gives_up_and_warns_of_its_model` failed 10 of 32 runs in a process that was stopped for three quarters of the time or more. No byte then arrives in its 3 s, and the error that it gets is right.
 - `test_a_job_resumes_unattended_over_machines_that_stay_silent_and_fences_them` spends 14 of its 20 s of `join_timeout` on calls to silent workers, so a stall of 6 s could fail it. It passed 32 runs with stalls of up to 3 s.
 - `test_newcomers_wait_for_a_silent_run_and_join_it_when_it_wakes` passed those 32 too, and 60 in which the run woke at a different moment.
+- `test_newcomers_begin_once_the_run_that_the_store_has_forgotten_is_killed` once saw its newcomers get in without a wait, and then passed 150 runs. Like the two above, it keeps a stopped process in pytest's process group. The kernel wakes such a process when the shell that started pytest in the background exits, which is an untested guess at the cause.
 
 ## Time
 

@@ -43,7 +43,7 @@ A save therefore finishes hashing first if an evaluation comes next, if there is
 
 ## Where the stall goes
 
-**The aim is missed, or at least not shown to be met.** These runs have eight workers, 2.41 GB that is all trained, and 1.5 s of sleep in a step of about 2.6 s. Each had a virtual 32-core EPYC to itself, on a host with other tenants.
+**In these builds the aim was missed, or at least not shown to be met.** [The next section](#removing-the-stall) has today's. These runs have eight workers, 2.41 GB that is all trained, and 1.5 s of sleep in a step of about 2.6 s. Each had a virtual 32-core EPYC to itself, on a host with other tenants.
 
 | cores | hashing threads | saves | mean stall, s | standard error | in the first step | join and resume, s |
 |---|--:|--:|--:|--:|--:|--:|
@@ -83,7 +83,59 @@ Timers around each part gave these milliseconds, with four cores each. They are 
 - The wait in `apply` was 1 ms, freeing the copy 6 ms, and the sweep 2 ms. None is a cause.
 - With shared cores, a write sometimes outlasted the sleep, and the backward pass then took up to 1.3 s and not 0.26. It was also slow after some writes that had ended in time.
 
-Not tried: keeping the list of tensors between saves, hashing in Rust with no GIL, reusing the copies' pages, and writing past the page cache. A sleep also hides contention for the GIL, which a thread that launches kernels would feel.
+Not tried then: keeping the list of tensors between saves, hashing in Rust with no GIL, reusing the copies' pages, and writing past the page cache. A sleep also hides contention for the GIL, which a thread that launches kernels would feel.
+
+## Removing the stall
+
+**The mean stall is now 0.08 s, with a standard error of 0.08 s.** That is under the aim by only one and a half errors, and one run of three was over it.
+These are all the runs of `--saves 8 --every 9`, taken in turn on one idle 32-core EPYC. Both builds ran the same benchmark, in which a step now ends with its last worker and not with w0.
+
+| seconds, ± a standard error | run 1 | run 2 | run 3 | all 24 saves |
+|---|--:|--:|--:|--:|
+| 05bbfdc9, the whole stall | **0.56** ± 0.12 | -0.05 ± 0.21 | **0.20** ± 0.18 | 0.24 ± 0.11 |
+| f0b4b028, the whole stall | 0.10 ± 0.19 | -0.14 ± 0.09 | **0.27** ± 0.10 | 0.08 ± 0.08 |
+| 05bbfdc9, the first step | 0.46 | 0.08 | 0.19 | 0.24 ± 0.06 |
+| f0b4b028, the first step | 0.07 | -0.04 | 0.10 | 0.05 ± 0.03 |
+| 05bbfdc9, join and resume | 22.7 | 21.9 | 21.6 | |
+| f0b4b028, join and resume | 22.0 | 22.6 | 22.3 | |
+
+The two builds' ranges overlap, so the whole stall alone does not show a gain. The first step does, and all the hashing and writing ends within it. The four later steps add 0.00 and 0.03 s, and most of the noise:
+single saves of the new build range from -0.80 to 0.75 s. Neighbouring saves share quiet steps, so the errors are a little too small. From the three runs' means alone, the new build's is 0.12 s.
+
+### What each change gains
+
+These costs are of one thread, in two runs on a loaded virtual Xeon.
+
+| core-milliseconds a GB | before | after |
+|---|--:|--:|
+| a copy, into fresh pages or into **the last save's** | 946, 1,011 | 269, 325 |
+| a write and its sync, through the page cache or **past it** | 1,336 to 1,965 | 23 to 33 |
+| removing that file | 82 to 115 | 5 to 6 |
+
+We ran those two changes only together on the EPYC, for four saves, with timers. The slowest worker's hashing and copying fell from 852 to 444 ms, its system time in that step from 3.2 to 0.7 s, and its backward pass from 817 to 454 ms, where a quiet one took 400 to 460.
+We expected that to be enough, and were wrong: the first step stalled for 0.33 ± 0.15 s before, and 0.41 ± 0.16 s after. The whole stalls were 0.49 ± 0.34 and 0.37 ± 0.16 s.
+
+So four kinds of save took turns in one run, seven times each, with both changes in place. [The script](parts-of-a-save-in-turn.patch) runs on the commit "Write large files past the page cache". These are milliseconds on the last worker's path.
+
+| the step after a save | until the loss | forward, after the sleep | backward and sum | update | the step | hashed after | synced after |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| two threads hash, and four write | 65 | 187 | 541 | 626 | 2,920 | 381 | 768 |
+| the same, with no bytes written | 64 | 160 | 643 | 565 | 2,931 | 446 | 478 |
+| **one thread hashes, and one writes** | 46 | 62 | 572 | 490 | 2,670 | 422 | 807 |
+| nothing in the background | 32 | 66 | 573 | 492 | 2,663 | | |
+| the four steps after any of those | 4 | 46 | 573 | 510 | 2,632 | | |
+
+- The disk was no longer a cause. **Fewer threads gain 0.25 s**, and end only 40 ms later, since eight workers fill the memory's bandwidth either way.
+- The loss came a second after the threads had ended, in PyTorch's parallel operations. We suspect that the scheduler had moved two of PyTorch's spinning threads onto one core, and have not shown it.
+- A save therefore takes a quarter of a worker's cores, and at most four. That alone would make a short step wait longer for the hash, so four threads take over once training waits. An object store always gets four writers.
+  A worker with under 16 cores now writes a periodic save to a shared disk in fewer streams. We had no NFS or Lustre on which to time that, or the direct write.
+
+### What lost, and what is left
+
+- **Hashing in Rust.** The `xxhash` package and NumPy's copy already release the GIL. The package hashes at 340 to 450 ms a GB from that Xeon's memory. `xxhash-rust`, built for any x86-64, took 710, and 310 with prefetches.
+- **Keeping the list of tensors.** With the hash at rest it is 28 ms of the stall, and a stale list could save the wrong tensor. Python's collector took under 10 ms.
+- **The resume** has no easy gain. Of its 23 s, 385 rounds take 21: 16.5 s in the sum, 2.3 s to unpack and 1.3 s to copy. Its profile on two workers is flat. Fewer rounds need a larger exact tensor, whose cost is given below.
+- Nothing here was timed with a GPU, or on S3.
 
 ## Passing a checkpoint round
 

@@ -9,6 +9,11 @@ from ringsum.lab.namespace import Namespace
 from threaded_job import Job
 
 
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """The longest test goes first, or all may wait minutes for it at the end."""
+    items.sort(key=lambda item: item.path.name != "test_whisper.py")
+
+
 @pytest.fixture
 def job(tmp_path: Path) -> Iterator[Job]:
     with Job(tmp_path) as job:

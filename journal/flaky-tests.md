@@ -24,7 +24,7 @@ The first three left no log. Each of them passed 48 runs beside a build and othe
 - `test_a_joiner_that_gets_no_further_gives_up_and_warns_of_its_model` failed 10 of 32 runs in a process that was stopped for three quarters of the time or more. No byte then arrives in its 3 s, and the error that it gets is right.
 - `test_a_job_resumes_unattended_over_machines_that_stay_silent_and_fences_them` spends 14 of its 20 s of `join_timeout` on calls to silent workers, so a stall of 6 s could fail it. It passed 32 runs with stalls of up to 3 s.
 - `test_newcomers_wait_for_a_silent_run_and_join_it_when_it_wakes` passed those 32 too, and 60 in which the run woke at a different moment.
-- `test_newcomers_begin_once_the_run_that_the_store_has_forgotten_is_killed` once saw its newcomers get in without a wait, and then passed 150 runs. Like the two above, it keeps a stopped process in pytest's process group. The kernel wakes such a process when the shell that started pytest in the background exits, which is an untested guess at the cause.
+- `test_newcomers_begin_once_the_run_that_the_store_has_forgotten_is_killed` once saw its newcomers get in without a wait, and then passed 150 runs. Like the two above, it keeps a stopped process in pytest's process group. The kernel wakes such a process when the shell that started pytest in the background exits, which is an untested guess at the cause. Reading found a real race that would look the same: a spawned task marked the machine as occupied, and an overloaded worker could step and freeze before it ran. `join` now makes that mark itself. Neither cause was reproduced.
 
 ## Time
 
@@ -35,3 +35,8 @@ Left out:
 - **More than 12 pytest processes, or the simulator beside them.** 2,000 of the 2,860 tests used 12,800 core-seconds on a loaded machine, not counting processes that outlive a test. So 32 cores are already more than half busy, and many tests have clocks.
 - **The longest tests first.** They are also the heaviest, and would all run at once.
 - **uv in place of pip.** It reads none of pip's settings, and cargo's chain is about as long.
+
+## A nearly full disk
+
+Five tests on S3 once failed together. The server's log showed that it had turned read-only with 1% of the disk free, which was 2.7 GB. Each run of the suite had also kept 7 GB of files.
+The server now goes on to its last 100 MiB, and a test that passes has its folder removed.

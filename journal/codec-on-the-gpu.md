@@ -91,6 +91,9 @@ So the goal of one core-second is likely to be missed by a little. Larger chunks
 - The host's build gives the CPU's messages, residuals, holdbacks, checksums, sums and state, at every width and type, and on 1,500 seeds of zeros, outliers, spikes and extreme sizes, over one to three shards.
 - The same tests pass through `cuda.rs` and the GPU's half of the source, against a stand-in for the driver that runs each lane as a fiber (`crates/gpu/tests/driver.cpp`).
 - The lab's checker passes on mixed rings, through kills at each stage of the commit, flushes, pauses, rollbacks and damaged files. The fault tests of `Job`, of lockstep and of replicas pass with the switch on.
-- **Nothing has run on a GPU:** three requests got no machine. Untested are the driver's compilation of the PTX, the pinning of residual files, whether 16 streams get past the backward pass's, NCCL, and every time.
+- Every command of `make gpu-emulated` passed again at bab0b91e: 2,000 seeds, the stand-in driver, 45 tests of parity and 54 of faults and replicas. Five that need CUDA were skipped. That took about a core-hour.
+- The counts of bytes were the same there. On a saturated machine the three rows above took 2.21, 0.44 and 0.39 core-seconds, so the guide gives only their ratios.
+- Without a device, `scripts/try-gpu` stops at its first line, with PyTorch's "Found no NVIDIA driver". Its pytest command finds 152 tests, of which 151 need CUDA. Its benchmark has run only on the emulator, at a sixth of the size.
+- **Nothing has run on a GPU:** twelve requests got no machine. Untested are the driver's compilation of the PTX, the pinning of residual files, whether 16 streams get past the backward pass's, NCCL, and every time.
 
 Two launches of a `Job`, with the switch on and off, at first differed. The device was innocent: 6 to 11 idle rounds came before the first step, and each advanced the rotations' seed. They no longer do.

@@ -89,3 +89,22 @@ Averaging the buffers natively might save 0.7 ms, but would need raw addresses, 
 
 The old and new ledgers were given the same 360 random histories, of 53,000 rounds and 2.8 million batches: 1 to 1,000 workers, all kinds of data, turns, replicas, late and slow workers, skips, and resumes from each other's state.
 Every answer, and the stored state after every call, had the same bytes. So had the tensors of a whole job's checkpoints.
+
+## The part that does not depend on the workers
+
+That machine's speed swings by 1.6 times, so the next aim was 2.5 ms for the test's round. To see small gains through the swings, one job drew the old or the new code at random for each round.
+Each figure is a difference between medians, of 100 to 330 rounds each, in a job whose old rounds took 2.8 to 3.6 ms.
+
+| option | ms gained by itself | outcome |
+|---|--:|---|
+| Keep the last round's set of names while the members stay | -0.09, 0.04 | No gain. |
+| The buffers' arithmetic in NumPy, while PyTorch gathers and scatters them | 0.27, 0.21, 0.04, -0.04, 0.21 | Unsteady. Both are in `job-bookkeeping-small-cuts.patch`. |
+| **The same, but the buffers' bytes are read and written by address** | 0.27, 0.21, 0.20, 0.17, 0.30 | Chosen, for contiguous float32 and int64 on the CPU. All else goes through PyTorch. |
+| Cheaper seeding | | Not built. Over half is inside `np.random.seed`, and setting its state instead would assume the script's kind of generator. |
+
+With warm caches, averaging 200 BatchNorm layers of 64 channels went from 8.1 ms to 4.7. The guess that NumPy's calls are several times cheaper was wrong for cold ones.
+
+**The aim was missed:** the test took 2.6 to 3.4 ms under load. Under the line timer the largest single line outside the buffers is the native `play_hands`, at 0.5 ms, and no other passes 0.2 ms.
+
+Old and new gave the same bytes, before and after `restore`, on 10,700 random models of 43 million values: nine dtypes, random bit patterns, extremes, views, lazy clones and flushed denormals.
+So did the model of a job of 72 steps. No GPU was used; its calls are the same as before.

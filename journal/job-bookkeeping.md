@@ -104,7 +104,7 @@ Each figure is a difference between medians, of 100 to 330 rounds each, in a job
 
 With warm caches, averaging 200 BatchNorm layers of 64 channels went from 8.1 ms to 4.7. The guess that NumPy's calls are several times cheaper was wrong for cold ones.
 
-**The aim was missed:** the test took 2.6 to 3.4 ms under load. Under the line timer the largest single line outside the buffers is the native `play_hands`, at 0.5 ms, and no other passes 0.2 ms.
+**The aim was missed:** the test took 2.6 to 3.4 ms under load. Under the line timer the largest single line outside the buffers is the native `play_hands`, at 0.5 ms, and no other passes 0.3 ms.
 
 Old and new gave the same bytes, before and after `restore`, on 10,700 random models of 43 million values: nine dtypes, random bit patterns, extremes, views, lazy clones and flushed denormals.
 So did the model of a job of 72 steps. No GPU was used; its calls are the same as before.

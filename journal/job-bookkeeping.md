@@ -99,12 +99,12 @@ Each figure is a difference between medians, of 100 to 330 rounds each, in a job
 |---|--:|---|
 | Keep the last round's set of names while the members stay | -0.09, 0.04 | No gain. |
 | The buffers' arithmetic in NumPy, while PyTorch gathers and scatters them | 0.27, 0.21, 0.04, -0.04, 0.21 | Unsteady. Both are in `job-bookkeeping-small-cuts.patch`. |
-| **The same, but the buffers' bytes are read and written by address** | 0.27, 0.21, 0.20, 0.17, 0.30 | Chosen, for contiguous float32 and int64 on the CPU. All else goes through PyTorch. |
+| The same, but the buffers' bytes are read and written by address | 0.27, 0.21, 0.20, 0.17, 0.30 | Left out: 7% of a round does not pay for a second copy of the logic that writes to raw addresses. It is `buffers-by-address.patch`. |
 | Cheaper seeding | | Not built. Over half is inside `np.random.seed`, and setting its state instead would assume the script's kind of generator. |
 
 With warm caches, averaging 200 BatchNorm layers of 64 channels went from 8.1 ms to 4.7. The guess that NumPy's calls are several times cheaper was wrong for cold ones.
 
-**The aim was missed:** the test took 2.6 to 3.4 ms under load. Under the line timer the largest single line outside the buffers is the native `play_hands`, at 0.5 ms, and no other passes 0.3 ms.
+**The aim was missed:** even with that patch the test took 2.6 to 3.4 ms under load. Under the line timer the largest single line outside the buffers is the native `play_hands`, at 0.5 ms, and no other passes 0.3 ms.
 
 Old and new gave the same bytes, before and after `restore`, on 10,700 random models of 43 million values: nine dtypes, random bit patterns, extremes, views, lazy clones and flushed denormals.
 So did the model of a job of 72 steps. No GPU was used; its calls are the same as before.

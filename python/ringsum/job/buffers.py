@@ -4,14 +4,11 @@ Every batch starts from the state's buffers, and a step adds the mean of its bat
 Changes are found by value, since neither BatchNorm nor a write to `.data` leaves another trace.
 """
 
-import ctypes
 from collections.abc import Mapping
-from io import BytesIO
 from typing import NamedTuple
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch import Tensor, nn
 from xxhash import xxh3_64_digest
 
@@ -23,10 +20,6 @@ from ringsum.torch.tensor_bytes import bytes_of
 
 _MOST_VALUES_GROUPED = 4096
 """A larger buffer travels alone, so that a constant table costs no bytes when BatchNorm moves."""
-_MOST_VALUES_FOR_NUMPY = 1 << 15
-"""PyTorch shares more than these among its threads."""
-_NUMPY_DTYPES = {torch.float32: "float32", torch.int64: "int64"}
-"""BatchNorm's."""
 
 
 class _Slot(NamedTuple):
@@ -70,9 +63,13 @@ class Buffers:
         before = {}
         for name in self._groups.keys() - step.absent:
             tensors = self._groups[name].current()
+            before[name] = old = flatten(tensors).clone()
             mean = np.divide(step.sums[name], batches, dtype=np.float64)
-            move = _move_by_numpy if _suit_numpy(tensors, len(mean)) else _move
-            before[name] = move(tensors, mean)
+            change = torch.from_numpy(mean).to(old.device)
+            new = _finite(old) + change
+            new = (new if old.is_floating_point() else new.round()).to(old.dtype)
+            is_whole = np.count_nonzero(mean) == len(mean)
+            unflatten_into(tensors, new if is_whole else torch.where(change == 0, old, new))
         return before
 
     def restore(self, before: Mapping[str, Tensor]) -> None:
@@ -130,43 +127,6 @@ class _Group:
 
 def _digest(tensor: Tensor) -> bytes:
     return xxh3_64_digest(as_resizable_array(bytes_of(tensor).cpu()).data)
-
-
-def _move(tensors: list[Tensor], mean: NDArray[np.float64]) -> Tensor:
-    """Adds `mean` to their values, and returns those as they were."""
-    old = flatten(tensors).clone()
-    change = torch.from_numpy(mean).to(old.device)
-    new = _finite(old) + change
-    new = (new if old.is_floating_point() else new.round()).to(old.dtype)
-    is_whole = np.count_nonzero(mean) == len(mean)
-    unflatten_into(tensors, new if is_whole else torch.where(change == 0, old, new))
-    return old
-
-
-def _suit_numpy(tensors: list[Tensor], size: int) -> bool:
-    """Each must be a plain run of bytes in the host's memory, and all of one dtype."""
-    dtype = tensors[0].dtype
-    return (
-        size <= _MOST_VALUES_FOR_NUMPY
-        and dtype in _NUMPY_DTYPES
-        and all(type(each) is Tensor and each.is_cpu and each.dtype is dtype for each in tensors)
-        and all(each.is_contiguous() and not each.is_neg() and each.data_ptr() for each in tensors)
-        and sum(map(Tensor.numel, tensors)) == size
-    )
-
-
-def _move_by_numpy(tensors: list[Tensor], mean: NDArray[np.float64]) -> Tensor:
-    """As `_move`, to the bit. PyTorch's calls cost more, since a round finds the caches cold."""
-    spans = [(each.data_ptr(), each.nbytes) for each in tensors]
-    raw = bytearray().join([ctypes.string_at(*span) for span in spans])
-    old = np.frombuffer(raw, _NUMPY_DTYPES[tensors[0].dtype])
-    with np.errstate(all="ignore"):
-        is_real = old.dtype.kind == "f"
-        new = np.where(np.isfinite(old), old, 0) + mean if is_real else np.rint(old + mean)
-        moved = BytesIO(np.where(mean, new.astype(old.dtype), old).tobytes())
-    for address, size in spans:
-        moved.readinto((ctypes.c_char * size).from_address(address))
-    return torch.from_numpy(old)
 
 
 def _finite(tensor: Tensor) -> Tensor:

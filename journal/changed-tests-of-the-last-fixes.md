@@ -1,6 +1,6 @@
 # The tests that changed with the last fixes
 
-A reader that wrote none of these changes went through every edit to an existing test, checker rule and plant from 05bbfdc9 to e1bbbaee, and three earlier edits.
+A reader that wrote none of these changes went through every edit to an existing test, checker rule and plant from 05bbfdc9 to b282b858, and three earlier edits.
 The judgements are model-labelled, and come from reading. The lines or names that the 216 plants change were looked up by a script, and all still exist.
 
 **No test was removed, and no limit or seed of `make test` changed. Three checks are laxer, and one has less coverage.** None is known to hide a wrong result.
@@ -34,5 +34,7 @@ The checker asks for `carry` only with three micro-batches (8d1fd85e). That is r
 | In a simulator's script, `pause` ends a `crawl` (8b56cd28) | No earlier script has both. |
 | `is_lossy` in the detector's tests and the simulator (d5124719) | It is false in all that existed. So only unit tests reach the new rule, and no simulated schedule does. |
 | Half of the checker's jobs hash their saves beside their work (bb87fabf) | More coverage. It is a case's last draw, so each seed keeps the rest. |
+| The Whisper test runs first (182f3501) | Only the order changes. |
+| A test of buffers came and went with a second way to average them (7bd0653a, b282b858) | The code and its tests are as before. |
 | The port of `a_disk_is_doubted_once_its_coordinator_has_served_without_it` (65527ec1) | The same assertions, on a port that the kernel gives to nobody else. |
 | The slow worker of four asks for `auto` (de0f364e) | The same assertions, under what had been the default. A new test holds today's default. |

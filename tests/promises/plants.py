@@ -71,7 +71,7 @@ PLANTS += [
         ("J8", "stall", "keeps_too_few"),
         ("J9", "stall", "saves_another_rate"),
         ("J10", "calm_pause", "resumes_an_older_one"),
-        ("J11", "kill", "hangs_after_a_copy"),
+        ("J11", "kill", "hangs_after_a_copy sizes=[7] seconds=30"),
         ("J12", "stall", "ends_with_other_weights"),
         ("J13", "calm_pause", "pauses_without_a_save"),
         ("J14", "second_launch", "ignores_the_lease"),

@@ -5,7 +5,7 @@ By a tester who wrote none of them, on a machine with a load of 60 to 85 on 32 c
 | what was tried | runs | outcome |
 |---|--:|---|
 | Rings of 2 to 5 with one or two links at 1% to 30%, one way or both, and then healed | 15 | No healthy worker was convicted, and every record passed its check. **Two slow workers were never cleared.** |
-| The loop of 0.1.0's guide, with slow, uneven, evaluating and frozen workers | 17 | All that finished had the same weights. In three, rank 0 ended in `RingDead`. Four were cut off at 150 s, at steps 123 to 301; that was put down to the load, and not looked into. |
+| The loop of 0.1.0's guide, with slow, uneven, evaluating and frozen workers | 17 | All that finished had the same weights. In three, rank 0 ended in `RingDead`. Four were cut off at 150 s, at steps 123 to 301, and [were only slow](promise-checks.md#the-four-scripts-that-were-cut-off). |
 | Workers that stand still for 0.3 s in every 0.34, and then a freeze | 6 | Nobody was evicted for the pauses. The freeze then cost 1.3 s if one had paused, and 7 to 10 s if several had. In lockstep it cost 13 s, with a patience of 5. **It cost 105 s when the two that had paused froze.** |
 | Exact sums of 36e6 values on three workers, with absent tensors, through 19 kills and pauses | 1 | All 150 steps were right. Few lanes can have opened under that load. |
 

@@ -1034,3 +1034,87 @@ P104's waits, P105's rate, P106's naming, P111, P113, J25 and J26 have no check 
 `job_sick` knows which workers were told to use the GPU's codec, and not how many blocks it did. No run had a real GPU, `ddp_hook` or more than 20 workers. Later commits are unchecked.
 
 Three of the four new plants are caught. **`keeps_a_spike` has never been caught**, so J24 is not shown to notice a stale residual that comes back. It escaped twice: first the spike was too short to leave a residual, and then the run ended inside it. Its run is now longer, and has yet to finish. The older plants were not run.
+
+## 2027-01-08, before the release
+
+By someone who wrote none of the product. The verdicts are model-labelled. The README and the guides to guarantees, `Job`, checkpoints, late workers and failure detection were read against [the list](promises.md).
+It still covers what they promise of results, durability and recovery, and only J3 has changed. Until the last campaigns, all runs shared eight cores of a machine whose load was in the hundreds.
+
+### Campaigns
+
+| at | kinds | seeds from | runs | faults | failed |
+|---|---|--:|--:|--:|--:|
+| bab0b91e | `job_sick`, all with `carry` | 902580347 | 3 | 26 | 0 |
+| f16bd90c and the new saves | `job`, `job_replicas`, with 12 MB of state | 36594364 | 7 | 30 | 0 |
+| 440791c6 | `job`, `job_replicas` | 75485470 | 18 | 500 | 0 |
+| 0803bf0f | the same, with saves beside the work | 263670987 | 5 | 262 | 0 |
+| 0803bf0f | `job`, with sick mounts under large, frequent saves | 710698554 | 2 | 101 | 0 |
+| e1bbbaee | `job`, `job_replicas` | 360575242 | 44 | 1,400 | 0 |
+| e1bbbaee | the same | 843696559 | 21 | 1,304 | 2 |
+| e1bbbaee | the same | 642074156 | 3 | 190 | 0 |
+| e1bbbaee | the eight other kinds | 499860828 | 25 | 611 | 2 |
+| e792fa7f | `scenes`, `talk`, `saves` | 486666268 | 7 | 79 | 0 |
+
+From 0803bf0f on, the code has that day's changes to `carry`, the round's bookkeeping, saves and the protocol. There `job` and `job_replicas` had **3,257 faults** in 75 runs, with 3,821 checkpoints and 166 resumes at another size.
+Their runs lasted up to 480 s, in place of 90, so that less went on starting them. Eighteen more were stopped early to change the code, and have no verdict.
+
+**No record had a wrong sum, gradient or update, and no checkpoint was lost or unreadable.** These runs failed, and none was repeated:
+
+| run | what happened | what it is |
+|---|---|---|
+| `job_replicas` 843696571, J11 | Two of three replicas died while the store came back empty. The job ended aloud after its `quorum_timeout` of 75 s, and resumed, but had not gained five steps within the checker's 120 s. | X6, a known issue. The checker's patience was left as it is. |
+| `training` 499860850, P55 | One worker was frozen twice for 8 s, with under 0.1 s between. The job ended aloud after its patience of 15 s, and resumed rightly. That worker blamed the others, which had exited. | **New, and open, with no test.** The guide now says that such pauses can count as one. The checker does not excuse it, so it can recur. |
+| `sum_sick` 499860843, P49 | An ignored load fetched the job's state. | The checker's fault: the guides have said so since 0.1.0, though P49's words do not. Only a load that may be ignored may now do that. With kills and frequent rollbacks, the old check failed at all three such loads, and the new one at none. |
+
+Runs also met the known L46 (P33) and X17. Every other promise that had a check held. These had none of their own: P2, P5, P7, P15, P19, P21, P22, P28, P32, P40, P45, P48, P51, P52, P54, P56 to P58, P63, P64, P67, P69, P70, P75, P77, P79, P80, P82, P85, P88, P89, P92 to P95, P97 to P113, J20 to J22, J25, J26.
+Of the plants, those of `job`, `job_replicas`, `job_sick` and the forgeries of `sum` were run, and all are caught. The other kinds' were not run.
+
+### `make faults`
+
+At bab0b91e, before that day's changes to the protocol: 34 labs, 1,020 faults and 23,900 steps. The books of 23,778 steps could be drawn up, and balanced. No sum was wrong, and no job stuck.
+**It exited 1: five labs had six complaints, all about recovery.** Three were the checker's, as listed below, and their records pass the mended check. Twelve of the 654 timed recoveries were over their bound, and one of them by more than the 2 s allowed for a busy machine.
+
+| lab | what happened | what it is |
+|---|---|---|
+| 30 | Two healthy workers were evicted as slow links, for eight steps. Labs 6 and 7 logged the same where no rule forbade it. | **New, P38, and now a known issue with a test.** These are all the flat rings of 13 on 10 Mbit/s. A link is convicted with no comparison if it is under the rate that the ring's pace needs, which here was up to 85% of a healthy link's. |
+| 9 | A trainer that stalled 6 s after another's restart was not skipped, and was evicted after `step_timeout`. | Fixed by letting a small ring skip a former donor. In `ringsum lab -n 13`, one of six stalls after a kill was evicted before that day's changes, and none after. |
+| 7 | A bypass took 4.6 s, against 2.3. | Probably the overload, since the next step took 2 s to reach all. The guide allows longer on busy machines, and the lab's bound does not. |
+
+The planted bugs: one no longer compiled, and each of the fourteen needed a build of several minutes. They now share one build, and a variable turns each on. All were caught, and with none on, a lab passed.
+One had to run twice, since it also changed the load's vote to stop, and so ended the job under the nemesis. It now spares scalars, and is still caught.
+
+### `make rehearsal`
+
+At 05bbfdc9, with 2e6 values: 16 workers for 4 minutes, and 20 for 5 minutes with `--sick`. Both finished with no promise broken. Their goodput, 60% and 47%, was mostly the machine's.
+The sick one evicted a healthy neighbour of the lossy link, and waited for the slow worker in eight steps running. Both were known issues. Every silent host also drew a false warning about the MTU, which was new. All three have fixes since.
+
+At e1bbbaee, 8 workers with 1e6 values also broke no promise. But the two of one rack, which share half a link, were evicted five times as slow, where the guide says that they stay (P44). That is new, and listed with the flat ring's case. The full size was not run here.
+
+### Flaws of the checkers
+
+Nobody else has checked these changes.
+
+| flaw | now |
+|---|---|
+| `sum` 236985648 failed P33 for a load that is ignored by rule. With kills and frequent rollbacks the old check failed so again. | A load counts as ignored only if ringsum says so, and P34 allows that only in a late joiner's set-up. A forgery shows that it can fail. The missing write-off is listed as the known issue L46. Two such runs had four ignored loads, and passed. |
+| `keeps_a_spike` escaped, since a slow run could end inside its spike. | A run lasts five steps beyond it. The plant was caught in both of two runs, at step 27. |
+| **No run had ever hashed a save beside its work**, which only states of over 64 MiB do. | Half of the runs set that limit to zero. |
+| The replay took the new `job.is_spike` on trust. | It must be true where a spike begins, and nothing may be carried out of such a step. `sees_no_spike` is caught. |
+| `hangs_after_a_copy` escaped: its only burst killed all three workers, so nobody took a copy. | It has seven workers, and more bursts. |
+| Four pairs of labs in `make faults` shared a folder. | Each has its own. |
+| The lab stalled trainers in rings that do not promise to skip them: `auto` waits if its wait would pass a tenth of `step_timeout`, there 10 s. | Those labs keep all other faults and bounds. Six more, with 60 s, take the stalls. |
+| In a record whose every flush met a fault, the bound left out a flush that was done again (labs 9 and 22). | It allows the record's quickest flush, if there are several. |
+| Next to a step that all abstained from, an evicted worker's replay could date a commit (lab 14). | The times of the ring's own members do. |
+
+### The four scripts that were cut off
+
+[Four attacks on `join`](breaking-the-core.md) had hit their limit of 150 s. None had hung. The same scripts, under `auto` and with no such limit, all exited 0 with equal weights at 05bbfdc9, on four overloaded cores.
+
+| script | steps by 150 s, then and now | of | took | why |
+|---|--:|--:|--:|---|
+| a pair, one of them 20 times slower | 123, 139 | 200 | 225 s | It sleeps for 1 s in each step, and is always waited for. |
+| rank 0 evaluates, with no `state` | 275, 363 | 600 | 352 s | Each worker had 32 s of CPU, and its threads waited 330 s for a core. |
+| the same with a `state` | 301, 374 | 900 | 482 s | 49 s, and 450 s. |
+| the same, shorter | 284, 300 | 300 | 175 s | 16 s, and 105 s. |
+
+The last three sum 4 MB as float32, and their median step took 0.3 s. No step of any took over 8.6 s.

@@ -195,7 +195,7 @@ and the search for slow links need. The peers ran once on the Xeon, in turn with
 
 ### Step time against workers
 
-![Step time from 2 to 1,000 workers, with the wire floor and the time that the cores need](../docs/scaling.png)
+![Step time from 2 to 1,000 workers, with the wire floor and the time that the cores need](scaling.png)
 
 On the Xeon. This small step has only 64 chunks, so the journey of the last one shows as the ring grows. At
 1,000 workers it follows the machine's cores.

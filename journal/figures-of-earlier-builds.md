@@ -70,7 +70,7 @@ These ran at `--bits 2` on one 32-core Xeon, with nothing to hide behind. The pe
 | 1,024 workers on those | 0.81 s | |
 | 16 workers, 1,024 values | 1.6 ms | Gloo took 11.7 ms |
 
-![Step time from 2 to 1,000 workers, with the wire floor and the time that the cores need](../docs/scaling.png)
+![Step time from 2 to 1,000 workers, with the wire floor and the time that the cores need](scaling.png)
 
 The codec is bound by arithmetic, at 1.7 ns a value on the Xeon and 2.5 on the EPYC.
 

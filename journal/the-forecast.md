@@ -37,3 +37,18 @@ We looked at 26 runs while choosing the above, one for each row. Twenty came wit
 
 **On healthy links of 10 Mbit/s, a ring's first four to eight blocking steps take 1 to 4 s more.** The later ones took 0.5 s, as planned. With 16 workers it did not recur in 40 steps.
 More bytes are sent in those steps, so we suppose that healthy links are probed. We did not see it at 100 Mbit/s.
+
+## The rows that were not
+
+These ran after the constants were fixed, and we changed nothing afterwards. We knew earlier figures for all but the last. Each is the median of three runs, and the last is one run.
+
+| `ringsum bench` | exposed ms | planned | off by |
+|---|--:|--:|--:|
+| `-n 2 --values 1.2e9`, PyTorch | 66 | 52 | **-23%** |
+| `-n 64 --rate 100mbit --values 12e6`, PyTorch | 79 | 53 | **-32%** |
+| `-n 16 --rate 1gbit --values 120e6 --forward 1.25 --backward 0.25` | 319 | 283 | -12% |
+| `-n 256 --rate 100mbit --values 12e6` | 1,134 | 1,014 | -13% |
+| `-n 6 --rate 2500mbit --values 200e6 --threads 3` | 317 | 345 | +9% |
+
+**So the aim is missed in both rows with PyTorch**, by 14 and 26 ms of exposed time. A tensor's pause is one constant, and is probably longer on a busier machine.
+The plan has no term for a single worker's device, so it gives `--device simulated` the same 52 ms, where an earlier build exposed 181. The row with `--threads 2` was not run again.

@@ -54,7 +54,6 @@ These were not measured again. The commit is the one that put each into the manu
 | | figure |
 |---|---|
 | ae507adb | In single runs against ace43432, the first row exposed 654 ms against 1,199 with `--threads 2`, and 181 against 287 with `--device simulated`. |
-| 9bf0bb36 | On the emulated GPU, 1e9 values took 4.5 core-seconds with the CPU's codec. They took 0.8 with `stream` and 0.7 with `cache`, besides the driver's. |
 | 1b159533 | `make recipe` took about two minutes on four cores. |
 
 [What `carry` gained and cost](hiding-the-sum.md), and [a long stall and the accuracy with late workers](figures-on-late-and-frozen-workers.md#late-workers), have their own pages.

@@ -1050,13 +1050,14 @@ It still covers what they promise of results, durability and recovery, and only 
 | 0803bf0f | the same, with saves beside the work | 263670987 | 5 | 262 | 0 |
 | 0803bf0f | `job`, with sick mounts under large, frequent saves | 710698554 | 2 | 101 | 0 |
 | e1bbbaee | `job`, `job_replicas` | 360575242 | 44 | 1,400 | 0 |
-| e1bbbaee | the same | 843696559 | 21 | 1,304 | 2 |
-| e1bbbaee | the same | 642074156 | 3 | 190 | 0 |
+| e1bbbaee | the same | 843696559 | 46 | 3,087 | 2 |
+| e1bbbaee | the same | 642074156 | 9 | 553 | 0 |
+| e792fa7f | the same, with BatchNorm | 476068438 | 4 | 348 | 0 |
 | e1bbbaee | the eight other kinds | 499860828 | 25 | 611 | 2 |
-| e792fa7f | `scenes`, `talk`, `saves` | 486666268 | 7 | 79 | 0 |
+| e792fa7f | `scenes`, `talk`, `saves` | 486666268 | 10 | 168 | 0 |
 
-From 0803bf0f on, the code has that day's changes to `carry`, the round's bookkeeping, saves and the protocol. There `job` and `job_replicas` had **3,257 faults** in 75 runs, with 3,821 checkpoints and 166 resumes at another size.
-Their runs lasted up to 480 s, in place of 90, so that less went on starting them. Eighteen more were stopped early to change the code, and have no verdict.
+From 0803bf0f on, the code has that day's changes to `carry`, the round's bookkeeping, saves and the protocol. There `job` and `job_replicas` had **5,751 faults** in 110 runs, with 6,843 checkpoints and 302 resumes at another size.
+Their runs lasted up to 480 s, in place of 90, so that less went on starting them. About 18 more were stopped early to change the code, and have no verdict.
 
 **No record had a wrong sum, gradient or update, and no checkpoint was lost or unreadable.** These runs failed, and none was repeated:
 
@@ -1065,8 +1066,9 @@ Their runs lasted up to 480 s, in place of 90, so that less went on starting the
 | `job_replicas` 843696571, J11 | Two of three replicas died while the store came back empty. The job ended aloud after its `quorum_timeout` of 75 s, and resumed, but had not gained five steps within the checker's 120 s. | X6, a known issue. The checker's patience was left as it is. |
 | `training` 499860850, P55 | One worker was frozen twice for 8 s, with under 0.1 s between. The job ended aloud after its patience of 15 s, and resumed rightly. That worker blamed the others, which had exited. | **New, and open, with no test.** The guide now says that such pauses can count as one. The checker does not excuse it, so it can recur. |
 | `sum_sick` 499860843, P49 | An ignored load fetched the job's state. | The checker's fault: the guides have said so since 0.1.0, though P49's words do not. Only a load that may be ignored may now do that. With kills and frequent rollbacks, the old check failed at all three such loads, and the new one at none. |
+| `job` 843696565, J15 | One worker was cut off and evicted, and then the other three were killed. It waited out `quorum_timeout`, and raised `StepAborted`, where the checker expects `RingDead`. Only then did the restarts resume, rightly. | **New, and open, with no test.** X5 says that such a ring is over, but not that this takes so long. It is a known issue. |
 
-Runs also met the known L46 (P33) and X17. Every other promise that had a check held. These had none of their own: P2, P5, P7, P15, P19, P21, P22, P28, P32, P40, P45, P48, P51, P52, P54, P56 to P58, P63, P64, P67, P69, P70, P75, P77, P79, P80, P82, P85, P88, P89, P92 to P95, P97 to P113, J20 to J22, J25, J26.
+Runs also met the known L46 (P33), and a short step that cannot be repeated after Ctrl-C (P72). Every other promise that had a check held. These had none of their own: P2, P5, P7, P15, P19, P21, P22, P28, P32, P40, P45, P48, P51, P52, P54, P56 to P58, P63, P64, P67, P69, P70, P75, P77, P79, P80, P82, P85, P88, P89, P92 to P95, P97 to P113, J20 to J22, J25, J26.
 Of the plants, those of `job`, `job_replicas`, `job_sick` and the forgeries of `sum` were run, and all are caught. The other kinds' were not run.
 
 ### `make faults`
@@ -1092,7 +1094,7 @@ At e1bbbaee, 8 workers with 1e6 values also broke no promise. But the two of one
 
 ### Flaws of the checkers
 
-Nobody else has checked these changes.
+[Someone else has reviewed](changed-tests-of-the-last-fixes.md) those of P33, the stalls, the flush and a step's date. Nobody has reviewed that of P49, above.
 
 | flaw | now |
 |---|---|

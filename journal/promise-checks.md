@@ -1094,7 +1094,7 @@ At e1bbbaee, 8 workers with 1e6 values also broke no promise. But the two of one
 
 ### Flaws of the checkers
 
-[Someone else has reviewed](changed-tests-of-the-last-fixes.md) those of P33, the stalls, the flush and a step's date. Nobody has reviewed that of P49, above.
+[Someone else has reviewed](changed-tests-of-the-last-fixes.md) those of P33, the stalls, the flush and a step's date. A third reader has read that of P49, above, which is laxer only for a late joiner's loads in its set-up, and the larger `hangs_after_a_copy`.
 
 | flaw | now |
 |---|---|

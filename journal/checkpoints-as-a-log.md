@@ -87,8 +87,8 @@ Not tried then: keeping the list of tensors between saves, hashing in Rust with 
 
 ## Removing the stall
 
-**The mean stall is now 0.08 s, with a standard error of 0.08 s.** That is under the aim by only one and a half errors, and one run of three was over it.
-These are all the runs of `--saves 8 --every 9`, taken in turn on one idle 32-core EPYC. Both builds ran the same benchmark, in which a step now ends with its last worker and not with w0.
+**The mean stall of 72 saves is now 0.12 s, with a standard error of 0.05 s.** That is under the aim by only 1.6 errors, and two runs of nine were over it.
+These are the first runs of `--saves 8 --every 9`, taken in turn on one idle 32-core EPYC. Both builds ran the same benchmark, in which a step now ends with its last worker and not with w0.
 
 | seconds, ± a standard error | run 1 | run 2 | run 3 | all 24 saves |
 |---|--:|--:|--:|--:|
@@ -101,6 +101,19 @@ These are all the runs of `--saves 8 --every 9`, taken in turn on one idle 32-co
 
 The two builds' ranges overlap, so the whole stall alone does not show a gain. The first step does, and all the hashing and writing ends within it. The four later steps add 0.00 and 0.03 s, and most of the noise:
 single saves of the new build range from -0.80 to 0.75 s. Neighbouring saves share quiet steps, so the errors are a little too small. From the three runs' means alone, the new build's is 0.12 s.
+
+Three runs left the aim in doubt, so we made six more, and no others. They ran in turn on another such machine, whose host was somewhat busy. Both builds have the same code for a save.
+
+| seconds, ± a standard error | run 1 | run 2 | run 3 |
+|---|--:|--:|--:|
+| f0b4b028, the whole stall | 0.195 ± 0.20 | 0.06 ± 0.14 | 0.10 ± 0.13 |
+| 86135d70, the whole stall | 0.12 ± 0.11 | 0.10 ± 0.13 | **0.30** ± 0.15 |
+| f0b4b028, the first step | 0.21 | 0.01 | 0.02 |
+| 86135d70, the first step | 0.06 | 0.10 | 0.15 |
+| f0b4b028, join and resume | 23.7 | 22.9 | 25.5 |
+| 86135d70, join and resume | 23.4 | 26.2 | 24.0 |
+
+These 48 saves alone have a mean of 0.15 s. Over all 72, the first step's share is 0.08 s.
 
 ### What each change gains
 

@@ -88,3 +88,20 @@ All members have the same unit, so sums are whole multiples too, and a message p
 - Its reader has not been fuzzed, nor its CPU time measured.
 
 The prototype that packs outliers is kept as [a patch](packed-outliers.patch), and was [passed over again](after-a-fall.md#packed-outliers).
+
+## Five minutes on Job
+
+At 36ceca83, `--minutes 5` ran once with all 64 workers. Seven training runs shared the 32 cores for its first half. It made 167 steps and two checkpoints, evicted no healthy worker, and broke no promise; conservation is not checked.
+The median step exposed 0.124 s, and the slowest 1% 3.7 s. Goodput was 76.6%, which cannot be compared with that of 20 minutes.
+
+| event | times | seconds lost, mean | worst |
+|---|--:|--:|--:|
+| the start | 1 | 7.50 | 7.50 |
+| a process freezes | 5 | 2.26 | 6.05 |
+| a machine dies | 1 | 1.35 | 1.35 |
+| a link slows | 1 | 5.79 | 5.79 |
+| a rack is partitioned | 1 | 6.68 | 6.68 |
+| etcd's leader dies | 1 | -0.59 | -0.59 |
+| a NaN | 1 | 2.90 | 2.90 |
+| the loss spikes | 1 | 7.85 | 7.85 |
+| a checkpoint | 1 | 0.88 | 0.88 |

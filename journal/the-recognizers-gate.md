@@ -24,3 +24,5 @@ The six gated rows and their references would take about 45 core-hours, by an es
 
 With both flags a step at 16x takes 0.62 s, of which the ring has 0.21, so a run takes 21 core-minutes. They change only rounding. The first 12 float32 runs began before we found them.
 They are not in the Makefile, since JAX is not pinned and one is experimental.
+
+A later try at the rows with ten flushes and ten resumes, again in idle time, was stopped at about half of each run or less. It gave no result.

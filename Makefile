@@ -18,7 +18,7 @@ TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
 .PHONY: rust-lint rust-tests peers simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload crowd differential oldest-frameworks
 .PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
-.PHONY: gpu-emulated kernel job-promises agents slurm sick
+.PHONY: gpu-build gpu-emulated kernel job-promises agents slurm sick
 
 # A release build, in .venv.
 build: toolchain
@@ -112,8 +112,15 @@ gpu-emulated: everything
 		tests/job/test_job_*faults.py tests/replicas/test_replica_faults.py \
 		tests/replicas/test_replica_parity.py tests/pytorch/test_lockstep_faults.py
 
-# Needs a CUDA device with 80 GB, and 64 GB of host memory.
-gpu: everything
+# All that scripts/try-gpu needs compiled, which can be copied to a machine without Rust.
+gpu-build: toolchain
+	rm -rf build/gpu
+	.venv/bin/maturin build --release --strip --out build/gpu
+	strip -o build/gpu/same_bits $$(cargo test --release -p ringsum-gpu --test same_bits --no-run \
+		--message-format json-render-diagnostics | grep -oP '"executable":"\K[^"]+')
+
+# Needs a CUDA device with 80 GB, and 64 GB of host memory. Under eight minutes, once built.
+gpu: everything gpu-build
 	scripts/try-gpu
 
 speech: everything

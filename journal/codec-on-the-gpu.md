@@ -94,6 +94,7 @@ So the goal of one core-second is likely to be missed by a little. Larger chunks
 - Every command of `make gpu-emulated` passed again at bab0b91e: 2,000 seeds, the stand-in driver, 45 tests of parity and 54 of faults and replicas. Five that need CUDA were skipped. That took about a core-hour.
 - The counts of bytes were the same there. On a saturated machine the three rows above took 2.21, 0.44 and 0.39 core-seconds, so the guide gives only their ratios.
 - Without a device, `scripts/try-gpu` stops at its first line, with PyTorch's "Found no NVIDIA driver". Its pytest command finds 152 tests, of which 151 need CUDA. Its benchmark has run only on the emulator, at a sixth of the size.
+- Its stages now have limits of 470 s in all, and `make gpu-build` compiles everything beforehand. From that wheel, with `DEVICE=cpu` on three loaded cores, a small Conformer took 35 s and 109 tests 157 s. The bits ran out of a first limit of 40 s, took 51 s by themselves, and now have 75. PyPI's PyTorch 2.16 is built for CUDA 13.2, so an older driver fails the first stage.
 - **Nothing has run on a GPU:** twelve requests got no machine. Untested are the driver's compilation of the PTX, the pinning of residual files, whether 16 streams get past the backward pass's, NCCL, and every time.
 
 Two launches of a `Job`, with the switch on and off, at first differed. The device was innocent: 6 to 11 idle rounds came before the first step, and each advanced the rotations' seed. They no longer do.

@@ -1,6 +1,6 @@
 //! What a step would cost a whole fleet, worked out from its routes alone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::{Hop, Plan, Route, Schedule};
@@ -34,11 +34,9 @@ pub struct Cost {
     pub error: f64,
 }
 
-/// Every member's routes for one step.
+/// One step of a whole fleet.
 pub struct Step {
     pub plan: Plan,
-    /// By member, then by chunk.
-    pub routes: Vec<Vec<Route>>,
     pub rack_of: Vec<usize>,
     pub values: usize,
     pub bits: u8,
@@ -52,51 +50,64 @@ impl Step {
         let names: Vec<&str> = names.iter().map(String::as_str).collect();
         let block_count = values.div_ceil(BLOCK_VALUES);
         let plan = Plan::new(&names, schedule, bits, block_count, &|b| message_len(b, bits));
-        let routes = (0..names.len()).map(|member| plan.routes(member)).collect();
-        Self { plan, routes, rack_of, values, bits }
+        Self { plan, rack_of, values, bits }
     }
 
     pub fn with_narrow_first_hops(self, narrow: bool) -> Self {
-        let plan = self.plan.with_narrow_first_hops(narrow);
-        let routes = (0..self.routes.len()).map(|member| plan.routes(member)).collect();
-        Self { plan, routes, ..self }
-    }
-
-    pub fn owner(&self, chunk: usize) -> usize {
-        self.routes.iter().position(|routes| routes[chunk].parent.is_none()).unwrap()
+        Self { plan: self.plan.with_narrow_first_hops(narrow), ..self }
     }
 
     pub fn cost(&self) -> Cost {
-        let members = self.routes.len();
+        let members = self.rack_of.len();
         // Each of these holds what goes out, and what comes in.
         let mut loads = vec![[0; 2]; members];
         let mut uplinks = vec![[0; 2]; members];
         let mut peers = vec![BTreeSet::new(); members];
-        for (from, to, bytes) in self.messages() {
-            for (member, other, way) in [(from, to, 0), (to, from, 1)] {
-                loads[member][way] += bytes;
-                peers[member].insert((other, way));
-                if self.rack_of[from] != self.rack_of[to] {
-                    uplinks[self.rack_of[member]][way] += bytes;
+        let (mut depth, mut energy) = (0, 0.0);
+        for chunks in self.chunks_by_route() {
+            let routes = Vec::from_iter((0..members).map(|it| self.plan.route(it, chunks[0])));
+            let blocks = chunks.iter().map(|&chunk| self.plan.blocks(chunk).len()).sum();
+            for (from, to, bits) in self.messages(&routes) {
+                let bytes = message_len(0..blocks, bits) + chunks.len() * FRAMING_BYTES;
+                for (member, other, way) in [(from, to, 0), (to, from, 1)] {
+                    loads[member][way] += bytes;
+                    peers[member].insert((other, way));
+                    if self.rack_of[from] != self.rack_of[to] {
+                        uplinks[self.rack_of[member]][way] += bytes;
+                    }
                 }
             }
+            let owner = routes.iter().position(|route| route.parent.is_none()).unwrap();
+            depth = depth.max(hops_in(&routes, owner) + hops_out(&routes, owner));
+            energy += chunks.len() as f64 * self.energy(&routes, owner);
         }
         let total = loads.iter().map(|[sent, _]| sent).sum::<usize>() as f64;
         let worst = |bytes: &[[usize; 2]]| {
             *bytes.iter().flatten().max().unwrap() as f64 * members as f64 / total
         };
-        let chunks = 0..self.plan.chunk_count();
-        let owners = || chunks.clone().map(|chunk| (self.owner(chunk), chunk));
-        let energy: f64 = owners().map(|(owner, chunk)| self.energy(owner, chunk)).sum();
         Cost {
             compression: (2 * (members - 1) * 4 * self.values) as f64 / total,
             mean_bytes: total / members as f64,
             imbalance: worst(&loads),
             uplink_load: worst(&uplinks),
             sockets: peers.iter().map(BTreeSet::len).max().unwrap(),
-            depth: owners().map(|(o, c)| self.hops_in(o, c) + self.hops_out(o, c)).max().unwrap(),
-            error: energy / (members * chunks.len()) as f64 - 1.0,
+            depth,
+            error: energy / (members * self.plan.chunk_count()) as f64 - 1.0,
         }
+    }
+
+    /// The chunks, in sets that travel alike. Groups of one level and size always pick alike, so a
+    /// large step has far fewer sets than chunks.
+    fn chunks_by_route(&self) -> impl Iterator<Item = Vec<usize>> {
+        let Plan { tree, picks, .. } = &self.plan;
+        let kinds =
+            BTreeMap::from_iter(tree.groups().iter().map(|g| ((g.level, g.parts.len()), g)));
+        let mut sets = BTreeMap::<Vec<usize>, Vec<usize>>::new();
+        for chunk in 0..self.plan.chunk_count() {
+            let picked = kinds.values().map(|group| picks.pick(group, chunk));
+            sets.entry(picked.collect()).or_default().push(chunk);
+        }
+        sets.into_values()
     }
 
     /// Of a hop's message, or of the result.
@@ -105,39 +116,31 @@ impl Step {
         self.bits.saturating_add_signed(extra_bits).clamp(1, self.bits.max(8))
     }
 
-    /// The sender, receiver and bytes of every message.
-    fn messages(&self) -> Vec<(usize, usize, usize)> {
-        let mut messages = Vec::new();
-        for (from, routes) in self.routes.iter().enumerate() {
-            for (chunk, route) in routes.iter().enumerate() {
-                let bytes = |bits| message_len(self.plan.blocks(chunk), bits) + FRAMING_BYTES;
-                messages.extend(
-                    route.parent.map(|hop| (from, hop.member, bytes(self.width(Some(hop))))),
-                );
-                messages.extend(route.result_to.iter().map(|&to| (from, to, bytes(self.bits))));
-            }
-        }
-        messages
-    }
-
-    fn hops_in(&self, member: usize, chunk: usize) -> usize {
-        let children = self.routes[member][chunk].children.iter();
-        children.map(|child| 1 + self.hops_in(child.member, chunk)).max().unwrap_or(0)
-    }
-
-    fn hops_out(&self, member: usize, chunk: usize) -> usize {
-        let next = self.routes[member][chunk].result_to.iter();
-        next.map(|&next| 1 + self.hops_out(next, chunk)).max().unwrap_or(0)
+    /// The sender, receiver and width of each of a chunk's messages.
+    fn messages(&self, routes: &[Route]) -> impl Iterator<Item = (usize, usize, u8)> {
+        routes.iter().enumerate().flat_map(move |(from, route)| {
+            let sum = route.parent.map(|hop| (from, hop.member, self.width(Some(hop))));
+            route.result_to.iter().map(move |&to| (from, to, self.bits)).chain(sum)
+        })
     }
 
     /// The energy of a member's message, if each gradient's is 1 and nothing is fed back.
-    fn energy(&self, member: usize, chunk: usize) -> f64 {
+    fn energy(&self, routes: &[Route], member: usize) -> f64 {
         // The squared error of the best uniform grid for a Gaussian (Max, 1960), at 1 to 8 bits.
         const LEAST_ERROR: [f64; 8] = [0.3634, 0.1188, 0.0374, 0.0115, 3.5e-3, 1e-3, 3e-4, 9e-5];
-        let route = &self.routes[member][chunk];
-        let sum: f64 = route.children.iter().map(|child| self.energy(child.member, chunk)).sum();
+        let route = &routes[member];
+        let sum: f64 = route.children.iter().map(|child| self.energy(routes, child.member)).sum();
         let bits = self.width(route.parent);
         // Stretching that grid until it is unbiased adds the error on top of the signal.
         (1.0 + sum) / (1.0 - LEAST_ERROR.get(usize::from(bits) - 1).unwrap_or(&0.0))
     }
+}
+
+/// `routes` are every member's for one chunk.
+fn hops_in(routes: &[Route], member: usize) -> usize {
+    routes[member].children.iter().map(|it| 1 + hops_in(routes, it.member)).max().unwrap_or(0)
+}
+
+fn hops_out(routes: &[Route], member: usize) -> usize {
+    routes[member].result_to.iter().map(|&next| 1 + hops_out(routes, next)).max().unwrap_or(0)
 }

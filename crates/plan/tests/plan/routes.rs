@@ -3,10 +3,27 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use ringsum_plan::Schedule::{self, Auto, Direct, Flat, Nested};
-use ringsum_plan::model::{Step, message_len};
-use ringsum_plan::{Hop, Leaves, Plan};
+use ringsum_plan::model::{self, message_len};
+use ringsum_plan::{Hop, Leaves, Plan, Route};
 
 use crate::racks::uneven_racks;
+
+struct Step {
+    plan: Plan,
+    /// By member, then by chunk.
+    routes: Vec<Vec<Route>>,
+}
+
+impl Step {
+    fn new(racks: &[usize], schedule: Schedule, bits: u8, values: usize) -> Self {
+        let plan = model::Step::new(racks, schedule, bits, values).plan;
+        Self { routes: (0..racks.iter().sum()).map(|member| plan.routes(member)).collect(), plan }
+    }
+
+    fn owner(&self, chunk: usize) -> usize {
+        self.routes.iter().position(|routes| routes[chunk].parent.is_none()).unwrap()
+    }
+}
 
 /// Rack sizes for 1 to 1,000 members.
 fn fleets() -> impl Strategy<Value = Vec<usize>> {

@@ -43,6 +43,7 @@ mod rpc;
 mod slice_memory;
 mod status;
 mod timeline;
+mod turns;
 mod watchdog;
 
 pub use backend::{

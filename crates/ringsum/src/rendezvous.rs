@@ -31,6 +31,7 @@ use crate::orders;
 use crate::registry::Registry;
 use crate::rpc::{Request, Response, RpcClient, answer, first_response, next_request};
 use crate::status::RendezvousStatus;
+use crate::turns;
 
 const REMIND_EVERY: Duration = Duration::from_secs(10);
 /// Less than a caller waits for its answer. It is tried again whenever it enrols.
@@ -53,8 +54,9 @@ pub async fn find_job(
     // Participants that gave up on a busy host and dialled again would only make it busier.
     let dial_timeout = config.dial_timeout().max(enrol_every(config.quorum.workers));
     let (launch, is_lockstep) = (config.launch, config.lockstep.is_some());
+    let turn = turns::count(config, None);
     let rendezvous = Rendezvous::new(me, config.quorum, job_config, random())
-        .after(Orders { launch, is_lockstep, ..orders::from_env()? }, last_closed(config));
+        .after(Orders { launch, is_lockstep, turn, ..orders::from_env()? }, last_closed(config));
     let rendezvous = if was_gone { rendezvous.again() } else { rendezvous };
     let rendezvous = if has_missed_store { rendezvous.after_an_outage() } else { rendezvous };
     let driver = Driver {
@@ -326,6 +328,12 @@ impl Driver<'_> {
                 "it is of generation {}, and the job has since been started again: {} is of \
                  generation {}. End this worker, or give it that RINGSUM_GENERATION if it is new",
                 self.config.launch.generation, other.name, theirs.generation
+            )),
+            Refusal::Beyond(other) => self.refused(format!(
+                "{} has finished a job of this name and gone on to another like it, which a \
+                 restart would enter with the earlier one's data. Give each job a name of its own \
+                 with job=, and have a restart skip those that are done",
+                other.name
             )),
             Refusal::Conflict(why) => self.refused(why),
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::Turn;
 use crate::lockstep::Loss;
 use crate::names::some_of;
 use crate::view::{Incarnation, Launch, Peer, Position, RingId, View, fingerprint};
@@ -117,6 +118,7 @@ pub struct Orders {
     /// Of silence, before a run is taken for ended.
     pub replace_after: Duration,
     pub predecessor: Predecessor,
+    pub turn: Turn,
 }
 
 impl Default for Orders {
@@ -126,6 +128,7 @@ impl Default for Orders {
             is_lockstep: false,
             replace_after: SILENT_FOR,
             predecessor: Predecessor::Unknown,
+            turn: Turn::default(),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Predecessor, RunNote};
+use super::{Predecessor, RunNote, Turn};
 use crate::consensus::Stored;
 use crate::view::{Incarnation, Launch, Peer, View};
 
@@ -32,7 +32,7 @@ pub struct Closed {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
     /// To a member.
-    Join { config: u64, closed: Option<Closed>, launch: Launch },
+    Join { config: u64, closed: Option<Closed>, launch: Launch, turn: Turn },
     /// To the host. `leftover` is as in [`Founder`](crate::Founder), and `replaces` is an earlier
     /// bearer of our name that we found dead. `dead` is a member of the last run that has ended on
     /// our own machine.
@@ -40,6 +40,7 @@ pub enum Query {
         config: u64,
         closed: Option<Closed>,
         launch: Launch,
+        turn: Turn,
         leftover: f64,
         replaces: Option<Incarnation>,
         dead: Option<Incarnation>,
@@ -48,6 +49,14 @@ pub enum Query {
 }
 
 impl Query {
+    /// Whether a member on the turn `ours` must say [`Reply::Beyond`] in place of showing its `view`.
+    pub fn is_for_an_earlier_job(&self, caller: &Peer, ours: Turn, view: &View) -> bool {
+        let (Self::Join { turn, .. } | Self::Enrol { turn, .. }) = *self;
+        let was_lost = view.find(&caller.name).is_some()
+            || view.write_offs.iter().any(|lost| lost.worker == caller.name);
+        view.rank_of(caller.incarnation).is_none() && ours.is_beyond(turn, was_lost)
+    }
+
     /// What a worker of `our_launch` says that has found its job, and has made or begun so many
     /// `rounds`.
     pub fn answer_as_member(
@@ -57,8 +66,8 @@ impl Query {
         view: &Arc<View>,
         rounds: u64,
     ) -> Reply {
-        let (Self::Join { config, closed, launch } | Self::Enrol { config, closed, launch, .. }) =
-            *self;
+        let (Self::Join { config, closed, launch, .. }
+        | Self::Enrol { config, closed, launch, .. }) = *self;
         let is_closed =
             closed.is_some_and(|closed| closed.run == view.run && rounds <= closed.round);
         if our_launch.outdates(launch) {
@@ -90,6 +99,8 @@ pub enum Reply {
     Closing,
     /// The launcher has since started the job again, and this worker is of that start.
     Outdated(Launch),
+    /// The caller asks for a job that this worker's script has finished.
+    Beyond,
     NameTaken(Peer),
     OtherConfig(JobConfig),
     /// This worker is neither a member nor the host.
@@ -167,6 +178,8 @@ pub enum Refusal {
     NameTaken(Peer),
     OtherConfig(Peer, JobConfig),
     Outdated(Peer, Launch),
+    /// That worker's script has finished this job, and gone on to another like it.
+    Beyond(Peer),
     /// Another worker was refused, and the job will stay short of it.
     Conflict(String),
 }

@@ -10,6 +10,7 @@
 mod last_run;
 mod messages;
 mod roster;
+mod turn;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use self::last_run::{Heard, LastRun};
 pub use self::last_run::{LastCommit, Orders, Predecessor, REFUSED_FOR, RunNote, SILENT_FOR};
 pub use self::messages::{Action, Closed, Doubt, Event, JobConfig, Query, Refusal, Reply};
 use self::roster::Roster;
+pub use self::turn::Turn;
 use crate::consensus::Stored;
 use crate::decide::{Founder, bootstrap};
 use crate::names::some_of;
@@ -62,6 +64,8 @@ pub struct Rendezvous {
     unvouched_since: Option<Duration>,
     is_machine_occupied: bool,
     most_present: usize,
+    /// It has come to enrol for a later job than ours.
+    overtaken_by: Option<Peer>,
 }
 
 /// What the action under way is for.
@@ -110,6 +114,7 @@ impl Rendezvous {
             is_hosting: false,
             roster: Roster::default(),
             most_present: 1,
+            overtaken_by: None,
             waiting_for: "the store does not answer".to_owned(),
             blames_store: true,
             has_missed_store: false,
@@ -170,6 +175,7 @@ impl Rendezvous {
             config: self.config.digest(),
             closed: self.closed,
             launch: self.orders.launch,
+            turn: self.orders.turn,
         }
     }
 
@@ -185,6 +191,20 @@ impl Rendezvous {
                 self.roster.refuse(&from.name, format!("{} {why}", from.name), now);
                 Reply::OtherConfig(self.config.clone())
             }
+            Query::Enrol { turn, .. }
+                if self.is_hosting && self.orders.turn.is_beyond(turn, self.was_lost(from)) =>
+            {
+                let why = "was refused, since it has come for an earlier job of the script's";
+                self.roster.refuse(&from.name, format!("{} {why}", from.name), now);
+                Reply::Beyond
+            }
+            Query::Enrol { turn, .. }
+                if self.is_hosting
+                    && turn.is_beyond(self.orders.turn, self.was_lost(&self.me.worker)) =>
+            {
+                self.overtaken_by = Some(from.clone());
+                Reply::Later
+            }
             Query::Enrol { leftover, replaces, launch, dead, predecessor, .. }
                 if self.is_hosting =>
             {
@@ -195,6 +215,12 @@ impl Rendezvous {
             }
             _ => Reply::Later,
         }
+    }
+
+    fn was_lost(&self, worker: &Peer) -> bool {
+        self.last_run.as_ref().is_some_and(|last| {
+            last.has_finished_without(&worker.name) && last.view.find(&worker.name).is_some()
+        })
     }
 
     /// Answers a worker that would enrol, but whose address leads nowhere. All go on waiting, since
@@ -253,6 +279,9 @@ impl Rendezvous {
 
     /// Takes what came of the last action, and returns the next.
     pub fn advance(&mut self, event: Event, now: Duration) -> Action {
+        if let Some(other) = self.overtaken_by.take() {
+            return Action::Finish(Err(Refusal::Beyond(other)));
+        }
         match (std::mem::replace(&mut self.state, State::Starting), event) {
             (_, Event::StoreUnreachable(why)) => {
                 (self.waiting_for, self.blames_store, self.is_waiting_out) = (why, true, false);
@@ -474,6 +503,7 @@ impl Rendezvous {
         match reply {
             Reply::View(view) => Some(Action::Finish(Ok(view))),
             Reply::Outdated(launch) => Some(Action::Finish(Err(Refusal::Outdated(from, launch)))),
+            Reply::Beyond => Some(Action::Finish(Err(Refusal::Beyond(from)))),
             Reply::OtherConfig(config) => {
                 Some(Action::Finish(Err(Refusal::OtherConfig(from, config))))
             }
@@ -494,9 +524,10 @@ impl Rendezvous {
     fn enrol(&mut self, enrolment: Enrolment) -> Action {
         let (config, leftover) = (self.config.digest(), self.me.leftover);
         let (closed, replaces) = (self.closed, enrolment.replaces);
-        let (launch, dead, predecessor) =
-            (self.orders.launch, self.dead_member(), self.predecessor());
-        let query = Query::Enrol { config, closed, launch, leftover, replaces, dead, predecessor };
+        let Orders { launch, turn, .. } = self.orders;
+        let (dead, predecessor) = (self.dead_member(), self.predecessor());
+        let query =
+            Query::Enrol { config, closed, launch, turn, leftover, replaces, dead, predecessor };
         let call = Action::Call(enrolment.host.clone(), query);
         self.then(State::Enrolling(enrolment), call)
     }

@@ -69,6 +69,7 @@ impl Node {
         let (run, Config { job, name, has_launcher, .. }) = (view.run, &self.config);
         // Before the first step, a script that closes and joins is trying its set-up again.
         if round > 0 {
+            crate::turns::note(&self.config, run, finished);
             // A launcher's rank runs one script from start to end, and what it joins next is a
             // later job. Other callers may well mean to come back.
             let round = if *has_launcher && finished { u64::MAX } else { round };

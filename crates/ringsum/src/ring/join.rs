@@ -50,6 +50,7 @@ impl Ring {
             )));
         }
         let view = ring.node.state.lock().worker.consensus().view().clone();
+        crate::turns::note(config, view.run, false);
         let members = view.members.iter().map(|member| &member.worker);
         let here = members.filter(|worker| worker.machine == ring.node.me().machine);
         leftovers::remove_those_of_earlier_runs(config, here.map(|worker| worker.name.as_str()));

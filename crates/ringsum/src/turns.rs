@@ -1,0 +1,53 @@
+//! Remembers the runs that this worker's script has been in, for its [`Turn`].
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::PathBuf;
+
+use parking_lot::Mutex;
+use ringsum_protocol::encoding::digest;
+use ringsum_protocol::rendezvous::Turn;
+
+use crate::config::Config;
+use crate::job_config::JobConfig;
+
+/// Each line has a kind of job, a run, and whether that is finished. A run's last line counts.
+static LINES: Mutex<String> = Mutex::new(String::new());
+
+/// Under `ringsum run`, all the commands of a worker's shell share their lines. Each start is a session.
+fn shared_file() -> Option<PathBuf> {
+    // SAFETY: it takes no pointer, and cannot fail for this process.
+    let session = unsafe { libc::getsid(0) };
+    Some(PathBuf::from(std::env::var_os("_RINGSUM_REPORTS")?).join(format!("turns-{session}")))
+}
+
+/// In lockstep nobody restarts alone, and a `Job` learns from its folder that it has ended.
+fn kind(config: &Config) -> Option<u64> {
+    (config.lockstep.is_none() && config.desk.is_none())
+        .then(|| digest(&(&config.coordinator, &config.job, JobConfig::of(config))))
+}
+
+pub fn note(config: &Config, run: u64, is_finished: bool) {
+    let Some(kind) = kind(config) else { return };
+    let line = format!("{kind} {run} {is_finished}\n");
+    LINES.lock().push_str(&line);
+    if let Some(path) = shared_file() {
+        let file = File::options().create(true).append(true).open(path);
+        _ = file.and_then(|mut file| file.write_all(line.as_bytes()));
+    }
+}
+
+/// Of the runs other than `current`.
+pub fn count(config: &Config, current: Option<u64>) -> Turn {
+    let Some(kind) = kind(config).map(|kind| format!("{kind} ")) else { return Turn::default() };
+    let shared = shared_file().and_then(|path| fs::read_to_string(path).ok());
+    let lines = shared.unwrap_or_default() + &LINES.lock();
+    let read = |line: &str| {
+        let (run, is_finished) = line.strip_prefix(&kind)?.split_once(' ')?;
+        Some((run.parse().ok().filter(|&run| Some(run) != current)?, is_finished == "true"))
+    };
+    let runs = BTreeMap::from_iter(lines.lines().filter_map(read));
+    let finished = runs.values().map(|&is_finished| u64::from(is_finished)).sum();
+    Turn { entered: runs.len() as u64, finished, has_launcher: config.has_launcher }
+}

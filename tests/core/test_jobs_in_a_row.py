@@ -1,0 +1,77 @@
+"""A restart begins with its script's first job, and must not enter a later one that is like it."""
+
+import shlex
+import subprocess
+import sys
+
+import pytest
+from lockstep_crew import SECRET, Crew, answers, ask, tell
+from ringsum.tools.watch import Observer
+from support import until
+
+JOIN = "join(workers=3, lockstep=False)"
+REFUSAL = "gone on to another like it"
+
+
+@pytest.fixture
+def crew(tmp_path):
+    with Crew(tmp_path) as crew:
+        yield crew
+
+
+def lose_the_last(workers):
+    ask(workers, "steps(1)")
+    workers.pop().kill()
+    ask(workers, "steps(1)")
+
+
+def test_a_restart_does_not_enter_its_scripts_second_job_and_an_added_worker_does(crew):
+    workers = crew.launch(3, lockstep=False)
+    ask(workers, f"steps(1), ring.close(), {JOIN}")
+    lose_the_last(workers)
+    restart, added = newcomers = crew.start([2, 3])
+    tell(workers, "steps(10**6)"), tell(newcomers, JOIN)
+    assert REFUSAL in str(restart.answer())
+    assert isinstance(added.answer(), int)
+
+
+@pytest.mark.parametrize("is_host", [True, False])
+def test_a_restart_does_not_found_its_scripts_second_job(crew, is_host):
+    lose_the_last(workers := crew.launch(3, lockstep=False))
+    ask(workers, "ring.close()")
+    restart = crew.start([2])
+    first, second = (restart, workers) if is_host else (workers, restart)
+    tell(first, JOIN)
+    observer = Observer(crew.coordinator.url, "default", SECRET)
+    until(lambda: (forming := observer.look().rendezvous) and forming.present)
+    tell(second, JOIN)
+    assert REFUSAL in str(answers(restart))
+
+
+FOLDS = """
+import os, pathlib, sys, time, numpy, ringsum
+tried = pathlib.Path("tried")
+for fold in sys.argv[1:]:
+    try:
+        ring = ringsum.join({"w": (4,)}, min_workers=1)
+    finally:
+        if os.getenv("RINGSUM_RESTART_COUNT"):
+            tried.touch()
+    with ring:
+        print(fold, ring.run_id)
+        while not ring.next_step or (fold == "second" and not tried.exists()):
+            ring.allreduce({"w": numpy.ones(4, "f")})
+            time.sleep(0.05)
+            if (fold, ring.name) == ("second", "w1"):
+                os._exit(9)
+"""
+
+
+@pytest.mark.parametrize("shell", ["{0} first second", "{0} first && {0} second"])
+def test_a_launchers_restart_does_not_enter_the_second_job_of_a_script_or_shell(tmp_path, shell):
+    script = shell.format(shlex.join([sys.executable, "-c", FOLDS]))
+    command = [sys.executable, "-m", "ringsum", "run", "-n2", "--restarts=1", "sh", "-c", script]
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert REFUSAL in done.stderr
+    folds_and_runs = {tuple(line.split()[1:]) for line in done.stdout.splitlines()}
+    assert sorted(fold for fold, _ in folds_and_runs) == ["first", "second"]

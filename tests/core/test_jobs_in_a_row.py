@@ -25,14 +25,17 @@ def lose_the_last(workers):
     ask(workers, "steps(1)")
 
 
-def test_a_restart_does_not_enter_its_scripts_second_job_and_an_added_worker_does(crew):
-    workers = crew.launch(3, lockstep=False)
-    ask(workers, f"steps(1), ring.close(), {JOIN}")
+@pytest.mark.parametrize("has_ranks", [True, False])
+def test_a_restart_does_not_enter_its_scripts_second_job_and_nor_does_a_new_rank(crew, has_ranks):
+    def start(*numbers):
+        letter = "w" if has_ranks else "n"
+        return [crew.start([n], RINGSUM_NAME=f"{letter}{n}")[0] for n in numbers]
+
+    ask(workers := start(0, 1, 2), f"{JOIN}, steps(1), ring.close(), {JOIN}")
     lose_the_last(workers)
-    restart, added = newcomers = crew.start([2, 3])
-    tell(workers, "steps(10**6)"), tell(newcomers, JOIN)
-    assert REFUSAL in str(restart.answer())
-    assert isinstance(added.answer(), int)
+    restart_and_added = start(2, 3)
+    tell(workers, "steps(10**6)")
+    assert [REFUSAL in str(each) for each in ask(restart_and_added, JOIN)] == [True, has_ranks]
 
 
 @pytest.mark.parametrize("is_host", [True, False])
@@ -46,6 +49,14 @@ def test_a_restart_does_not_found_its_scripts_second_job(crew, is_host):
     until(lambda: (forming := observer.look().rendezvous) and forming.present)
     tell(second, JOIN)
     assert REFUSAL in str(answers(restart))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the second job's own")
+def test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own(crew):
+    ask(crew.launch(3, lockstep=False), "steps(1), ring.close()")
+    lose_the_last(workers := crew.launch(3, lockstep=False))
+    tell(workers, "steps(10**6)")
+    assert REFUSAL in str(ask(crew.start([2]), JOIN))
 
 
 FOLDS = """

@@ -267,6 +267,14 @@ def test_a_restart_that_comes_after_the_end_does_not_wait_out_join_timeout(job: 
     assert "within 3 s" not in str(error)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="something may yet restart it")
+def test_a_death_before_the_first_ring_does_not_cost_join_timeout(job: Job) -> None:
+    settings = {"workers": 3, "join_timeout": 3}
+    waiting = job.start(job.join, "w0", SHAPES, **settings)
+    job.start(job.join, "w1", SHAPES, **settings | {"join_timeout": 0.5}).exception()
+    assert "within 3 s" not in str(waiting.exception())
+
+
 def test_the_next_job_starts_though_the_worker_that_the_last_one_lost_comes_first(
     job: Job, caplog: pytest.LogCaptureFixture
 ) -> None:

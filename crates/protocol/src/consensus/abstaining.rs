@@ -204,8 +204,10 @@ impl Consensus {
                 self.restart(self.generation().after_stalls(LAST_STALL));
             }
             let (rank, waiting, attempt) = (self.rank, self.waiting(), self.attempt());
-            let is_cheap = waiting.setting != StragglerWait::Auto
-                || waiting.stakes.patience(1) <= waiting.stakes.noise();
+            let is_cheap = || {
+                waiting.setting != StragglerWait::Auto
+                    || waiting.stakes.patience(1) <= waiting.stakes.noise()
+            };
             let Skipping { participation, attendance, .. } = &mut self.skipping;
             if attempt.is_some() {
                 participation.decide(&attendance.cutoff, now);

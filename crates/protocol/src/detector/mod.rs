@@ -290,11 +290,15 @@ impl Detector {
         neighbours: impl Iterator<Item = Incarnation>,
         now: Duration,
     ) -> Option<Duration> {
-        let (lost, kept): (Vec<_>, Vec<_>) =
-            neighbours.map(|p| self.lapses.get(&p).copied()).partition(Option::is_some);
-        let is_cut_off = lost.len() > kept.len().max(1);
-        let cut_off = lost.into_iter().flatten().max().filter(|_| is_cut_off);
-        self.own_lapse_at(now).max(cut_off)
+        let (mut lost, mut kept, mut latest) = (0, 0, None);
+        for peer in neighbours {
+            match self.lapses.get(&peer) {
+                Some(&at) => (lost, latest) = (lost + 1, latest.max(Some(at))),
+                None => kept += 1,
+            }
+        }
+        let is_cut_off = lost > kept.max(1);
+        self.own_lapse_at(now).max(latest.filter(|_| is_cut_off))
     }
 
     /// A process that has just woken may handle messages before it next looks at its links.

@@ -45,8 +45,10 @@ impl Overload {
     }
 
     pub fn own_stretch(&self) -> u8 {
-        (self.usual_delay.max(self.least_delay).div_duration_f32(UNIT).powi(2) as u8)
-            .clamp(1, MOST_STRETCH)
+        match self.usual_delay.max(self.least_delay) {
+            delay if delay <= UNIT => 1,
+            delay => (delay.div_duration_f32(UNIT).powi(2) as u8).clamp(1, MOST_STRETCH),
+        }
     }
 }
 

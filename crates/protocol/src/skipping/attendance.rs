@@ -225,7 +225,10 @@ impl Attendance {
             let stages = (0..STAGES).rfind(is_due).map_or(0, |stage| stage + 1);
             let skipped = (self.total.pending[0] == 0).then(|| self.total.abstained.clone());
             let late = self.total.pending[stages.saturating_sub(1)] as usize;
-            let wait = waiting.duration(late, self.total.abstained.len());
+            let wait = match stages > self.cutoff.stages {
+                true => waiting.duration(late, self.total.abstained.len()),
+                false => self.cutoff.wait,
+            };
             self.cutoff.merge(Cutoff { stages, wait, skipped });
         }
         let is_news = self.cutoff != self.announced;
@@ -241,7 +244,8 @@ impl Attendance {
         let short_of_earlier = stage.checked_sub(1).map_or(0, |earlier| pending[earlier]);
         let is_few = pending[stage] as usize + abstained.len() <= self.most_skipped;
         let matters = stage >= self.cutoff.stages && pending[stage] > short_of_earlier;
-        let (late, abstained) = (pending[stage] as usize, abstained.len());
+        let is_wanted = is_few && matters && !needs_all;
+        let (late, abstained) = is_wanted.then(|| (pending[stage] as usize, abstained.len()))?;
         let delay = least_delay_ms.map_or(Duration::MAX, |it| Duration::from_millis(it.into()));
         let wait = waiting.duration(late, abstained);
         let wait = match stage {
@@ -254,7 +258,7 @@ impl Attendance {
             0 => wait.saturating_sub(self.hold_off),
             _ => wait,
         };
-        (is_few && matters && !needs_all).then(|| self.fell_at[stage].saturating_add(wait))
+        Some(self.fell_at[stage].saturating_add(wait))
     }
 
     /// When `report` or `announce` will next have something, if nothing is heard meanwhile.

@@ -278,14 +278,14 @@ impl Participation {
     }
 
     /// Our own part of the attendance. `is_cheap`: one gradient is worth no noticeable wait.
-    pub fn count(&self, rank: usize, is_cheap: bool) -> Count {
+    pub fn count(&self, rank: usize, is_cheap: impl FnOnce() -> bool) -> Count {
         let reached = match self.role {
             Role::Undecided => 0,
             Role::Contributes => self.round.stages.max(1),
             Role::Abstains => STAGES,
         };
         let is_away =
-            self.rest.is_some() || self.round.is_stalled || (self.round.is_first && is_cheap);
+            self.rest.is_some() || self.round.is_stalled || (self.round.is_first && is_cheap());
         let delay = self.slowness.delay().filter(|_| self.is_weighed && reached == 0 && !is_away);
         Count {
             pending: std::array::from_fn(|stage| u32::from(stage >= reached)),

@@ -63,16 +63,15 @@ impl Watch {
             // At the end of a job the others close while we may still be busy, and that is no
             // trouble.
             Some(_) if !has_begun => return,
+            None if silent.is_empty() && awaited.is_empty() => return self.complained = None,
+            _ if !is_due(&mut self.complained, REMIND_EVERY, now) => return,
             Some(blocked) => format!("step {step} cannot go on: {blocked}"),
             None if !silent.is_empty() => {
                 format!("step {step} is waiting for {}, which has gone silent", some_of(&silent))
             }
-            None if awaited.is_empty() => return self.complained = None,
             None => format!("step {step} is waiting for the gradient of {}", some_of(&awaited)),
         };
-        if is_due(&mut self.complained, REMIND_EVERY, now) {
-            outbox.say(Level::Warning, complaint);
-        }
+        outbox.say(Level::Warning, complaint);
     }
 
     /// `goal` is the step that replay is to bring us to, if it can.

@@ -162,14 +162,7 @@ pretrained: everything
 
 # A failure names its seed: `cargo run --release -p ringsum-sim replay SEED` tells its story.
 simulate: toolchain
-	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000)
-	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000) --first-seed 4294967296
-	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000) --first-seed 8589934592
-	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000) --first-seed 12884901888
-	cargo run --release -p ringsum-sim sweep $(or $(SCHEDULES),1000000) --first-seed 17179869184
-	cargo run --release -p ringsum-sim transfer $(or $(TRANSFERS),20000)
-	cargo run --release -p ringsum-sim transfer $(or $(TRANSFERS),20000) --flawed
-	cargo run --release -p ringsum-sim rendezvous $(or $(SCHEDULES),1000000)
+	scripts/simulate all $(or $(SCHEDULES),1000000) $(or $(TRANSFERS),20000) $(OPTIONS)
 
 # Shows that the simulator can fail: it must catch each bug that is planted in the protocol.
 planted-bugs: toolchain

@@ -15,8 +15,10 @@
 //!
 //! [`rendezvous`] is a world of its own, which ends where the others begin: at the first view.
 //! So is [`transfer`], for start-up and state transfer at the sizes of real models.
+//! A [`campaign`] runs them all.
 
 mod agenda;
+pub mod campaign;
 mod checker;
 mod env;
 mod harm;
@@ -38,7 +40,7 @@ mod world;
 
 use std::ops::Range;
 use std::sync::Mutex;
-use std::{panic, thread};
+use std::{fmt, panic, thread};
 
 pub use harm::{Cause, Harm, Ordeal, Stuck};
 pub use scenario::{FIRST_LOCKSTEP_SEED, FIRST_ROUGH_SEED, FIRST_SICK_SEED, FIRST_WIDE_SEED};
@@ -51,6 +53,12 @@ pub struct Failure {
     pub seed: u64,
     /// Starts with the name of the promise, if one was broken.
     pub message: String,
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "seed {}: {}", self.seed, self.message.lines().next().unwrap_or_default())
+    }
 }
 
 pub fn simulate(seed: u64, script: Option<&Script>, trace: Trace) -> Result<Stats, Failure> {

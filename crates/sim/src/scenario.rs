@@ -223,6 +223,7 @@ impl Scenario {
                 step_timeout: milliseconds(3_000),
                 straggler_wait: match script.skips {
                     true => StragglerWait::After(milliseconds(10)),
+                    false if script.is_auto => StragglerWait::Auto,
                     false => StragglerWait::Forever,
                 },
             },

@@ -5,7 +5,7 @@
 //! 500 ms, and `step_timeout` 3 s. With `skipping`, the last worker is always late. With `refusing`,
 //! a dial across a cut is refused. With `widening`,
 //! members of different epochs cannot read one another's frames. With `one-machine`, all share one.
-//! With `patient`, `heartbeat_timeout` is 3 s.
+//! With `patient`, `heartbeat_timeout` is 3 s. With `auto`, that is the `straggler_wait`.
 //!
 //! ```text
 //! ring 5 min 3                 the first line; it may end in any of those words, and in `no-model`
@@ -61,6 +61,7 @@ pub type Hosts = BTreeSet<usize>;
 pub struct Script {
     pub(crate) quorum: Quorum,
     pub(crate) skips: bool,
+    pub(crate) is_auto: bool,
     pub(crate) shares_model: bool,
     pub(crate) refuses: bool,
     pub(crate) widens: bool,
@@ -237,10 +238,11 @@ impl Script {
 
 fn header(words: &[&str]) -> Option<Script> {
     let ["ring", workers, "min", min_workers, options @ ..] = words else { return None };
-    let known = ["skipping", "no-model", "refusing", "widening", "one-machine", "patient"];
+    let known = ["skipping", "auto", "no-model", "refusing", "widening", "one-machine", "patient"];
     options.iter().all(|option| known.contains(option)).then_some(Script {
         quorum: Quorum { workers: workers.parse().ok()?, min_workers: min_workers.parse().ok()? },
         skips: options.contains(&"skipping"),
+        is_auto: options.contains(&"auto"),
         shares_model: !options.contains(&"no-model"),
         refuses: options.contains(&"refusing"),
         widens: options.contains(&"widening"),

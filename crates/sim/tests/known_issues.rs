@@ -2,13 +2,6 @@
 
 use ringsum_sim::sweep;
 
-/// Two trainers hang in one step, and a third in the next. `auto` may skip none of them.
-#[test]
-#[should_panic(expected = "after Hang")]
-fn trainers_that_hang_in_successive_steps_cost_one_step_timeout() {
-    assert_eq!(sweep(17179917039..17179917040, None, 1, 1).1, []);
-}
-
 /// Nobody suspects it, but it takes over a quarter of `heartbeat_timeout` to report.
 #[test]
 #[should_panic(expected = "for 3s w0-w26 member")]

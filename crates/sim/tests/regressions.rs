@@ -165,3 +165,11 @@ fn a_member_that_closes_in_debt_is_not_said_to_have_a_bad_network() {
 fn a_small_ring_skips_a_hung_trainer_that_has_lately_been_a_donor() {
     assert_eq!(sweep(17179883498..17179883499, None, 1, 1).1, []);
 }
+
+/// Two trainers hang in one step, which `auto` may not skip them in, and a third in the next.
+#[test]
+fn the_step_after_a_step_timeout_does_not_cost_another() {
+    for seed in [17179900816, 17179917039] {
+        assert_eq!(sweep(seed..seed + 1, None, 1, 1).1, []);
+    }
+}

@@ -12,7 +12,7 @@ use crate::skipping::{
     Attendance, Count, Cutoff, Generation, LAST_STALL, Pace, Participation, Role, StragglerWait,
     Waiting,
 };
-use crate::view::Reason;
+use crate::view::{Reason, View};
 use crate::worth::Stakes;
 
 /// A caller waits for a round that has yet to start for two usual rounds, and this much more.
@@ -30,6 +30,8 @@ pub(super) struct Skipping {
     early: Option<(Generation, Cutoff)>,
     /// The last round skipped some members, so they may be abstaining from this one already.
     some_may_rest: bool,
+    /// The round after the last one from which a member was evicted as idle.
+    after_timeout: Option<u64>,
     /// Our caller has asked for the rounds that it missed, and so can get back in step.
     catches_up: bool,
     /// And it can load a model, so that no absence is too long for it.
@@ -182,6 +184,7 @@ impl Consensus {
             setting: self.timing.straggler_wait,
             stakes: self.stakes(),
             step_timeout: self.timing.step_timeout,
+            follows_a_timeout: self.skipping.after_timeout == Some(self.generation().round),
         }
     }
 
@@ -371,7 +374,11 @@ impl Consensus {
         }
     }
 
-    pub(super) fn begin_attendance(&mut self, was_outside: bool, now: Duration) {
+    pub(super) fn begin_attendance(&mut self, last: &View, was_outside: bool, now: Duration) {
+        let mut idle = self.view.absent.iter().filter(|it| it.reason == Reason::Idle);
+        if idle.any(|it| last.rank_of(it.worker.incarnation).is_some()) {
+            self.skipping.after_timeout = Some(self.view.start.round + 1);
+        }
         self.open_attendance(Generation { round: self.view.start.round, restarts: 0 });
         let skipping = &mut self.skipping;
         skipping.participation.enter_view(was_outside, now);

@@ -492,7 +492,7 @@ impl Consensus {
             self.detector.overload.expect_from(view.members.len());
         }
         (self.rank, self.phase) = (rank, Phase::Stepping(Votes::default()));
-        self.begin_attendance(was_outside, now);
+        self.begin_attendance(&last, was_outside, now);
         self.meet(commit_tree::children(rank, view.members.len()).chain(commit_tree::parent(rank)));
         self.join_watch_group(now);
         if self.residual_norm() != 0.0 {

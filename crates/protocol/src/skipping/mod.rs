@@ -40,17 +40,23 @@ pub struct Waiting {
     pub setting: StragglerWait,
     pub stakes: Stakes,
     pub step_timeout: Duration,
+    /// The round before this one waited for members until they were evicted.
+    pub follows_a_timeout: bool,
 }
 
 impl Waiting {
     /// For so many `late` members, besides those that have `abstained` already. If that comes near
     /// `step_timeout`, to skip them would only put off the eviction that the user has asked for.
+    ///
+    /// But whatever hung one script may have hung another that had already handed in, which shows
+    /// only a round later. That round must not cost a second `step_timeout`.
     pub fn duration(self, late: usize, abstained: usize) -> Duration {
         let patience = self.without(abstained).patience(late);
+        let longest = (self.step_timeout / 10).max(self.stakes.noise());
         match self.setting {
             StragglerWait::After(wait) => wait,
-            _ if patience > (self.step_timeout / 10).max(self.stakes.noise()) => Duration::MAX,
-            _ => patience,
+            _ if patience > longest && !self.follows_a_timeout => Duration::MAX,
+            _ => patience.min(longest),
         }
     }
 

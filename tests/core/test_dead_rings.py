@@ -1,6 +1,7 @@
 """A worker learns that its ring is dead, can be called off a wait, and never outlives a panic."""
 
 import os
+import signal
 import subprocess
 import sys
 import threading
@@ -9,9 +10,10 @@ from contextlib import suppress
 import numpy as np
 import pytest
 import ringsum
+from lockstep_crew import SECRET, Crew, answers, ask, end, tell
 from relay import Relay
 from ringsum.tools.watch import Observer
-from support import until
+from support import needs_root, until
 from threaded_job import crash
 
 SHAPES = {"w": (8,)}
@@ -41,6 +43,53 @@ def test_an_evicted_worker_learns_that_all_the_members_have_gone(job, end):
         train(away)
     with pytest.raises(ringsum.RingDead):
         away.begin()
+
+
+def launch_hosted_by_the_first(crew, size, join):
+    """The host of the rendezvous shows its ring to restarts that find no member."""
+    workers = crew.start(range(size))
+    workers[0].tell(join)
+    with crew.on("store"):
+        until(lambda: Observer(crew.coordinator.url, "default", SECRET).look().rendezvous)
+    tell(workers[1:], join)
+    answers(workers), ask(workers, "steps(1)")
+    return workers
+
+
+def errors_of_some_calls(worker):
+    return (ask([worker], "swallow(lambda: steps(1))")[0]["error"] for _ in range(8))
+
+
+def test_a_worker_that_slept_through_two_views_of_a_dead_run_makes_way_for_restarts(tmp_path):
+    join = "join(workers=3, min_workers=1, lockstep=False, heartbeat_timeout=1)"
+    with Crew(tmp_path) as crew:
+        sleeper, *members = launch_hosted_by_the_first(crew, 3, join)
+        sleeper.send_signal(signal.SIGSTOP)
+        while members:
+            ask(members, "steps(1)")
+            members.pop().kill()
+        sleeper.send_signal(signal.SIGCONT)
+        restarts = crew.start(range(3))
+        tell(restarts[1:], join)
+        assert "RingDead" in errors_of_some_calls(sleeper)
+        end([sleeper])
+        restarts[0].tell(join)
+        answers(restarts)
+        assert [members for ((_, members),) in ask(restarts, "steps(1)")] == [3] * 3
+
+
+@needs_root
+def test_a_worker_that_was_cut_off_until_all_members_had_died_learns_so(tmp_path):
+    join = "join(workers=3, lockstep=False, heartbeat_timeout=1)"
+    with Crew(tmp_path, hosts=3) as crew:
+        cut_off, *members = launch_hosted_by_the_first(crew, 3, join)
+        crew.network.isolate(["w0"])
+        ask(members, "steps(1)")
+        for sign in (signal.SIGSTOP, signal.SIGKILL):
+            for member in members:
+                member.send_signal(sign)
+        crew.network.heal()
+        assert "RingDead" in errors_of_some_calls(cut_off)
 
 
 def test_a_worker_of_a_run_that_has_been_replaced_learns_so(job):

@@ -1,6 +1,6 @@
 //! Catch-up: how a worker that is new, or was evicted, reaches the ring's position and is admitted.
 //!
-//! - `tracker` polls a member for the view and the position.
+//! - `tracker` polls a member for the view and the position, and counts their `refusals`.
 //! - `replay` fetches the missed rounds from the members' [`History`].
 //! - `gap` decides when we are close enough, and `admission` then asks to be admitted.
 //! - `followers` is the members' side.
@@ -17,6 +17,7 @@ mod calls;
 mod followers;
 mod gap;
 mod messages;
+mod refusals;
 mod replay;
 mod tracker;
 
@@ -327,7 +328,11 @@ impl<S: Kept> CatchUp<S> {
 
     /// Call it for each [`Output::Seek`](crate::Output::Seek).
     pub fn seek(&mut self, worker: &Consensus, stored: &View) {
-        self.tracker.seek(stored, &self.me, self.poll_query(worker.view()));
+        let ours = worker.view();
+        // Restarts may yet prove the deaths that let us enter it, and then we could take it over.
+        let may_be_filled = stored.is_short() && stored.ring.number == ours.ring.number + 1;
+        let is_left_out = worker.rank().is_some() && stored.rank_of(self.me.incarnation).is_none();
+        self.tracker.seek(stored, &self.me, self.poll_query(ours), is_left_out && !may_be_filled);
     }
 
     /// What the store held, if it could be read.
@@ -342,15 +347,17 @@ impl<S: Kept> CatchUp<S> {
     /// Whether a look-up should challenge the members, since we are about to take them for dead.
     pub fn is_challenge_due(&self, worker: &Consensus, now: Duration) -> bool {
         if self.could_fill_short_ring(worker) {
-            return self.tracker.is_challenge_due(worker.timing().heartbeat_timeout, now);
+            return self.tracker.refusals.is_challenge_due(worker.timing().heartbeat_timeout, now);
         }
         let may_fail = worker.rank().is_none() && (self.was_ever_member || !self.needs_snapshot());
-        may_fail && self.tracker.is_challenge_due(REFUSED_FOR, now)
+        (may_fail && self.tracker.refusals.is_challenge_due(REFUSED_FOR, now))
+            || self.tracker.later_refusals.is_challenge_due(REFUSED_FOR, now)
     }
 
     /// Before [`CatchUp::looked_up`]: the challenge that stands, if the store could be read.
     pub fn challenged(&mut self, standing: Option<u64>, now: Duration) {
-        self.tracker.note_challenge(standing, now);
+        self.tracker.refusals.note_challenge(standing, now);
+        self.tracker.later_refusals.note_challenge(standing, now);
     }
 
     fn poll_query(&self, view: &View) -> Query {
@@ -366,6 +373,10 @@ impl<S: Kept> CatchUp<S> {
         (self.outbox.now, self.outbox.deadline) = (now, None);
         self.followers.advance(worker, now);
         self.tracker.advance_search(&mut self.outbox);
+        // Nobody is left to show us that view, so we would wait as a member of ours for ever.
+        if self.tracker.later_refusals.are_confirmed(REFUSED_FOR) {
+            return self.fail(Failure::MembersDead);
+        }
         if self.is_caught_up(worker) {
             (self.base, self.gap, self.ring) = (Base::Own, Gap::default(), None);
             (self.outrun_snapshots, self.polls) = (0, 0);
@@ -399,8 +410,8 @@ impl<S: Kept> CatchUp<S> {
 
     /// One that has been a member may hold a residual, and so also waits for its challenge to stand.
     fn are_members_dead(&self) -> bool {
-        self.tracker.is_refused_for(REFUSED_FOR)
-            && (!self.was_ever_member || self.tracker.has_challenged())
+        self.tracker.refusals.have_lasted(REFUSED_FOR)
+            && (!self.was_ever_member || self.tracker.refusals.has_challenged())
     }
 
     /// Whether we are outside a ring that is too short to step, and lack nothing that it has.
@@ -412,7 +423,7 @@ impl<S: Kept> CatchUp<S> {
 
     /// Not while a firewall may only be reloading. Nor unless our caller waits to step.
     fn take_over(&self, worker: &mut Consensus, local: &impl Local) {
-        if self.tracker.is_refused_for(worker.timing().heartbeat_timeout)
+        if self.tracker.refusals.have_lasted(worker.timing().heartbeat_timeout)
             && self.is_caller_present(self.outbox.now)
             && let Some(holds) = local.holds(worker.view().run)
         {

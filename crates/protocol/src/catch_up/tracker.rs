@@ -1,7 +1,6 @@
 //! Follows the ring from outside: polls a member for its view and position, and turns to the store
 //! when no member answers.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +8,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::calls::{Hedge, Outbox};
 use super::messages::{Action, CallError, CallId, Query, Reply};
+use super::refusals::Refusals;
+use crate::rendezvous::REFUSED_FOR;
 use crate::view::{Peer, View};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -42,44 +43,37 @@ pub struct Tracker {
     /// How many polls in this view found no healthy member. It varies whom we try.
     misses: u64,
     looked_up: Duration,
-    /// From the first to the latest of the last polls in a row that every member has refused.
-    refused: Option<Range<Duration>>,
-    /// The challenge that we last saw beside the store's view, and when.
-    challenge: Option<(u64, Duration)>,
+    /// By the members of our view.
+    pub refusals: Refusals,
+    /// The view that we last sought goes on without us, and we can do nothing to succeed it.
+    is_left_out: bool,
+    /// By the members of such a view.
+    pub later_refusals: Refusals,
 }
 
 impl Tracker {
     pub fn new() -> Self {
         let stage = Stage::Resting { until: Duration::ZERO };
-        let (contact, search, misses, looked_up, refused, challenge) = Default::default();
-        Self { stage, contact, contacts: None, search, misses, looked_up, refused, challenge }
+        let (contact, contacts, search, misses, looked_up) = Default::default();
+        let (refusals, is_left_out, later_refusals) = Default::default();
+        Self {
+            stage,
+            contact,
+            contacts,
+            search,
+            misses,
+            looked_up,
+            refusals,
+            is_left_out,
+            later_refusals,
+        }
     }
 
     pub fn enter_view(&mut self) {
-        (self.contact, self.search, self.misses, self.refused) = (None, None, 0, None);
-        self.contacts = None;
+        (self.contact, self.contacts, self.search, self.misses) = (None, None, None, 0);
+        self.refusals.end();
+        self.later_refusals.end();
         self.stage = Stage::Resting { until: Duration::ZERO };
-    }
-
-    /// Whether every member has refused every poll, for this long.
-    pub fn is_refused_for(&self, time: Duration) -> bool {
-        self.refused.as_ref().is_some_and(|refused| refused.end - refused.start >= time)
-    }
-
-    pub fn has_challenged(&self) -> bool {
-        self.challenge.is_some()
-    }
-
-    pub fn is_challenge_due(&self, every: Duration, now: Duration) -> bool {
-        self.refused.is_some() && self.challenge.is_none_or(|(_, at)| now >= at + every)
-    }
-
-    /// Refusals count only while one challenge stands, since a member that lives takes it away.
-    pub fn note_challenge(&mut self, standing: Option<u64>, now: Duration) {
-        if standing.is_none() || standing != self.challenge.map(|(known, _)| known) {
-            self.refused = self.refused.is_some().then_some(now..now);
-        }
-        self.challenge = standing.map(|standing| (standing, now));
     }
 
     pub fn poll_at_once(&mut self) {
@@ -88,14 +82,21 @@ impl Tracker {
         }
     }
 
-    pub fn seek(&mut self, stored: &View, me: &Peer, poll: Query) {
-        self.misses += 1;
+    pub fn seek(&mut self, stored: &View, me: &Peer, poll: Query, is_left_out: bool) {
+        (self.misses, self.is_left_out) = (self.misses + 1, is_left_out);
         self.search.get_or_insert_with(|| Hedge::new(poll, contacts(stored, me, self.misses)));
     }
 
     /// All that a caught-up member needs.
     pub fn advance_search(&mut self, outbox: &mut Outbox) {
-        self.search.take_if(|search| !search.advance(outbox));
+        let Some(search) = self.search.take_if(|search| !search.advance(outbox)) else { return };
+        self.later_refusals.note_poll(self.is_left_out && search.were_all_gone(), outbox.now);
+        if self.later_refusals.is_challenge_due(REFUSED_FOR, outbox.now)
+            && outbox.now >= self.looked_up + DOUBT_STALLED_RING_EVERY
+        {
+            outbox.actions.push_back(Action::LookUp);
+            self.looked_up = outbox.now;
+        }
     }
 
     /// Returns `true` once each time that neither the members nor the store led to anyone.
@@ -113,8 +114,7 @@ impl Tracker {
         match &mut self.stage {
             Stage::Polling(hedge) => {
                 if !hedge.advance(outbox) {
-                    let since = self.refused.as_ref().map_or(outbox.now, |refused| refused.start);
-                    self.refused = hedge.were_all_gone().then_some(since..outbox.now);
+                    self.refusals.note_poll(hedge.were_all_gone(), outbox.now);
                     self.look_up(true, outbox);
                 }
                 false
@@ -160,7 +160,7 @@ impl Tracker {
         let Stage::Polling(hedge) = &mut self.stage else { return false };
         let member = hedge.close(id, reply.as_ref().err());
         let (Some(member), Ok(Reply::Ring(state))) = (member, reply) else { return false };
-        self.refused = None;
+        self.refusals.end();
         if state.ring != view.ring {
             return false;
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Consensus, Output, Phase};
-use crate::lockstep::{Awaited, Cause, Finding, Limits, Loss, Verdict, Vigil};
+use crate::lockstep::{Awaited, Cause, Finding, LEAST_PAUSE, Limits, Loss, Verdict, Vigil};
 use crate::message::Body;
 use crate::reports::Reports;
 use crate::set::MemberSet;
@@ -48,7 +48,11 @@ impl Consensus {
         for since in slow_since.into_iter().chain(&mut self.lockstep.spoilt_since) {
             *since = now.min(*since + pause);
         }
-        if pause >= self.lockstep.patience {
+        // A moment may have been too short for us to connect again, and so to be heard.
+        let (earlier, woke) = self.lockstep.slept;
+        let slept = if now < woke + pause + LEAST_PAUSE { earlier + pause } else { pause };
+        self.lockstep.slept = (slept, now);
+        if slept >= self.lockstep.patience {
             self.lockstep.has_overslept = true;
             self.stop(now);
         }
@@ -150,6 +154,7 @@ impl Consensus {
     /// We are entering a view. Only a member that computed other bits is ever left out of one.
     pub(super) fn enter_in_lockstep(&mut self) {
         (self.lockstep.vigil, self.lockstep.has_overslept) = (None, false);
+        self.lockstep.slept = Default::default();
         self.lockstep.found_silent.clear();
         let view = self.view.clone();
         if let Some(first) = view.absent.first() {
@@ -235,5 +240,53 @@ impl Consensus {
                 || dead.contains(rank)
                 || but_for.iter().any(|name| name == self.view.name(rank))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::consensus::Timing;
+    use crate::decide::bootstrap;
+    use crate::decide::tests::candidate;
+    use crate::reports::Fault;
+    use crate::skipping::StragglerWait;
+    use crate::view::{Quorum, View};
+
+    /// Whom `a` names if it stands still twice for 8 s, and then finds that the others have gone.
+    fn named_after_two_pauses(between: Duration) -> Vec<String> {
+        let second = Duration::from_secs(1);
+        let founders = [("a", 0), ("b", 1), ("c", 2)];
+        let founders = founders.map(|(name, id)| candidate(name, id, &[]).worker.into());
+        let view = bootstrap(&founders, Quorum { workers: 3, min_workers: 3 }, 0);
+        let timing = Timing {
+            heartbeat_timeout: 3 * second,
+            step_timeout: 600 * second,
+            straggler_wait: StragglerWait::Forever,
+        };
+        let view = Arc::new(View { is_lockstep: true, ..view });
+        let mut a = Consensus::new(founders[0].worker.clone(), timing, view, Duration::ZERO);
+        a.set_lockstep_patience(15 * second);
+
+        let woke = 16 * second + between;
+        a.wake(8 * second, 8 * second);
+        a.wake(8 * second, woke);
+        for other in &founders[1..] {
+            a.suspect(other.worker.incarnation, Fault::Gone, woke);
+        }
+        (0..30).for_each(|tick| a.tick(woke + tick * second / 10));
+        let named = std::iter::from_fn(|| a.poll()).find_map(|output| match output {
+            Output::NoteLoss(loss) => Some(loss.workers),
+            _ => None,
+        });
+        named.expect("it finds a loss")
+    }
+
+    #[test]
+    fn a_worker_whose_close_pauses_outlast_the_patience_does_not_blame_those_that_went() {
+        assert_eq!(named_after_two_pauses(Duration::from_millis(10)), ["a"]);
+        assert_eq!(named_after_two_pauses(Duration::from_secs(2)), ["b", "c"]);
     }
 }

@@ -120,6 +120,12 @@ def test_a_write_that_fails_raises_on_all_and_leaves_the_old_files(job, out, mon
     assert contents(out) == {"last": "new", ".ringsum-kept-1-last": "old"}
 
 
+def on_a_small_disk(out, *script):
+    mount = f'mount -t tmpfs -o size=256k small {out} && cd {out} && exec "$@"'
+    command = ["unshare", "-m", "sh", "-c", mount, "-", sys.executable, "-c", *script]
+    return subprocess.check_output(command, text=True).split()
+
+
 ON_A_SMALL_DISK = """
 import json, sys
 from pathlib import Path
@@ -143,9 +149,7 @@ FREED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing sh
 @needs_root
 @pytest.mark.parametrize("kind", ["file", "model", pytest.param("freed", marks=FREED)])
 def test_a_full_disk_fails_a_save_whose_function_drops_the_error_of_its_close(out, kind):
-    mount = f'mount -t tmpfs -o size=256k small {out} && cd {out} && exec "$@"'
-    command = ["unshare", "-m", "sh", "-c", mount, "-", sys.executable, "-c", ON_A_SMALL_DISK, kind]
-    assert subprocess.check_output(command, text=True).split() == [str(errno.ENOSPC), '"old"']
+    assert on_a_small_disk(out, ON_A_SMALL_DISK, kind) == [str(errno.ENOSPC), '"old"']
 
 
 def test_an_array_that_lacks_its_end_is_not_confirmed_though_the_disk_has_room(out):
@@ -216,10 +220,60 @@ def test_a_failed_save_names_an_earlier_whole_draft_that_takes_room(job, out, ca
     assert kept.read_text() == "2" and str(kept.parents[1]) in caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the newest checkpoint")
-def test_a_whole_draft_of_a_preempted_run_blocks_no_later_save(job, out):
-    _, (group,) = start(job, 1)
-    assert save_with_room_for_two(group, out) is None
+AFTER_A_PREEMPTION = """
+import sys
+from contextlib import suppress
+from pathlib import Path
+from ringsum.core.drafts import Draft
+from ringsum.core.saving import SaveFailed, Writer
+
+earlier, later, kind, kilobytes = sys.argv[1:]
+merge = kind == "merge"
+
+def write(to, step):
+    file = Path(to) if kind == "file" else Path(to, "model")
+    file.parent.mkdir(exist_ok=True)
+    file.write_text(step * 1000 * int(kilobytes))
+
+Writer("w0").save(lambda to: write(to, "1"), earlier, merge=merge)
+(left := Draft(Path(later), merge=merge)).open()
+write(left.new, "2")
+left.seal()
+
+def show():
+    print(*sorted({each.read_text()[0] for each in Path().rglob("*") if each.is_file()}), sep="")
+
+with suppress(SaveFailed):
+    Writer("w0").save(lambda to: show() or write(to, "3"), later, merge=merge)
+show()
+"""
+
+
+def steps_on_a_small_disk(out, *arguments):
+    """As step 3 begins to be saved, and after. Step 1 is in place, and step 2 is a whole draft."""
+    return on_a_small_disk(out, AFTER_A_PREEMPTION, *arguments)
+
+
+@needs_root
+@pytest.mark.parametrize("kind", ["file", "folder", "merge"])
+def test_a_whole_draft_of_a_preempted_run_blocks_no_later_save(out, kind):
+    assert steps_on_a_small_disk(out, "last", "last", kind, "50") == ["1", "13"]
+
+
+@needs_root
+def test_a_whole_draft_stays_during_a_save_that_has_room_beside_it(out):
+    assert steps_on_a_small_disk(out, "last", "last", "file", "40") == ["12", "13"]
+
+
+@needs_root
+def test_a_whole_draft_is_not_removed_for_room_if_its_name_holds_no_save(out):
+    assert steps_on_a_small_disk(out, "first", "second", "file", "50")[0] == "12"
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the only checkpoint")
+def test_a_whole_draft_of_a_new_name_blocks_no_later_save(out):
+    assert "3" in steps_on_a_small_disk(out, "first", "second", "file", "50")[1]
 
 
 def test_a_collective_inside_the_writers_function_fails_the_save_once(job, tmp_path):

@@ -51,6 +51,12 @@ class Draft:
             rename(rival, taken)
         return taken
 
+    def is_blocked_by(self, rival: Path) -> bool:
+        """Whether a save of that draft's size lacks room, and our name holds an earlier one."""
+        sizes = {name: size for name, size, _ in files.stamp(rival / "whole" / self.whole.name)}
+        holds_a_save = all((self.path / name).exists() for name in sizes)
+        return holds_a_save and files.lacks_room(self.folder, sum(sizes.values()))
+
     def seal(self) -> None:
         """Checks that the draft is complete, and syncs it."""
         if not os.path.lexists(self.new) or (is_folder(self.new) and not os.listdir(self.new)):

@@ -7,6 +7,7 @@ import os
 import re
 import secrets
 import shutil
+import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -119,6 +120,16 @@ def check_room(folder: Path) -> None:
         probe.write_bytes(secrets.token_bytes(_ROOM_BYTES))
     finally:
         probe.unlink(missing_ok=True)
+
+
+def lacks_room(folder: Path, size: int) -> bool:
+    """Whether the disk, or a quota, would refuse a save of so many bytes."""
+    try:
+        with tempfile.TemporaryFile(dir=folder) as probe:
+            os.posix_fallocate(probe.fileno(), 0, size + _ROOM_BYTES)
+    except OSError as error:
+        return error.errno in (errno.ENOSPC, errno.EDQUOT)
+    return False
 
 
 def check_arrays(path: Path) -> None:

@@ -87,6 +87,7 @@ class Writer:
             draft.open()
             # First, since the draft that a kill left may be what would fill the disk.
             taken = self._fence(draft, []) if draft.rivals() else []
+            self._make_room(draft, taken)
             yield str(draft.new)
             draft.seal()
             draft.check_nothing_is_lost()
@@ -137,6 +138,14 @@ class Writer:
         finally:
             if kept is None:
                 drafts.delete(draft.folder)
+
+    def _make_room(self, draft: Draft, taken: list[Path]) -> None:
+        """No draft was ever confirmed, and one that stayed would fail every later save."""
+        whole = filter(drafts.is_whole, taken)
+        for folder in sorted(whole, key=lambda folder: (folder / "whole").stat().st_mtime):
+            if draft.is_blocked_by(folder):
+                logger.warning("%s: the draft %s is removed to make room", self.name, folder)
+                drafts.delete(folder)
 
     def _publish(self, draft: Draft, taken: list[Path]) -> None:
         moves = draft.moves()

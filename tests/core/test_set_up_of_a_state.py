@@ -244,8 +244,8 @@ def test_a_restarts_first_load_may_be_interrupted_and_made_again(job):
     assert train_until_counted(ring, weights, "w1") == training.result()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its load is taken for a set-up's")
-def test_a_restart_whose_first_load_is_a_rollback_lists_its_write_off(job):
+@pytest.mark.parametrize("is_rollback", [True, False])
+def test_a_restart_whose_first_load_is_a_rollback_lists_its_write_off(job, is_rollback):
     weights = np.zeros((2, 4))
     settings = {"workers": 1, "min_workers": 1, "step_timeout": 2}
     donor = join(job, "w0", weights[0], **settings)
@@ -256,8 +256,10 @@ def test_a_restart_whose_first_load_is_a_rollback_lists_its_write_off(job):
     ring = joining.result()
     donor.allreduce(ONES)
     until(lambda: list(ring.catch_up()))
-    donor.load_state_dict(saved)
+    if is_rollback:
+        donor.load_state_dict(saved)
     training = job.start(train_until_counted, donor, weights[0], "w1")
     ring.load_state_dict(saved)
     train_until_counted(ring, weights[1], "w1"), training.result()
-    assert [[lost.worker for lost in each.write_offs] for each in (donor, ring)] == [["*"], ["*"]]
+    for each in donor, ring:
+        assert [(lost.worker, lost.step) for lost in each.write_offs] == [("*", 2)] * is_rollback

@@ -215,6 +215,10 @@ impl Ring {
         self.callbacks.block(py, |caller| self.ring.restore(&checkpoint, caller))
     }
 
+    fn note_ignored_load(&self, py: Python<'_>, exact: bool) {
+        py.detach(|| self.ring.note_ignored_load(exact));
+    }
+
     fn run(&self, py: Python<'_>) -> u64 {
         py.detach(|| self.ring.run())
     }

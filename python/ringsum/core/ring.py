@@ -314,6 +314,7 @@ class Ring:
         if self.joined_late and (self.last_outcome is None or is_first_load):
             logger.warning("%s: the job is running, so it overrides the checkpoint", self.name)
             with self._handle.call():
+                self._core.note_ignored_load(bool(state["exact"]))
                 rounds.copies.undo_load()
             rounds.may_be_resuming = False  # Last, for a call that is repeated.
             return

@@ -447,7 +447,9 @@ fn next_round<B: Backend>(worker: &mut Worker<B>, now: Duration) -> Option<Turn<
             }
         }
     }
-    Some(Turn::Return(Ok(Some(worker.delivery.give()?))))
+    let outcome = worker.delivery.give()?;
+    settle_ignored_load(worker);
+    Some(Turn::Return(Ok(Some(outcome))))
 }
 
 fn take_skipped<B: Backend>(worker: &mut Worker<B>, now: Duration) {
@@ -540,19 +542,33 @@ fn restore<B: Backend>(
     backend.set_epoch(seen.next_epoch());
     drop(backend);
     worker.snapshots.machine.drop_snapshots();
-    let why = match (checkpoint.exact, was_exact) {
+    if let Some(why) = loss_by_a_load(checkpoint.exact, was_exact) {
+        worker.write_off(WriteOff::EVERYONE.to_owned(), f64::NAN, why);
+    }
+    worker.advance(now);
+    Ok(())
+}
+
+fn loss_by_a_load(is_checkpoint_exact: bool, was_exact: bool) -> Option<&'static str> {
+    match (is_checkpoint_exact, was_exact) {
         (true, true) => None,
         (true, false) => Some("the job has gone back to a checkpoint"),
         (false, _) => Some(
             "the checkpoint holds none, and was not taken straight after a flush. That costs about \
              one step's gradient; request_flush() avoids it",
         ),
-    };
-    if let Some(why) = why {
-        worker.write_off(WriteOff::EVERYONE.to_owned(), f64::NAN, why);
     }
-    worker.advance(now);
-    Ok(())
+}
+
+/// The next round's epoch shows whether the others loaded there too, which makes it a rollback.
+fn settle_ignored_load<B: Backend>(worker: &mut Worker<B>) {
+    let seen = worker.delivery.seen;
+    if let Some((at, is_exact)) = worker.ignored_load.take()
+        && seen.epoch == at.next_epoch()
+        && let Some(why) = loss_by_a_load(is_exact, at.is_exact(at.epoch))
+    {
+        worker.write_off_at(at.step, WriteOff::EVERYONE.to_owned(), f64::NAN, why);
+    }
 }
 
 /// Why we are getting no further, if we know.

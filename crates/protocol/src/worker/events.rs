@@ -300,6 +300,11 @@ impl<B: Backend> Worker<B> {
         self.write_off_at(self.delivery.seen.step, worker, norm, why);
     }
 
+    /// The caller's load has been taken for part of a restart's set-up. It may yet prove a rollback.
+    pub fn note_ignored_load(&mut self, is_exact: bool) {
+        self.ignored_load = Some((self.delivery.seen, is_exact));
+    }
+
     /// Gives up on an absentee before `write_off_after`.
     pub fn write_off_absentee(&mut self, of: Incarnation) {
         self.consensus.propose(Proposal::WriteOff { of });

@@ -71,7 +71,7 @@ use crate::reports::Fault;
 use crate::skipping::Role;
 use crate::traffic::{Flow, Traffic};
 use crate::transfer::{Context, Transfer};
-use crate::view::{Peer, Reason, ResidualVersion, RingId, Split, View, WriteOff};
+use crate::view::{Peer, Position, Reason, ResidualVersion, RingId, Split, View, WriteOff};
 use crate::work::Stopwatch;
 
 /// However short `step_timeout` is, a busy machine may keep a thread from its work for a while.
@@ -114,6 +114,8 @@ pub struct Worker<B: Backend> {
     /// The ring in which we have been found caught up.
     caught_up_in: Option<RingId>,
     copied_at: Option<u64>,
+    /// Where a restart's load was ignored, and whether its checkpoint was exact.
+    ignored_load: Option<(Position, bool)>,
     /// Why we cannot go on. It is never cleared.
     failure: Option<Error>,
 }
@@ -171,6 +173,7 @@ impl<B: Backend> Worker<B> {
             ticked: now,
             advanced: now,
             caught_up_in: None,
+            ignored_load: None,
             copied_at: consensus.rank().is_none().then_some(view.start.round),
             failure: None,
             settings,

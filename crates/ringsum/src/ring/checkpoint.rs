@@ -35,6 +35,11 @@ impl Ring {
         self.call(Goal::Restore(checkpoint.clone()), caller).map(drop)
     }
 
+    /// See [`Worker::note_ignored_load`].
+    pub fn note_ignored_load(&self, is_exact: bool) {
+        self.node.state.lock().worker.note_ignored_load(is_exact);
+    }
+
     /// Logs and lists a loss that only the caller knows of.
     pub fn write_off(&self, worker: String, norm: f64, why: &str) {
         self.node.update(|state, _| state.worker.write_off(worker, norm, why));

@@ -114,6 +114,15 @@ while len(starts.read_text()) < 6:
     assert done.stderr.count("exited with code 7; the job is over") == 2
 
 
+@pytest.mark.parametrize(("ending", "code"), [("kill -9 $$", 128 + signal.SIGKILL), ("exit 0", 1)])
+def test_nobody_waits_for_a_worker_that_has_ended_before_the_first_ring(monkeypatch, ending, code):
+    monkeypatch.setenv("RINGSUM_JOIN_TIMEOUT", "inf")
+    join = f"exec {sys.executable} -c 'import ringsum; ringsum.join({{}})'"
+    done = run(f"if [ $RINGSUM_RANK = 1 ]; then {ending}; fi; {join}", "-n", "3")
+    assert done.returncode == code
+    assert "no ring can form without w1" in done.stderr
+
+
 def test_status_finds_a_job_of_this_machine_without_its_address_or_secret(monkeypatch):
     monkeypatch.setenv("RINGSUM_JOB", f"found-{os.getpid()}")
     program = "import signal, ringsum; ring = ringsum.join({}); print(); signal.pause()"

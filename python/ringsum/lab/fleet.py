@@ -10,7 +10,8 @@ from pathlib import Path
 from typing import Any
 
 from ringsum import _core
-from ringsum.core.errors import BROKEN, LOST
+from ringsum.core.errors import BROKEN
+from ringsum.core.names import some_of
 from ringsum.lab.errors import LabError
 from ringsum.lab.network import Network
 from ringsum.lab.site import Site, print_prefixed
@@ -138,14 +139,18 @@ class Fleet:
                 time.sleep(_LOOK_EVERY_SECONDS)  # It may fail each time.
                 member.start()
         if not self.crew.is_lost and self._are_stranded():
-            self.crew.dismiss(LOST)
+            ended = [name for name, worker in self.workers.items() if not worker.running]
+            self._say(f"no ring can form without {some_of(ended)}, so the others are ended")
+            self.crew.dismiss(1)
         else:
             self.site.supervisor.wait_for_an_exit(0.1 if self.crew.is_lost else _LOOK_EVERY_SECONDS)
 
     def _are_stranded(self) -> bool:
-        """Whether all that still run are restarts, and wait at a rendezvous for others."""
+        """Whether all that still run wait at a rendezvous, for workers that will not come."""
         workers = [worker for worker in self.workers.values() if worker.running]
-        if len(workers) in (0, len(self.workers)) or any(worker.starts == 1 for worker in workers):
+        if len(workers) in (0, len(self.workers)):
+            return False
+        if not self.crew.is_stuck and any(worker.starts == 1 for worker in workers):
             return False
         names = {worker.name for worker in workers}
         rendezvous = (self.look() or {}).get("rendezvous")

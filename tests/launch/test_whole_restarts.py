@@ -43,6 +43,26 @@ def test_a_lockstep_job_that_may_not_restart_ends_with_its_culprits_code(
     assert f"w1 exited with code {code}; the job is over" in done.stderr
 
 
+SLOW_TO_END = """
+import atexit, os, time
+if os.environ["RANK"] == "1":
+    atexit.register(time.sleep, 600)
+import numpy, ringsum
+ring = ringsum.join({"w": (4,)}, lockstep=True)
+with %s:
+    while True:
+        ring.allreduce({"w": numpy.ones(4, "f")})
+        assert ring.name != "w1"
+"""
+
+
+@pytest.mark.parametrize("block", ["ring", "open(os.devnull)"])
+def test_a_scripts_own_error_gives_the_code_though_its_process_is_slow_to_end(block):
+    with Fleet([sys.executable, "-c", SLOW_TO_END % block], 2) as fleet:
+        fleet.start()
+        assert fleet.wait() == 1
+
+
 def test_a_job_that_has_paused_itself_is_not_restarted(tmp_path):
     script = f"""
 import torch

@@ -12,6 +12,7 @@ from typing import NoReturn, cast
 from ringsum import _core
 from ringsum.core.errors import Error
 from ringsum.core.record import Scribe
+from ringsum.core.reporting import report_failure
 from ringsum.core.settings import Settings
 
 _FORKED = "a ring does not survive a fork; call join() in the child"
@@ -87,6 +88,7 @@ def _seat(settings: Settings) -> tuple[str, ...]:
 def _close_at_exit() -> None:
     """A script that crashes leaves its residual for its restart. One that ends frees it."""
     crashed = hasattr(sys, "last_value")
+    report_failure(getattr(sys, "last_value", None))
     for handle in list(_open):
         if crashed:
             handle.detach()

@@ -1,7 +1,10 @@
 """What a worker tells `ringsum run`, by leaving empty files in its folder."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
+
+from ringsum.core.errors import WorkerLost
 
 REPORTS = "_RINGSUM_REPORTS"
 """Names the folder in which `ringsum run` looks for the files below."""
@@ -9,6 +12,7 @@ WORKER = "_RINGSUM_WORKER"
 """What `ringsum run` calls this worker, whatever name its script joins under."""
 LOCKSTEP, PAUSED, HELD = "lockstep", "paused", "held"
 FINISHED, JOINED, FORMED, STUCK = "finished-", "joined-", "formed-", "stuck-"
+FAILED = "failed-"
 
 
 def report_joining() -> None:
@@ -29,6 +33,13 @@ def report_formed() -> None:
 def report_stuck(*, holds: bool) -> None:
     """Tells `ringsum run` whether this worker waits for a ring: to join one, or for the next."""
     _report(f"{STUCK}{os.environ.get(WORKER)}", holds=holds)
+
+
+def report_failure(error: BaseException | None) -> None:
+    """Tells `ringsum run` of the script's own error, since its process may be slow to end."""
+    if isinstance(error, Exception) and not isinstance(error, WorkerLost):
+        with suppress(OSError):  # It must not hide that error.
+            _report(f"{FAILED}{os.environ.get(WORKER)}")
 
 
 def report_lockstep() -> None:

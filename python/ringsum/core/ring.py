@@ -15,6 +15,7 @@ from ringsum.core.handle import Handle, is_failure
 from ringsum.core.outputs import Outputs
 from ringsum.core.pending import Pending, as_note
 from ringsum.core.record import Scribe
+from ringsum.core.reporting import report_failure
 from ringsum.core.rounds import Rounds
 from ringsum.core.settings import Settings
 from ringsum.core.state import Access
@@ -353,6 +354,7 @@ class Ring:
     def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
         """Closes the ring, unless the block failed: then the residual waits for the restart."""
         if is_failure(error):
+            report_failure(error)
             self._detach()
         else:
             self.close()

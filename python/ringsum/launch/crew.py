@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from ringsum.core.errors import BROKEN, LOST
-from ringsum.core.reporting import FINISHED, FORMED, HELD, JOINED, LOCKSTEP, PAUSED, STUCK
+from ringsum.core.reporting import FAILED, FINISHED, FORMED, HELD, JOINED, LOCKSTEP, PAUSED, STUCK
 from ringsum.launch.janitor import kill_strays
 from ringsum.launch.process import Process, kill_together
 
@@ -168,6 +168,7 @@ class Crew:
                 self._say("the grace is over, so the workers are killed")
             kill_together(self._waiting)
             if self.is_lost:
+                self._blame_a_script_that_was_killed()
                 self._waiting.clear()
 
     def announce_loss(self, consequence: str) -> None:
@@ -186,6 +187,13 @@ class Crew:
             self._lose(_WATCHDOG_SECONDS)
         if cause := self._cause():
             self.code = _as_a_shell_gives(cause.returncode or 0)
+
+    def _blame_a_script_that_was_killed(self) -> None:
+        """The others' code only says that they followed it."""
+        for worker in self._reporting(FAILED):
+            if worker in self._waiting and self.code == LOST:
+                self._say(f"the script of {worker.name} had failed, and was slow to end")
+                self.code = 1
 
     def _cause(self) -> Process | None:
         return min(self._fallen, key=lambda worker: by_blame(worker.returncode or 0), default=None)
@@ -220,7 +228,7 @@ class Crew:
 
     def _start(self, worker: Process) -> None:
         kill_strays(self._reports, worker.name)
-        for word in (FORMED, STUCK):
+        for word in (FORMED, STUCK, FAILED):
             (self._reports / f"{word}{worker.name}").unlink(missing_ok=True)
         count = int(worker.env.get("RINGSUM_RESTART_COUNT") or 0) + worker.starts
         worker.start({"RINGSUM_RESTART_COUNT": str(count)} if count else None)

@@ -2,9 +2,9 @@
 
 The ids follow that README's order: F for lost files, R for two runs at once, W for wrong numbers, and L for jobs that end or hang. The verdicts are model-labelled.
 
-1. The right result, or an error before any damage: **101**.
+1. The right result, or an error before any damage: **100**.
 2. The script's own order, and plain DDP under torchrun does the same: **18**.
-3. Still open: **7**.
+3. Still open: **8**.
 
 ## What was checked
 
@@ -52,7 +52,7 @@ Each part's author gave its verdicts. Someone who had written none of that code 
 | R4 | a firewall refuses while the store forgets | 1 | `one_side_of_a_cut_that_refuses_goes_on_though_the_store_forgets`, `test_a_launch_that_a_firewall_refuses_waits_for_a_ring_that_is_cut_off_from_the_store`. Restarted workers: the script `a_namesake_elsewhere_is_no_proof_of_a_death`. |
 | R5 | an etcd member has an old disk | 3 | [An assumption](two-rings.md#what-is-left). `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign` is expected to fail. |
 | W1, W12, W13, L1, L12, L13, L14, L22, L30 | calls are mixed or refused after a missed, aborted or interrupted step | 1 | refused, and `test_a_call_that_the_others_do_not_make_ends_the_run` |
-| W2, L5 | a lone restart enters the script's next job, or is kept from it | 1 | faults |
+| W2, L5 | a lone restart enters the script's next job, or is kept from it | 3 | faults, in lockstep. With `join` it was [wrong in silence](waits-in-vain.md#a-restart-entered-its-scripts-second-job) until `tests/core/test_jobs_in_a_row.py`. Separate processes outside `ringsum run` still need a job's name each. |
 | W3 | an older checkpoint's gradient counts after a dry run | 1 | `test_a_run_does_not_go_back_to_the_older_checkpoint_of_rank_0[after a dry run]` |
 | W4 | a step that the script throws away comes back | 1 | `test_a_discarded_step_is_written_off_aloud_and_never_delivered`, and the rest of its file for late and dead workers. A large spike needs no call: `test_a_large_spike_that_the_script_skips_in_silence_does_not_come_back`. |
 | W5 | a stream that a global generator shuffles overlaps | 1 | own data, `[transformers-stream]` and `[accelerate-stream]` |
@@ -109,7 +109,7 @@ Each part's author gave its verdicts. Someone who had written none of that code 
 | L29 | a slow first worker loads what the others have saved | 1 | No step is made without it (outage). |
 | L31, L32 | restarts during the set-up wait for one another | 1 | faults |
 | L33 | a worker that is away when the job ends raises | 1 | Its model is not the last, so that is right: `test_a_worker_that_is_catching_up_is_told_that_the_job_has_finished` |
-| L36 | a whole draft blocks later saves on a disk with room for two | 3 | `test_a_whole_draft_of_a_preempted_run_blocks_no_later_save` is still expected to fail. Nothing is lost, and the log names the draft. Kept files take room too. |
+| L36 | a whole draft blocks later saves on a disk with room for two | 3 | Not if its name holds a save: `test_a_whole_draft_of_a_preempted_run_blocks_no_later_save`. `test_a_whole_draft_of_a_new_name_blocks_no_later_save` is expected to fail. Nothing is lost, and the log names the draft. Kept files take room too. |
 | L37 | a full etcd is not named | 1 | `test_a_join_that_times_out_on_a_full_etcd_says_so` |
 | L38 | a restart that comes after the job's end waits out `join_timeout` | 3 | Nothing tells it from the next job's first worker. Its log and its error say that the run has finished, and nothing is lost. `test_a_restart_that_comes_after_the_end_does_not_wait_out_join_timeout` is expected to fail. |
 | L39 | `fit()` times out after a `test()` has lost a worker | 1 | framework kills, in a validation: all exit 75 at the loss. Its own script was not run again. |
@@ -118,7 +118,7 @@ Each part's author gave its verdicts. Someone who had written none of that code 
 | L42 | such a helper holds the launcher | 1 | The tests of F23 and L41. |
 | L43 | an inner shell has SIGTERM first | 1 | The test of L41, behind two shells. |
 | L45 | a requeue waits for the old rendezvous | 1 | `a_requeued_job_does_not_wait_for_the_host_of_an_earlier_generation` |
-| L46 | a restart lists no write-off for a rollback before its first gradient | 3 | Its first load is ignored by rule. It has the others' weights, and they list the write-off. `test_a_restart_whose_first_load_is_a_rollback_lists_its_write_off` is expected to fail. |
+| L46 | a restart lists no write-off for a rollback before its first gradient | 1 | `test_a_restart_whose_first_load_is_a_rollback_lists_its_write_off`. It is listed [with the next round](waits-in-vain.md#smaller-ones). |
 | L47 | an interrupted leave repeats its flush | 3 | [No fix was tried](bugs/an-interrupted-leave-repeats-the-flush.md). It costs time, and no answer is wrong. |
 | L48 | a write-off is announced for a step that never counted | 3 | It is as meant. A dead worker's file cannot tell whether its last step committed, so the next run announces the possible loss. |
 | L49 | a mild spike before step 100 is flushed late | 1 | `so_it_is_across_the_hundredth_step_with_a_view_change` |

@@ -1,6 +1,6 @@
 # A whole draft that a preemption left blocks later saves on a disk with room for two
 
-**Given up.** A tester's lead, shown with a planted draft and a function that has room for two files. It was not run on a real full disk.
+**[Since fixed](../waits-in-vain.md#a-draft-that-takes-the-next-saves-room)** for a name that holds an earlier save. A tester's lead, shown with a planted draft and a function that has room for two files. It was not run on a real full disk.
 
 **How it shows.** The last save and the draft take all the room, so each later save of that name raises `SaveFailed`. Nothing is lost, but nothing is saved either.
 
@@ -10,6 +10,6 @@
 
 **What changed.** The writer of a failed save logs where each such draft now is: `test_a_failed_save_names_an_earlier_whole_draft_that_takes_room`.
 
-**Test.** `test_a_whole_draft_of_a_preempted_run_blocks_no_later_save`, expected to fail.
+**Test.** `test_a_whole_draft_of_a_new_name_blocks_no_later_save`, expected to fail.
 
 **Attacked**, with a planted draft on a real full disk, for a file, a folder and a merge. The last save and the draft were kept, the latest warning named the draft's place, and a save succeeded once that was deleted. No fault was found.

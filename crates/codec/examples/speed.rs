@@ -180,13 +180,13 @@ fn seconds(work: impl FnOnce()) -> f64 {
     start.elapsed().as_secs_f64()
 }
 
+/// Of all threads together, so that the slowest does not stand for the others.
 fn seconds_on_threads(stripes: &mut [Stripe], work: impl Fn(&mut Stripe) + Sync) -> f64 {
-    seconds(|| {
-        std::thread::scope(|scope| {
-            for stripe in stripes {
-                scope.spawn(|| work(stripe));
-            }
-        })
+    let timed = &|stripe: &mut Stripe| seconds(|| work(stripe));
+    let (first, others) = stripes.split_first_mut().expect("a thread");
+    std::thread::scope(|scope| {
+        let others = Vec::from_iter(others.iter_mut().map(|it| scope.spawn(move || timed(it))));
+        timed(first) + others.into_iter().map(|it| it.join().expect("no panic")).sum::<f64>()
     })
 }
 
@@ -236,7 +236,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         times[times.len() / 2] * 1e9 / worker.codec.layout().buffer_len() as f64
     });
     println!(
-        "{}, {threads} threads, median ns a value: memcpy {copy:.3}, encode {encode:.3}, \
+        "{}, {threads} threads, median core-ns a value: memcpy {copy:.3}, encode {encode:.3}, \
          decode {decode:.3}, commit {commit:.3}",
         simd_level()
     );

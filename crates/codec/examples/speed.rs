@@ -3,12 +3,13 @@
 //! ```text
 //! cargo run --release -p ringsum-codec --example speed -- [values=1.2e9] [threads=1] [bits=2] \
 //!     [columns=4096] [children=1] [owned=0] [zero_rows=0] [dtype=bfloat16] [steps=5] \
-//!     [any key of Settings::tune=...]
+//!     [delivers=false] [any key of Settings::tune=...]
 //! ```
 //!
 //! `owned` is the share of chunks that have a holdback: one over the number of workers.
 //! `zero_rows` is the share of rows that have no gradient, as in an embedding table.
-//! At full size this needs 16 GB of memory.
+//! `delivers` has encoding decode the result too, as an owner's does.
+//! At full size this needs 20 GB of memory.
 
 use std::error::Error;
 use std::ops::Range;
@@ -18,7 +19,7 @@ use bytemuck::{cast_slice, cast_slice_mut};
 use memmap2::MmapMut;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rand_distr::StandardNormal;
+use rand_distr::StudentT;
 use ringsum_codec::{
     Codec, Dtype, Encode, Holdback, Message, Place, Settings, Sink, Source, TensorSpec, simd_level,
 };
@@ -34,6 +35,7 @@ struct Options {
     children: usize,
     owned: f64,
     zero_rows: f64,
+    delivers: bool,
     steps: u64,
     dtype: Dtype,
     settings: Settings,
@@ -48,6 +50,7 @@ fn options() -> Result<Options, Box<dyn Error>> {
         children: 1,
         owned: 0.0,
         zero_rows: 0.0,
+        delivers: false,
         steps: 5,
         dtype: Dtype::Float32,
         settings,
@@ -61,6 +64,7 @@ fn options() -> Result<Options, Box<dyn Error>> {
             "children" => options.children = value.parse()?,
             "owned" => options.owned = value.parse()?,
             "zero_rows" => options.zero_rows = value.parse()?,
+            "delivers" => options.delivers = value.parse()?,
             "steps" => options.steps = value.parse()?,
             "dtype" if value == "bfloat16" => options.dtype = Dtype::Bfloat16,
             "bits" => options.settings.bits = Settings::new(value.parse()?)?.bits,
@@ -83,17 +87,20 @@ fn buffer(len: usize) -> MmapMut {
 struct Stripe {
     chunks: Vec<Range<usize>>,
     residual: MmapMut,
-    /// Also takes the sums, as in a worker that keeps two model-shaped buffers.
     staged: MmapMut,
+    sums: MmapMut,
     result: MmapMut,
     /// Held and staged, for the first chunks.
     holdbacks: [MmapMut; 2],
+    /// Of each chunk's residual.
+    checksums: Vec<u64>,
 }
 
 struct Worker {
     codec: Codec,
     gradients: Vec<MmapMut>,
     children: usize,
+    delivers: bool,
     dtype: Dtype,
 }
 
@@ -106,6 +113,8 @@ impl Worker {
             chunks: blocks.clone().step_by(CHUNK_BLOCKS).map(chunk).collect(),
             residual: buffer(bytes),
             staged: buffer(bytes),
+            sums: buffer(bytes),
+            checksums: vec![0; blocks.len().div_ceil(CHUNK_BLOCKS)],
             holdbacks: [(); 2].map(|()| buffer((bytes as f64 * owned) as usize)),
             result: buffer(layout.result_len(blocks)),
         }
@@ -129,7 +138,9 @@ impl Worker {
     /// The children's messages are real ones: the last step's result.
     fn encode(&self, step: u64, stripe: &mut Stripe) {
         let (mut received, [held, next_held]) = (Vec::new(), &mut stripe.holdbacks);
-        for [blocks, values, bytes] in self.places(&stripe.chunks) {
+        for ([blocks, values, bytes], checksum) in
+            self.places(&stripe.chunks).zip(&mut stripe.checksums)
+        {
             let tensors = &self.gradients[self.codec.layout().tensors_in(blocks.clone())];
             let source = |bytes| Some(Source { dtype: self.dtype, bytes, factor: 1.0 });
             let gradients: Vec<_> = tensors.iter().map(|tensor| source(&tensor[..])).collect();
@@ -139,6 +150,9 @@ impl Worker {
                 held: cast_slice(held),
                 staged: cast_slice_mut(&mut next_held[place]),
             });
+            let (dtype, size) = (self.dtype, self.dtype.size());
+            let sums = &mut stripe.sums[values.start * size..values.end * size];
+            let delivers = self.delivers && self.codec.owners_place(blocks.clone()).is_some();
             let job = Encode {
                 step,
                 blocks,
@@ -150,7 +164,12 @@ impl Worker {
                 extra_bits: 0,
                 message: &mut stripe.result[bytes],
             };
-            self.codec.encode(job).expect("finite gradients");
+            let sink = Sink { dtype, bytes: sums, factor: 1.0 };
+            let encoded = match delivers {
+                true => self.codec.encode_and_decode(job, *checksum, sink).map(|it| it.0),
+                false => self.codec.encode_checking(job, *checksum),
+            };
+            *checksum = encoded.expect("finite gradients").checksum;
         }
         std::mem::swap(&mut stripe.residual, &mut stripe.staged);
         stripe.holdbacks.reverse();
@@ -159,7 +178,7 @@ impl Worker {
     fn decode(&self, step: u64, stripe: &mut Stripe) {
         for [blocks, values, bytes] in self.places(&stripe.chunks) {
             let (dtype, size) = (self.dtype, self.dtype.size());
-            let mut sums = &mut stripe.staged[values.start * size..];
+            let mut sums = &mut stripe.sums[values.start * size..];
             self.codec.decode_into(
                 step,
                 blocks,
@@ -191,8 +210,18 @@ fn seconds_on_threads(stripes: &mut [Stripe], work: impl Fn(&mut Stripe) + Sync)
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let Options { values, threads, columns, children, owned, zero_rows, steps, dtype, settings } =
-        options()?;
+    let Options {
+        values,
+        threads,
+        columns,
+        children,
+        owned,
+        zero_rows,
+        delivers,
+        steps,
+        dtype,
+        settings,
+    } = options()?;
     let spec = TensorSpec {
         name: "weight".into(),
         shape: vec![TENSOR_LEN.min(values).div_ceil(columns), columns],
@@ -200,7 +229,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         bits: None,
     };
     let random = &mut SmallRng::seed_from_u64(0);
-    let noise = random.sample_iter(StandardNormal);
+    let noise = random.sample_iter(StudentT::new(4.0)?);
     let mut gradient: Vec<f32> = noise.take(spec.value_count()).collect();
     let rows = gradient.chunks_mut(columns);
     rows.filter(|_| random.random_bool(zero_rows)).for_each(|row| row.fill(0.0));
@@ -212,7 +241,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut gradients: Vec<_> = tensors.iter().map(|_| buffer(bytes.len())).collect();
     gradients.iter_mut().for_each(|tensor| tensor.copy_from_slice(&bytes));
 
-    let mut worker = Worker { codec: Codec::new(tensors, settings, 0), gradients, children, dtype };
+    let mut worker =
+        Worker { codec: Codec::new(tensors, settings, 0), gradients, children, delivers, dtype };
     let blocks = worker.codec.layout().block_count();
     let stripe =
         |thread| worker.stripe(blocks * thread / threads..blocks * (thread + 1) / threads, owned);

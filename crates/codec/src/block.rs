@@ -16,7 +16,6 @@ const NEGLIGIBLE_ENERGY: f32 = power_of_two(-110) as f32;
 /// What every member knows of one block at one step.
 #[derive(Clone, Copy)]
 pub struct BlockCodec<'a, const N: usize> {
-    key: Key,
     rotation: Rotation<'a, N>,
     pub weights: Weights<'a, N>,
 }
@@ -68,8 +67,12 @@ impl<const N: usize> Outgoing<'_, N> {
 impl<'a, const N: usize> BlockCodec<'a, N> {
     #[inline(always)]
     pub fn new(tables: &'a Tables, key: Key, weights: Weights<'a, N>) -> Self {
-        let rotation = Rotation::new(tables, key);
-        Self { key, rotation, weights }
+        Self { rotation: Rotation::new(tables, key), weights }
+    }
+
+    #[inline(always)]
+    pub fn key(self) -> Key {
+        self.rotation.key
     }
 
     /// Writes `message`. Values that are not finite give a message of zeros.
@@ -125,7 +128,7 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
             energy / overlap
         };
         // Drawing by the energy keeps the errors of a block's hops independent.
-        let dither = self.key.draw(energy.to_bits().into());
+        let dither = self.key().draw(energy.to_bits().into());
         Header::new(f64::from(scale) * unzoom, outgoing.content, dither).write(message);
     }
 
@@ -156,33 +159,46 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         message: &[u8],
         bits: u8,
         scratch: &mut [V; N],
-        mut sink: impl FnMut(usize, V, V),
+        sink: impl FnMut(usize, V, V),
     ) {
-        unpack(self.rotation, &message[header::LEN..], bits, scratch);
+        self.unpack(message, bits, scratch);
+        self.shape(scratch, sink);
+    }
+
+    /// The first part of [`BlockCodec::expand`], whose work that leaves in its `scratch`.
+    #[inline(always)]
+    pub fn unpack<V: Vector>(self, message: &[u8], bits: u8, unpacked: &mut [V; N]) {
+        unpack(self.rotation, &message[header::LEN..], bits, unpacked);
+    }
+
+    /// The rest of it.
+    #[inline(always)]
+    pub fn shape<V: Vector>(self, unpacked: &[V; N], mut sink: impl FnMut(usize, V, V)) {
         self.rotation.undo_first_pass(
-            scratch,
+            unpacked,
             inlined!(|i, vector, signs| {
                 sink(i, vector.mul(V::load(&self.weights.direct[i])), signs);
             }),
         );
     }
 
+    /// The block's shape with its signs. The slow way.
+    #[inline(always)]
+    pub fn signed_shape<V: Vector>(self, message: &[u8], bits: u8) -> [V; N] {
+        V::call(inlined!(move || {
+            let mut shape = zeros::<V, N>();
+            let keep = inlined!(|i: usize, vector: V, signs| shape[i] = vector.mul(signs));
+            self.expand(message, bits, &mut zeros(), keep);
+            shape
+        }))
+    }
+
     /// The block's values, whatever its scale. The slow way.
     #[inline(always)]
     pub fn values<V: Vector>(self, message: &[u8], bits: u8) -> [V; N] {
-        V::call(inlined!(move || {
-            let header = Header::read(message);
-            let mut shape = zeros::<V, N>();
-            if header.is_zero() {
-                return shape;
-            }
-            self.expand(
-                message,
-                bits,
-                &mut zeros(),
-                inlined!(|i, vector: V, signs| shape[i] = vector.mul(signs)),
-            );
-            vectors::scale(shape, header.scale())
+        V::call(inlined!(move || match Header::read(message) {
+            header if header.is_zero() => zeros(),
+            header => vectors::scale(self.signed_shape::<V>(message, bits), header.scale()),
         }))
     }
 }

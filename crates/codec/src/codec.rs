@@ -6,10 +6,11 @@ use std::sync::{Arc, OnceLock};
 use crate::checksum;
 use crate::context::Context;
 use crate::decode::{self, Decode, Place};
+use crate::delivery::Delivery;
 use crate::encode::{self, BadValue, Encode, Encoded, Fate};
 use crate::feedback::Load;
 use crate::findings::Findings;
-use crate::layout::{Layout, TensorSpec};
+use crate::layout::{BLOCK_LEN, Form, Layout, Run, TensorSpec};
 use crate::matrix::Dimensions;
 use crate::measure::{Measure, Measures};
 use crate::message::Message;
@@ -20,6 +21,7 @@ use crate::settings::{PLAIN_BITS, Settings};
 use crate::simd::{self, Level, with_standard_floats};
 use crate::sink::Sink;
 use crate::sparse::Reader;
+use crate::spikes::Energies;
 use crate::state::{SharedState, StateError};
 use crate::tally::Tallies;
 
@@ -159,14 +161,14 @@ impl Codec {
 
     /// Writes `job.message` and `job.staged`. A message that this accepts decodes to finite values.
     pub fn encode(&self, job: Encode<'_>) -> Result<Encoded, BadValue> {
-        self.encode_with(&self.measures, job, &[], None)
+        self.encode_with(&self.measures, job, &[], None, None)
     }
 
     /// As [`Codec::encode`], and checks the residual against its `checksum` in the same pass. `None`
     /// if that fails, a value is bad, or a fate leaves part of the residual unread. The job may then
     /// be done again.
     pub fn encode_checking(&self, job: Encode<'_>, checksum: u64) -> Option<Encoded> {
-        self.encode_with(&self.measures, job, &[], Some(checksum)).ok()
+        self.encode_with(&self.measures, job, &[], Some(checksum), None).ok()
     }
 
     /// As [`Codec::encode`], or as [`Codec::encode_checking`] if there is a `checksum`. Each of
@@ -177,7 +179,54 @@ impl Codec {
         residents: &[Option<&dyn ResidentSource>],
         checksum: Option<u64>,
     ) -> Result<Encoded, BadValue> {
-        self.encode_with(&self.measures, job, residents, checksum)
+        self.encode_with(&self.measures, job, residents, checksum, None)
+    }
+
+    /// The place of these blocks' sums, if their owner may [`Codec::encode_and_decode`] them.
+    pub fn owners_place(&self, blocks: Range<usize>) -> Option<Place> {
+        let run = self.only_run(blocks)?;
+        Some(Place { tensor: run.tensor, values: run.values(), is_absent: false })
+    }
+
+    /// Of whole compressed blocks, beside which a copy of the columns' tallies costs little.
+    fn only_run(&self, blocks: Range<usize>) -> Option<Run> {
+        let run = self.layout.runs(blocks.clone()).next()?;
+        let columns = self.state.matrix(run.tensor).map_or(0, |it| it.dimensions.scaled_columns());
+        let is_whole = run.blocks == blocks.len() && run.block_len == BLOCK_LEN;
+        (is_whole && run.form != Form::Plain && 4 * columns <= run.values().len()).then_some(run)
+    }
+
+    /// As [`Codec::encode_checking`], for an owner, which saves a rotation by decoding its result in
+    /// the same pass. It says whether it has. If not, as where the result has outliers, `sink` may
+    /// hold anything, nothing is tallied, and the blocks are yet to be decoded.
+    pub fn encode_and_decode(
+        &self,
+        job: Encode<'_>,
+        checksum: u64,
+        sink: Sink<'_>,
+    ) -> Option<(Encoded, bool)> {
+        let run = self.only_run(job.blocks.clone()).expect("the blocks have an owner's place");
+        let (values, matrix) = (run.values(), self.state.matrix(run.tensor));
+        assert!(job.extra_bits == 0 && sink.bytes.len() == values.len() * sink.dtype.size());
+        let (sheet, energies) = (&mut self.tallies.sheet(), &mut Energies::default());
+        let tally = sheet[run.tensor].as_mut().zip(matrix).map(|(tally, matrix)| {
+            let columns = matrix.dimensions.columns;
+            tally.mark(values.start / columns..values.end.div_ceil(columns));
+            (tally, matrix.peak_energy)
+        });
+        let delivery = &mut Delivery::new(sink, tally, energies);
+        let encoded = self.encode_with(&self.measures, job, &[], Some(checksum), Some(delivery));
+        let (is_decoded, sum_energy) =
+            (encoded.is_ok() && !delivery.is_partial, delivery.sum_energy);
+        if is_decoded {
+            with_standard_floats(|| {
+                self.measures.add_energies(run.tensor, energies);
+                self.measures.add(run.tensor, Measure { sum_energy, ..Measure::default() });
+            });
+        } else if let Some(tally) = &mut sheet[run.tensor] {
+            tally.roll_back();
+        }
+        Some((encoded.ok()?, is_decoded))
     }
 
     /// For a device.
@@ -196,7 +245,7 @@ impl Codec {
         self.divisor.iter().for_each(|(_, sum)| _ = sum.set(divisor));
         let tensors = self.layout.tensors_in(job.blocks.clone());
         let measures = Measures::new(tensors.clone());
-        let encoded = self.encode_with(&measures, job, &[], Some(checksum)).ok()?;
+        let encoded = self.encode_with(&measures, job, &[], Some(checksum), None).ok()?;
         Some((encoded, Findings::new(tensors, &measures, Vec::new())))
     }
 
@@ -229,6 +278,7 @@ impl Codec {
         job: Encode<'_>,
         residents: &[Option<&dyn ResidentSource>],
         checksum: Option<u64>,
+        delivery: Option<&mut Delivery<'_>>,
     ) -> Result<Encoded, BadValue> {
         let blocks = || job.blocks.clone();
         let tensors = self.layout.tensors_in(blocks());
@@ -248,6 +298,7 @@ impl Codec {
                 job,
                 residents,
                 checksum,
+                delivery,
             )
         })
     }

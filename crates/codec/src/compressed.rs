@@ -6,6 +6,7 @@
 use bytemuck::Zeroable;
 
 use crate::block::{BlockCodec, Compressor, Outgoing};
+use crate::delivery::Delivery;
 use crate::feedback::{Backlog, Feedback};
 use crate::header::{Content, Header};
 use crate::holdback::{self, Holdback, Pacing};
@@ -13,6 +14,7 @@ use crate::hop::{Hop, Outcome};
 use crate::input::Input;
 use crate::mask::Mask;
 use crate::masked::Masked;
+use crate::matrix::Segments;
 use crate::message;
 use crate::simd::{Kernel, LANES, PREFETCH_BLOCKS, Vector, inlined, rarely};
 use crate::stage::{Ledger, Stage};
@@ -42,12 +44,15 @@ struct Block<'a, const N: usize> {
     coder: BlockCodec<'a, N>,
     input: Input<'a, N>,
     residual_energy: f64,
+    segments: Option<Segments>,
+    is_staged: bool,
 }
 
 /// A hop over blocks of `N` vectors. It gives `None` if any value is not finite.
-pub struct Sum<'a, const N: usize>(pub Hop<'a>);
+/// An owner of whole blocks may deliver its result too.
+pub struct Sum<'a, 'b, const N: usize>(pub Hop<'a>, pub Option<&'a mut Delivery<'b>>);
 
-impl<const N: usize> Kernel for Sum<'_, N> {
+impl<const N: usize> Kernel for Sum<'_, '_, N> {
     type Output = Option<Outcome>;
 
     #[inline(always)]
@@ -66,7 +71,7 @@ impl<const N: usize> Kernel for Sum<'_, N> {
             extras,
             ..
         } = self.0;
-        let bits = run.hop_bits(extra_bits);
+        let (bits, mut delivery) = (run.hop_bits(extra_bits), self.1.filter(|_| N == LANES));
         let (feedback, share) = match run.is_flush {
             true => (Feedback::ALL, 1.0),
             false => (Feedback::at_width(context.settings, bits), context.share),
@@ -91,7 +96,7 @@ impl<const N: usize> Kernel for Sum<'_, N> {
             for ((index, room), block) in (first..run.blocks).zip(&mut rooms).zip(&mut batch) {
                 let (number, Room { spread, converted, sieved, sums }) =
                     (run.first_block + index, room);
-                let (_, weights) = weigher.next_block::<V, N>(true, spread);
+                let (segments, weights) = weigher.next_block::<V, N>(true, spread);
                 let key = context.key.child(number as u64);
                 let coder = BlockCodec::new(context.tables, key, weights);
 
@@ -112,12 +117,13 @@ impl<const N: usize> Kernel for Sum<'_, N> {
                     Input::sum(own, sums, children, (&context, &run), index, coder, &mut scratch)
                 };
                 let residual_energy = ledger.read(&residuals[index], number);
-                *block = Some(Block { index, coder, input, residual_energy });
+                let is_staged = false;
+                *block = Some(Block { index, coder, input, residual_energy, segments, is_staged });
             }
 
-            // An unusual block is staged at once, and leaves the batch.
-            for block in &mut batch {
-                let Some(Block { index, coder, input, residual_energy }) = *block else { break };
+            // An unusual block is staged at once.
+            for block in batch.iter_mut().flatten() {
+                let Block { index, coder, input, residual_energy, .. } = *block;
                 let (residual, number) = (&residuals[index], run.first_block + index);
                 let message = &mut message[index * message_len..][..message_len];
                 let stage =
@@ -132,7 +138,7 @@ impl<const N: usize> Kernel for Sum<'_, N> {
                     if let Some((held, staged, _)) = &mut holdback {
                         holdback::wait::<V, N>(&held[index], &mut staged[index]);
                     }
-                    *block = None;
+                    block.is_staged = true;
                     continue;
                 }
 
@@ -192,25 +198,36 @@ impl<const N: usize> Kernel for Sum<'_, N> {
                     let masked = Masked { context: &context, run: &run, index, mask, bits };
                     masked.compress::<V, N>(coder.weights, outgoing, message);
                     ledger.stage_extreme(stage, &masked.values(coder.weights, message));
-                    *block = None;
+                    block.is_staged = true;
                     continue;
                 }
                 coder.compress(&compressor, outgoing, message, &mut scratch);
             }
 
-            for &Block { index, coder, input, residual_energy } in batch.iter().flatten() {
+            for block in batch.iter().flatten() {
+                let Block { index, coder, input, residual_energy, is_staged, .. } = *block;
                 let (residual, number) = (&residuals[index], run.first_block + index);
                 let message = &message[index * message_len..][..message_len];
                 let stage =
                     Stage { input: input.values, residual, staged: &mut staged[index], number };
-                match Header::read(message).ordinary_scale() {
-                    Some(scale) if ORDINARY_ENERGY.contains(&(input.energy + residual_energy)) => {
-                        ledger.stage(stage, coder, message, bits, scale, &mut scratch);
+                let (header, at) = (Header::read(message), || (index, block.segments.clone()));
+                let is_usual = ORDINARY_ENERGY.contains(&(input.energy + residual_energy));
+                if let (false, true, Some(scale)) = (is_staged, is_usual, header.ordinary_scale()) {
+                    coder.unpack(message, bits, &mut scratch);
+                    ledger.stage(stage, coder, scale, &scratch);
+                    if let Some(delivery) = &mut delivery {
+                        delivery.usual(at(), coder, (header, scale), &scratch);
                     }
-                    _ => {
-                        rarely();
-                        ledger.stage_extreme(stage, &coder.values(message, bits));
-                    }
+                    continue;
+                }
+                rarely();
+                if !is_staged {
+                    ledger.stage_extreme(stage, &coder.values(message, bits));
+                }
+                if let Some(delivery) = &mut delivery {
+                    let (context, run, mask) = (&context, &run, extras.masks.get(index));
+                    let masked = mask.map(|mask| Masked { context, run, index, mask, bits });
+                    delivery.unusual::<V, N>(at(), coder, (message, bits), masked, None);
                 }
             }
         }

@@ -6,18 +6,19 @@ use bytemuck::Zeroable;
 
 use crate::block::BlockCodec;
 use crate::context::Context;
+use crate::delivery::Delivery;
 use crate::header::Header;
 use crate::layout::{Form, Run};
-use crate::masked::{self, Masked};
+use crate::masked::Masked;
 use crate::measure::{Measure, Measures};
 use crate::message::Message;
 use crate::offload::{self, Target};
-use crate::simd::{self, Kernel, LANES, Level, Vector, inlined, rarely};
+use crate::simd::{self, Kernel, Level, Vector, rarely};
 use crate::sink::Sink;
 use crate::sparse::{Extras, Part, Reader};
 use crate::spikes::Energies;
-use crate::tally::{MatrixTally, Shape, Sheet};
-use crate::vectors::{self, Aligned, store, zeros};
+use crate::tally::{MatrixTally, Sheet};
+use crate::vectors::zeros;
 use crate::weights::Weigher;
 use crate::{message, plain};
 
@@ -91,109 +92,58 @@ pub fn deliver_run(
                 energies.outlier_peak = energies.outlier_peak.max(energy);
                 outlier_energy += energy;
             }
-            let delivery = Delivery { context, run, tally, energies, message, extras, sink };
-            outlier_energy
-                + match vectors {
-                    4 => simd::run(level, Compressed::<4>(delivery)),
-                    8 => simd::run(level, Compressed::<8>(delivery)),
-                    _ => simd::run(level, Compressed::<16>(delivery)),
-                }
+            let last_peak = context.state.matrix(run.tensor).map(|matrix| matrix.peak_energy);
+            let delivery = &mut Delivery::new(sink, tally.zip(last_peak), energies);
+            let blocks = Blocks { context, run, message, extras };
+            match vectors {
+                4 => simd::run(level, Compressed::<4>(blocks, delivery)),
+                8 => simd::run(level, Compressed::<8>(blocks, delivery)),
+                _ => simd::run(level, Compressed::<16>(blocks, delivery)),
+            }
+            outlier_energy + delivery.sum_energy
         }
     }
 }
 
 /// One run of the result.
-struct Delivery<'a, 'b> {
+struct Blocks<'a> {
     context: Context<'a>,
     run: Run,
-    tally: Option<&'a mut MatrixTally>,
-    energies: &'a mut Energies,
     message: &'a [u8],
     extras: &'a Extras,
-    sink: Sink<'b>,
 }
 
-/// Delivers compressed blocks of `N` vectors, and gives their energy.
-struct Compressed<'a, 'b, const N: usize>(Delivery<'a, 'b>);
+/// Delivers compressed blocks of `N` vectors.
+struct Compressed<'a, 'b, const N: usize>(Blocks<'a>, &'a mut Delivery<'b>);
 
 impl<const N: usize> Kernel for Compressed<'_, '_, N> {
-    type Output = f64;
+    type Output = ();
 
     #[inline(always)]
-    fn run<V: Vector>(self) -> f64 {
-        let Delivery { context, run, mut tally, energies, message, extras, mut sink } = self.0;
+    fn run<V: Vector>(self) {
+        let Self(Blocks { context, run, message, extras }, delivery) = self;
         let bits = run.bits;
-        let matrix = context.state.matrix(run.tensor);
-        let mut weigher = Weigher::new(matrix, run);
-        let (mut sum_energy, mut spread) = (0.0, Zeroable::zeroed());
-        let (mut scratch, mut squares) = (zeros::<V, N>(), Aligned([[0.0; LANES]; _]));
-        let mut sums = Aligned([[0.0; LANES]; N]);
+        let mut weigher = Weigher::new(context.state.matrix(run.tensor), run);
+        let (mut scratch, mut spread) = (zeros::<V, N>(), Zeroable::zeroed());
 
         let messages = message.chunks_exact(message::block_len(N, bits));
         for (index, message) in messages.enumerate() {
             let key = context.key.child((run.first_block + index) as u64);
             let (segments, weights) = weigher.next_block::<V, N>(false, &mut spread);
-            let coder = BlockCodec::new(context.tables, key, weights);
+            let (at, coder) = ((index, segments), BlockCodec::new(context.tables, key, weights));
             let header = Header::read(message);
-            let outliers = extras.outliers.get(index);
-            if header.is_zero() && outliers.is_none() {
-                sink.write::<V, N>(index, inlined!(|_| V::splat(0.0)));
-                continue;
-            }
-
-            let scale = header.ordinary_scale();
-            let (factor, after) = (V::splat(scale.unwrap_or(0.0)), V::splat(sink.factor));
-            let mut energy = V::splat(0.0);
-            let mut decode = inlined!(|i: usize, shape: V, signs: V| {
-                let square = shape.mul(shape);
-                squares.0[i] = square.to_array();
-                energy = energy.add(square);
-                shape.mul(signs).mul(factor)
-            });
-            let mask = extras.masks.get(index);
-            let is_usual = scale.is_some() && mask.is_none() && outliers.is_none();
-            if let Some(lines) = sink.float32_lines::<N>(index).filter(|_| is_usual) {
-                let write = inlined!(|i: usize, shape, signs| decode(i, shape, signs)
-                    .mul(after)
-                    .stream(&mut lines[i]));
-                coder.expand(message, bits, &mut scratch, write);
-            } else {
-                if header.is_zero() {
-                    sums.0 = [[0.0; LANES]; N];
-                } else if let Some(mask) = mask {
+            match (header.ordinary_scale(), extras.masks.get(index), extras.outliers.get(index)) {
+                (Some(scale), None, None) => {
+                    coder.unpack(message, bits, &mut scratch);
+                    delivery.usual(at, coder, (header, scale), &scratch);
+                }
+                (_, mask, outliers) => {
                     rarely();
-                    let masked = Masked { context: &context, run: &run, index, mask, bits };
-                    let shape = masked.shape::<V, N>(weights, message);
-                    for i in 0..N {
-                        decode(i, shape[i], factor);
-                    }
-                    sums.0 = store(&vectors::scale(shape, header.scale()));
-                } else {
-                    let keep = inlined!(
-                        |i: usize, shape, signs| sums.0[i] = decode(i, shape, signs).to_array()
-                    );
-                    coder.expand(message, bits, &mut scratch, keep);
-                    // A block of extreme scale has come out as zeros, and is decoded again.
-                    if scale.is_none() {
-                        rarely();
-                        sums.0 = store(&coder.values::<V>(message, bits));
-                    }
+                    let (context, run) = (&context, &run);
+                    let masked = mask.map(|mask| Masked { context, run, index, mask, bits });
+                    delivery.unusual::<V, N>(at, coder, (message, bits), masked, outliers);
                 }
-                if let Some(outliers) = outliers {
-                    let sums = sums.0.as_flattened_mut().iter_mut();
-                    sums.zip(outliers).for_each(|(sum, outlier)| *sum += outlier);
-                }
-                sink.write::<V, N>(index, inlined!(|i| V::load(&sums.0[i])));
-            }
-
-            let shape = Shape { squares: &squares.0, energy: energy.sum(), scale: header.scale() };
-            energies.quantized += LANES * mask.map_or(N, |mask| masked::vectors(&run, *mask));
-            sum_energy += shape.block_energy();
-            energies.add(header.content(), shape.block_energy());
-            if let (Some(tally), Some(matrix), Some(segments)) = (&mut tally, matrix, segments) {
-                tally.add::<V>(matrix.peak_energy, segments, key, &shape);
             }
         }
-        sum_energy
     }
 }

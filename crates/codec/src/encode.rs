@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::context::Context;
+use crate::delivery::Delivery;
 use crate::header::Header;
 use crate::holdback::Holdback;
 use crate::hop::{Hop, Outcome};
@@ -100,6 +101,7 @@ pub enum Cause {
     Damaged,
 }
 
+/// A `delivery` is for a job of one run.
 pub(crate) fn encode(
     level: Level,
     context: Context<'_>,
@@ -107,6 +109,7 @@ pub(crate) fn encode(
     mut job: Encode<'_>,
     residents: &[Option<&dyn ResidentSource>],
     checksum: Option<u64>,
+    mut delivery: Option<&mut Delivery<'_>>,
 ) -> Result<Encoded, BadValue> {
     let Context { layout, settings, .. } = context;
     let first_tensor = layout.tensors_in(job.blocks.clone()).start;
@@ -170,8 +173,10 @@ pub(crate) fn encode(
             extras: &mut extras,
         };
         let outcome = match resident {
-            Some(resident) => offload::sum(hop, resident, |hop| perform(level, hop, waits, sends)),
-            None => perform(level, hop, waits, sends),
+            Some(resident) => {
+                offload::sum(hop, resident, |hop| perform(level, hop, waits, sends, None))
+            }
+            None => perform(level, hop, waits, sends, delivery.as_deref_mut()),
         };
         let outcome = outcome.filter(|_| {
             children.iter().for_each(|child| extras.outliers.add(&child.extras.outliers));
@@ -188,6 +193,9 @@ pub(crate) fn encode(
 
         let (is_empty, theirs) = (marks.is_absent && !outcome.has_sent, marks.backlog);
         extras.marks = Marks { is_empty, backlog: extras.marks.backlog.max(theirs), ..marks };
+        if let Some(delivery) = &mut delivery {
+            delivery.is_partial = extras.marks != Marks::default() || !extras.outliers.is_empty();
+        }
         if !extras.is_none() {
             all_extras.resize_with(index, Extras::default);
             all_extras.push(extras);
@@ -219,13 +227,19 @@ fn combine(is_absent: bool, fate: Fate, children: &mut Children<Part<'_>>) -> Ma
     Marks { is_absent, is_discarded, backlog, is_empty: false }
 }
 
-fn perform(level: Level, hop: Hop<'_>, waits: bool, sends: Sends) -> Option<Outcome> {
+fn perform<'a>(
+    level: Level,
+    hop: Hop<'a>,
+    waits: bool,
+    sends: Sends,
+    delivery: Option<&'a mut Delivery<'_>>,
+) -> Option<Outcome> {
     match hop.run.form {
         _ if waits => simd::run(level, waiting::Wait(hop)),
         Form::Plain => simd::run(level, plain::Sum(hop, sends)),
-        Form::Compressed { vectors: 4 } => simd::run(level, compressed::Sum::<4>(hop)),
-        Form::Compressed { vectors: 8 } => simd::run(level, compressed::Sum::<8>(hop)),
-        Form::Compressed { .. } => simd::run(level, compressed::Sum::<16>(hop)),
+        Form::Compressed { vectors: 4 } => simd::run(level, compressed::Sum::<4>(hop, None)),
+        Form::Compressed { vectors: 8 } => simd::run(level, compressed::Sum::<8>(hop, None)),
+        Form::Compressed { .. } => simd::run(level, compressed::Sum::<16>(hop, delivery)),
     }
 }
 

@@ -38,6 +38,7 @@ mod codec;
 mod compressed;
 mod context;
 mod decode;
+mod delivery;
 mod dtype;
 mod encode;
 mod feedback;

@@ -72,7 +72,7 @@ impl Tables {
 #[derive(Clone, Copy)]
 pub struct Rotation<'a, const N: usize> {
     tables: &'a Tables,
-    key: Key,
+    pub key: Key,
 }
 
 impl<'a, const N: usize> Rotation<'a, N> {

@@ -44,26 +44,22 @@ impl<V: Vector> Ledger<V> {
         squares.energy_of(std::hint::black_box(residual))
     }
 
-    /// Decodes what was `sent`, whose header has this `scale`, in the same pass.
+    /// What was sent has been `unpacked`, and its header has this `scale`.
     #[inline(always)]
     pub fn stage<const N: usize>(
         &mut self,
         Stage { input, residual, staged, number }: Stage<'_, N>,
         coder: BlockCodec<'_, N>,
-        sent: &[u8],
-        bits: u8,
         scale: f32,
-        scratch: &mut [V; N],
+        unpacked: &[V; N],
     ) {
         let (scale, mut checksum) = (V::splat(scale), Checksum::new());
         let (mut errors, mut residuals) = (V::splat(0.0), V::splat(0.0));
         with_lines(
             staged,
             inlined!(|staged| {
-                coder.expand(
-                    sent,
-                    bits,
-                    scratch,
+                coder.shape(
+                    unpacked,
                     inlined!(|i, shape, signs| {
                         let error = shape.mul(scale).neg_mul_add(signs, V::load(&input[i]));
                         let kept = error.add(V::load(&residual[i]));

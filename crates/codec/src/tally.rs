@@ -15,7 +15,7 @@ use crate::simd::{LANES, Vector};
 use crate::vectors::power_of_two;
 
 /// Threads that can decode at once without waiting.
-const SHEETS: usize = 16;
+const SHEETS: usize = 32;
 
 /// Rows are tallied in units of the last step's peak energy over this.
 const ROW_UNITS: f64 = power_of_two(32);
@@ -62,10 +62,12 @@ pub struct MatrixTally {
     pub block_units: f32,
     /// A block counts towards `columns` if these bits of its key are all zero.
     pub sample_mask: u64,
+    /// For [`MatrixTally::roll_back`].
+    marked: TallyPart,
 }
 
 /// A tally of a few blocks, without the rows that lie before and after them.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct TallyPart {
     peak_energy: f64,
     first_row: usize,
@@ -82,6 +84,7 @@ impl MatrixTally {
             columns: vec![0; columns + LANES],
             block_units: ((1 << 31) / rows).clamp(1 << 10, 1 << 20) as f32,
             sample_mask: (1 << (rows / SAMPLES_A_COLUMN).clamp(1, 16).ilog2()) - 1,
+            marked: TallyPart::default(),
         }
     }
 
@@ -157,6 +160,21 @@ impl MatrixTally {
     #[inline(always)]
     fn add_to_row(&mut self, row: usize, units: f64) {
         self.rows[row] = self.rows[row].saturating_add(units as u64);
+    }
+
+    /// Remembers all that blocks in these rows can change.
+    pub fn mark(&mut self, rows: Range<usize>) {
+        (self.marked.peak_energy, self.marked.first_row) = (self.peak_energy, rows.start);
+        self.rows.get(rows).unwrap_or_default().clone_into(&mut self.marked.rows);
+        self.columns.clone_into(&mut self.marked.columns);
+    }
+
+    /// Takes back the blocks since the mark.
+    pub fn roll_back(&mut self) {
+        let TallyPart { peak_energy, first_row, rows, columns } = &self.marked;
+        self.peak_energy = *peak_energy;
+        self.rows.iter_mut().skip(*first_row).zip(rows).for_each(|(row, old)| *row = *old);
+        self.columns.copy_from_slice(columns);
     }
 
     pub fn into_part(self) -> TallyPart {

@@ -144,42 +144,10 @@ impl Outputs {
         mut room: Option<Room>,
     ) {
         let layout = codec.layout();
-        let (tensors, chunk) = (layout.tensors_in(blocks.clone()), layout.values(blocks.clone()));
+        let (tensors, first) =
+            (layout.tensors_in(blocks.clone()), layout.values(blocks.clone()).start);
         let (destinations, factor) = self.of(codec, tensors.clone());
 
-        let mut on_host = |Place { tensor, values, is_absent }| {
-            let start = layout.tensor_values(tensor).start + values.start;
-            let (dtype, memory, offset) = match (&destinations[tensor - tensors.start], &mut room) {
-                (Destination::Sums | Destination::Nowhere, _) if is_absent => {
-                    return Sink::discard();
-                }
-                (Destination::Sums, _) => {
-                    // SAFETY: these values belong to our blocks.
-                    return unsafe { self.sums.slice_mut(start..start + values.len()) }.into();
-                }
-                (Destination::Memory(dtype, memory), _) => {
-                    (*dtype, memory.bytes(), values.start * dtype.size())
-                }
-                (Destination::UploadQueue(dtype), Some(room)) => {
-                    let offset = room.bytes.start + (start - chunk.start) * size_of::<f32>();
-                    let bytes = offset..offset + values.len() * dtype.size();
-                    room.pieces.push(Piece { tensor, values: values.clone(), bytes });
-                    (*dtype, room.uploads.memory.bytes(), offset)
-                }
-                (Destination::Gpu(_), _) => unreachable!("it has no sink on the host"),
-                (Destination::Ignored, _) => return Sink::discard(),
-                (Destination::Nowhere, _) | (Destination::UploadQueue(_), None) => {
-                    self.is_intact.store(false, SeqCst);
-                    return Sink::discard();
-                }
-            };
-            let len = values.len() * dtype.size();
-            assert!(offset + len <= memory.len());
-            // SAFETY: the bytes lie in lent memory, and belong to our blocks or to our room.
-            let bytes =
-                unsafe { std::slice::from_raw_parts_mut(memory.cast::<u8>().add(offset), len) };
-            Sink { dtype, bytes, factor }
-        };
         let on_gpus = Few::from_iter(destinations.iter().map(|to| match to {
             Destination::Gpu(tensor) => Some(Scaled { tensor, factor }),
             _ => None,
@@ -187,9 +155,84 @@ impl Outputs {
         codec.decode_to(step, blocks, result, |place| {
             match &on_gpus[place.tensor - tensors.start] {
                 Some(tensor) => Target::Resident(tensor),
-                None => Target::Host(on_host(place)),
+                None => {
+                    let to = (&destinations[place.tensor - tensors.start], factor);
+                    // SAFETY: the place belongs to our blocks, and `destinations` and `room` outlive
+                    // the call.
+                    Target::Host(unsafe { self.sink(layout, place, to, (&mut room, first)) })
+                }
             }
         });
+    }
+
+    /// Lends an owner the sink for all of a chunk, unless it would have to wait for one. `work` says
+    /// whether it has filled that.
+    ///
+    /// # Safety
+    /// No other thread may be decoding this place.
+    pub(super) unsafe fn lend<T>(
+        &self,
+        codec: &Codec,
+        place: Place,
+        work: impl FnOnce(Sink<'_>) -> Option<(T, bool)>,
+    ) -> Option<(T, bool)> {
+        let (destinations, factor) = self.of(codec, place.tensor..place.tensor + 1);
+        let first = codec.layout().tensor_values(place.tensor).start + place.values.start;
+        let mut room = match destinations[0] {
+            Destination::Sums | Destination::Memory(..) => None,
+            Destination::UploadQueue(_) if !self.is_full() => {
+                Some(self.try_reserve(first..first + place.values.len()).ok()??)
+            }
+            _ => return None,
+        };
+        let to = (&destinations[0], factor);
+        // SAFETY: the caller's promise, and `destinations` and `room` outlive the work.
+        let done = work(unsafe { self.sink(codec.layout(), place, to, (&mut room, first)) });
+        if !matches!(done, Some((_, true))) {
+            room.iter_mut().for_each(|room| room.pieces.clear());
+        }
+        done
+    }
+
+    /// `room` is for a chunk whose `first` value lies there in the whole sum.
+    ///
+    /// # Safety
+    /// Nobody else may have this place's, and it must not outlive the destination or the room.
+    unsafe fn sink(
+        &self,
+        layout: &Layout,
+        Place { tensor, values, is_absent }: Place,
+        (destination, factor): (&Destination, f32),
+        (room, first): (&mut Option<Room>, usize),
+    ) -> Sink<'_> {
+        let start = layout.tensor_values(tensor).start + values.start;
+        let (dtype, memory, offset) = match (destination, room) {
+            (Destination::Sums | Destination::Nowhere, _) if is_absent => return Sink::discard(),
+            (Destination::Sums, _) => {
+                // SAFETY: the caller's promise.
+                return unsafe { self.sums.slice_mut(start..start + values.len()) }.into();
+            }
+            (Destination::Memory(dtype, memory), _) => {
+                (*dtype, memory.bytes(), values.start * dtype.size())
+            }
+            (Destination::UploadQueue(dtype), Some(room)) => {
+                let offset = room.bytes.start + (start - first) * size_of::<f32>();
+                let bytes = offset..offset + values.len() * dtype.size();
+                room.pieces.push(Piece { tensor, values: values.clone(), bytes });
+                (*dtype, room.uploads.memory.bytes(), offset)
+            }
+            (Destination::Gpu(_), _) => unreachable!("it has no sink on the host"),
+            (Destination::Ignored, _) => return Sink::discard(),
+            (Destination::Nowhere, _) | (Destination::UploadQueue(_), None) => {
+                self.is_intact.store(false, SeqCst);
+                return Sink::discard();
+            }
+        };
+        let len = values.len() * dtype.size();
+        assert!(offset + len <= memory.len());
+        // SAFETY: the bytes lie in lent memory, and belong to this place or to our room.
+        let bytes = unsafe { std::slice::from_raw_parts_mut(memory.cast::<u8>().add(offset), len) };
+        Sink { dtype, bytes, factor }
     }
 }
 

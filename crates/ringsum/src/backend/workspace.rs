@@ -2,6 +2,7 @@
 //!
 //! Jobs share it for reading, and each writes only its own chunk.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -127,6 +128,8 @@ pub struct Workspace {
     narrow_first_hops: bool,
     /// The attempt under way decodes to the outputs.
     delivers: bool,
+    /// The blocks of the chunks that it decoded as it encoded them.
+    delivered: Mutex<HashSet<Range<usize>>>,
     /// The rounds since the last step that were refused for an overflow.
     overflows: u32,
     pub discard: Mutex<Discard>,
@@ -158,6 +161,7 @@ impl Workspace {
             holdbacks: Holdbacks::new(&[], false),
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
+            delivered: Mutex::default(),
             overflows: 0,
             discard: Mutex::default(),
             last_fates: None,
@@ -216,6 +220,25 @@ impl Workspace {
             tensor: self.codec.layout().tensors()[bad.tensor].name.clone(),
             is_overflow: matches!(bad.cause, Cause::Overflow),
         })
+    }
+
+    /// For a chunk that we own. `None` leaves the job to be done in the usual way.
+    fn encode_and_deliver(&self, job: Encode<'_>) -> Option<ringsum_codec::Encoded> {
+        let (codec, blocks) = (&*self.codec, job.blocks.clone());
+        let is_usual = self.delivers && self.sharing.is_none() && self.overflows < MOST_OVERFLOWS;
+        let is_given = matches!(job.gradients, [Some(_)]);
+        let place = codec.owners_place(blocks.clone()).filter(|_| is_usual && is_given)?;
+        let (residual, checksum) =
+            self.residual.unchecked_values(codec.layout().values(blocks.clone()))?;
+        let work =
+            |sink: Sink<'_>| codec.encode_and_decode(Encode { residual, ..job }, checksum, sink);
+        // SAFETY: chunks are disjoint, and a run has one decoded only after its owner has encoded
+        // it. It has none encoded until the divisor's has been decoded.
+        let (encoded, is_decoded) = unsafe { self.outputs.lend(codec, place, work) }?;
+        if is_decoded {
+            self.delivered.lock().insert(blocks);
+        }
+        Some(encoded)
     }
 
     fn encode_elsewhere<'a>(&'a self, job: &mut Encode<'a>) -> Option<ringsum_codec::Encoded> {
@@ -303,6 +326,7 @@ impl Backend for Workspace {
         *self.waiting_energy.get_mut() = 0.0;
         self.sharing = self.shares.clone().map(|shares| Sharing::new(shares, &self.codec));
         self.delivers = delivers;
+        self.delivered.get_mut().clear();
         if delivers {
             self.outputs.begin();
         }
@@ -363,7 +387,12 @@ impl Backend for Workspace {
             extra_bits: chunk.extra_bits(),
             message,
         };
+        // In a refused round the job has none of its children, and its message is no result.
+        let is_result =
+            chunk.route.parent.is_none() && children.len() == chunk.route.children.len();
+        let delivered = is_result.then(|| self.encode_and_deliver(job.reborrow())).flatten();
         let encoded = match self.outputs.gpus.get() {
+            _ if delivered.is_some() => delivered,
             Some(gpus) => {
                 gpus.pin(self.residual.regions());
                 None
@@ -379,7 +408,9 @@ impl Backend for Workspace {
     fn decode(&self, step: u64, chunk: &Chunk, result: &[u8], room: Option<Self::Room>) {
         let (codec, step, blocks) = (&self.codec, self.codec_step(step), chunk.blocks.clone());
         let result = body::message(result);
-        if self.decode_elsewhere(step, chunk, result, room.is_some()).is_some() {
+        if self.delivered.lock().remove(&blocks)
+            || self.decode_elsewhere(step, chunk, result, room.is_some()).is_some()
+        {
             return;
         }
         match room {

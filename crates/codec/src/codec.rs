@@ -212,9 +212,9 @@ impl Codec {
         let tally = sheet[run.tensor].as_mut().zip(matrix).map(|(tally, matrix)| {
             let columns = matrix.dimensions.columns;
             tally.mark(values.start / columns..values.end.div_ceil(columns));
-            (tally, matrix.peak_energy)
+            (tally, matrix)
         });
-        let delivery = &mut Delivery::new(sink, tally, energies);
+        let delivery = &mut Delivery::new(&run, sink, tally, energies);
         let encoded = self.encode_with(&self.measures, job, &[], Some(checksum), Some(delivery));
         let (is_decoded, sum_energy) =
             (encoded.is_ok() && !delivery.is_partial, delivery.sum_energy);

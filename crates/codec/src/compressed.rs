@@ -14,7 +14,6 @@ use crate::hop::{Hop, Outcome};
 use crate::input::Input;
 use crate::mask::Mask;
 use crate::masked::Masked;
-use crate::matrix::Segments;
 use crate::message;
 use crate::simd::{Kernel, LANES, PREFETCH_BLOCKS, Vector, inlined, rarely};
 use crate::stage::{Ledger, Stage};
@@ -44,7 +43,6 @@ struct Block<'a, const N: usize> {
     coder: BlockCodec<'a, N>,
     input: Input<'a, N>,
     residual_energy: f64,
-    segments: Option<Segments>,
     is_staged: bool,
 }
 
@@ -89,18 +87,21 @@ impl<const N: usize> Kernel for Sum<'_, '_, N> {
         });
 
         let (residuals, staged) = (blocks::<N>(residual), blocks_mut::<N>(staged));
-        let message_len = message::block_len(N, bits);
+        let (in_place, message_len) = (gradient.in_place::<N>(), message::block_len(N, bits));
 
         for first in (0..run.blocks).step_by(BATCH) {
             let mut batch = [const { None }; BATCH];
             for ((index, room), block) in (first..run.blocks).zip(&mut rooms).zip(&mut batch) {
                 let (number, Room { spread, converted, sieved, sums }) =
                     (run.first_block + index, room);
-                let (segments, weights) = weigher.next_block::<V, N>(true, spread);
+                let weights = weigher.next_block::<V>(true, spread);
                 let key = context.key.child(number as u64);
                 let coder = BlockCodec::new(context.tables, key, weights);
 
-                let mut own = gradient.block::<V, N>(index, converted);
+                let mut own = match in_place.get(index) {
+                    Some(own) => own,
+                    None => gradient.read::<V, N>(index, converted),
+                };
                 let mut own_energy = energy::<V, N>(own);
                 ledger.count_gradient(own_energy);
                 if own_energy > sieve.limit() {
@@ -118,7 +119,7 @@ impl<const N: usize> Kernel for Sum<'_, '_, N> {
                 };
                 let residual_energy = ledger.read(&residuals[index], number);
                 let is_staged = false;
-                *block = Some(Block { index, coder, input, residual_energy, segments, is_staged });
+                *block = Some(Block { index, coder, input, residual_energy, is_staged });
             }
 
             // An unusual block is staged at once.
@@ -205,18 +206,18 @@ impl<const N: usize> Kernel for Sum<'_, '_, N> {
             }
 
             for block in batch.iter().flatten() {
-                let Block { index, coder, input, residual_energy, is_staged, .. } = *block;
+                let Block { index, coder, input, residual_energy, is_staged } = *block;
                 let (residual, number) = (&residuals[index], run.first_block + index);
                 let message = &message[index * message_len..][..message_len];
                 let stage =
                     Stage { input: input.values, residual, staged: &mut staged[index], number };
-                let (header, at) = (Header::read(message), || (index, block.segments.clone()));
+                let header = Header::read(message);
                 let is_usual = ORDINARY_ENERGY.contains(&(input.energy + residual_energy));
                 if let (false, true, Some(scale)) = (is_staged, is_usual, header.ordinary_scale()) {
                     coder.unpack(message, bits, &mut scratch);
                     ledger.stage(stage, coder, scale, &scratch);
                     if let Some(delivery) = &mut delivery {
-                        delivery.usual(at(), coder, (header, scale), &scratch);
+                        delivery.usual(index, coder, (header, scale), &scratch);
                     }
                     continue;
                 }
@@ -227,7 +228,7 @@ impl<const N: usize> Kernel for Sum<'_, '_, N> {
                 if let Some(delivery) = &mut delivery {
                     let (context, run, mask) = (&context, &run, extras.masks.get(index));
                     let masked = mask.map(|mask| Masked { context, run, index, mask, bits });
-                    delivery.unusual::<V, N>(at(), coder, (message, bits), masked, None);
+                    delivery.unusual::<V, N>(index, coder, (message, bits), masked, None);
                 }
             }
         }

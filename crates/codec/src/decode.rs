@@ -92,8 +92,8 @@ pub fn deliver_run(
                 energies.outlier_peak = energies.outlier_peak.max(energy);
                 outlier_energy += energy;
             }
-            let last_peak = context.state.matrix(run.tensor).map(|matrix| matrix.peak_energy);
-            let delivery = &mut Delivery::new(sink, tally.zip(last_peak), energies);
+            let tally = tally.zip(context.state.matrix(run.tensor));
+            let delivery = &mut Delivery::new(&run, sink, tally, energies);
             let blocks = Blocks { context, run, message, extras };
             match vectors {
                 4 => simd::run(level, Compressed::<4>(blocks, delivery)),
@@ -129,19 +129,19 @@ impl<const N: usize> Kernel for Compressed<'_, '_, N> {
         let messages = message.chunks_exact(message::block_len(N, bits));
         for (index, message) in messages.enumerate() {
             let key = context.key.child((run.first_block + index) as u64);
-            let (segments, weights) = weigher.next_block::<V, N>(false, &mut spread);
-            let (at, coder) = ((index, segments), BlockCodec::new(context.tables, key, weights));
+            let weights = weigher.next_block::<V>(false, &mut spread);
+            let coder = BlockCodec::new(context.tables, key, weights);
             let header = Header::read(message);
             match (header.ordinary_scale(), extras.masks.get(index), extras.outliers.get(index)) {
                 (Some(scale), None, None) => {
                     coder.unpack(message, bits, &mut scratch);
-                    delivery.usual(at, coder, (header, scale), &scratch);
+                    delivery.usual(index, coder, (header, scale), &scratch);
                 }
                 (_, mask, outliers) => {
                     rarely();
                     let (context, run) = (&context, &run);
                     let masked = mask.map(|mask| Masked { context, run, index, mask, bits });
-                    delivery.unusual::<V, N>(at, coder, (message, bits), masked, outliers);
+                    delivery.unusual::<V, N>(index, coder, (message, bits), masked, outliers);
                 }
             }
         }

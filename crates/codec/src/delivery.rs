@@ -5,37 +5,37 @@
 
 use crate::block::BlockCodec;
 use crate::header::Header;
-use crate::layout::BLOCK_LEN;
+use crate::layout::{BLOCK_LEN, Run};
 use crate::masked::{self, Masked};
 use crate::matrix::Segments;
+use crate::scales::Matrix;
 use crate::simd::{LANES, Vector, inlined};
 use crate::sink::Sink;
 use crate::spikes::Energies;
 use crate::tally::{MatrixTally, Shape};
 use crate::vectors::{self, Aligned, store, zeros};
 
-/// Where one run's sums go, and where they are counted.
+/// Where one run's sums go, and where they are counted. It must be given each block, in order.
 pub struct Delivery<'a> {
     squares: Aligned<[[f32; LANES]; BLOCK_LEN / LANES + 1]>,
     sink: Sink<'a>,
-    /// With the energy of the matrix's largest block in the last step.
-    tally: Option<(&'a mut MatrixTally, f64)>,
+    /// With the segments of the next block.
+    tally: Option<(&'a mut MatrixTally, &'a Matrix, Segments)>,
     energies: &'a mut Energies,
     pub sum_energy: f64,
     /// The result has more than its blocks, so what an owner delivered is not all of it.
     pub is_partial: bool,
 }
 
-/// A block's place in its run, and in its matrix.
-pub type Whereabouts = (usize, Option<Segments>);
-
 impl<'a> Delivery<'a> {
     pub fn new(
+        run: &Run,
         sink: Sink<'a>,
-        tally: Option<(&'a mut MatrixTally, f64)>,
+        tally: Option<(&'a mut MatrixTally, &'a Matrix)>,
         energies: &'a mut Energies,
     ) -> Self {
         let squares = Aligned([[0.0; LANES]; _]);
+        let tally = tally.map(|(tally, matrix)| (tally, matrix, matrix.dimensions.segments(run)));
         Self { squares, sink, tally, energies, sum_energy: 0.0, is_partial: false }
     }
 
@@ -43,7 +43,7 @@ impl<'a> Delivery<'a> {
     #[inline(always)]
     pub fn usual<V: Vector, const N: usize>(
         &mut self,
-        (index, segments): Whereabouts,
+        index: usize,
         coder: BlockCodec<'_, N>,
         (header, scale): (Header, f32),
         unpacked: &[V; N],
@@ -67,14 +67,14 @@ impl<'a> Delivery<'a> {
             coder.shape(unpacked, keep);
             sink.write::<V, N>(index, inlined!(|i| sums[i]));
         }
-        self.count(segments, coder, header, energy, N);
+        self.count(coder, header, energy, N);
     }
 
     /// For any other block.
     #[inline(always)]
     pub fn unusual<V: Vector, const N: usize>(
         &mut self,
-        (index, segments): Whereabouts,
+        index: usize,
         coder: BlockCodec<'_, N>,
         (message, bits): (&[u8], u8),
         masked: Option<Masked<'_>>,
@@ -82,6 +82,7 @@ impl<'a> Delivery<'a> {
     ) {
         let header = Header::read(message);
         if header.is_zero() && outliers.is_none() {
+            self.tally.iter_mut().for_each(|(.., segments)| segments.advance());
             let zero = inlined!(|_| V::splat(0.0));
             return V::call(inlined!(move || self.sink.write::<V, N>(index, zero)));
         }
@@ -103,7 +104,7 @@ impl<'a> Delivery<'a> {
             }
             self.sink.write::<V, N>(index, inlined!(|i| V::load(&sums[i])));
             let vectors = masked.map_or(N, |it| masked::vectors(it.run, *it.mask));
-            self.count(segments, coder, header, energy, vectors);
+            self.count(coder, header, energy, vectors);
         }));
     }
 
@@ -111,7 +112,6 @@ impl<'a> Delivery<'a> {
     #[inline(always)]
     fn count<V: Vector, const N: usize>(
         &mut self,
-        segments: Option<Segments>,
         coder: BlockCodec<'_, N>,
         header: Header,
         energy: V,
@@ -121,8 +121,9 @@ impl<'a> Delivery<'a> {
         self.energies.quantized += LANES * vectors;
         self.sum_energy += shape.block_energy();
         self.energies.add(header.content(), shape.block_energy());
-        if let (Some((tally, last_peak)), Some(segments)) = (&mut self.tally, segments) {
-            tally.add::<V>(*last_peak, segments, coder.key(), &shape);
+        if let Some((tally, matrix, segments)) = &mut self.tally {
+            tally.add::<V>(matrix.peak_energy, segments.clone(), coder.key(), &shape);
+            segments.advance();
         }
     }
 }

@@ -88,7 +88,7 @@ impl<V: Vector, const N: usize, const BITS: u32> Codes<V, N, BITS> {
         if BITS == 1 {
             // The sum below would round a value up to the middle from this far under it.
             let rounding = V::splat(0.5 / (1 << POINT) as f32);
-            let signs = values.mul_add(V::splat(grid.inverse), rounding).and(V::splat(-0.0));
+            let signs = values.mul_add(V::splat(grid.inverse), rounding).and(V::splat(-0.0)).pin();
             self.words[0] = self.words[0].xor(move_bit(signs, 31, i as u32)).pin();
             return signs.or(V::splat(0.5));
         }
@@ -108,15 +108,10 @@ impl<V: Vector, const N: usize, const BITS: u32> Codes<V, N, BITS> {
 
     /// The levels that `quantize` returned for vector `i`.
     ///
-    /// Several wide codes are moved into a float's fraction at once. One mask then picks a code, and
+    /// Several codes are moved into a float's fraction at once. One mask then picks a code, and
     /// with it the exponent at which that code counts in ones.
     #[inline(always)]
     pub fn levels(&self, i: usize) -> V {
-        match BITS {
-            1 => return self.words[0].shift_right(i as u32).pick([-0.5, 0.5, -0.5, 0.5]),
-            2 => return self.words[0].shift_right(2 * i as u32).pick([-1.5, -0.5, 0.5, 1.5]),
-            _ => {}
-        }
         let at_once = 16 / BITS as usize;
         let (word, place) = place(i - i % at_once, BITS);
         let mut several = move_bit(self.words[word], place, 1);

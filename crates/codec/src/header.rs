@@ -3,7 +3,7 @@
 //! The scale is a float with 9 bits of exponent and 6 of fraction. That reaches from 2^-256 to
 //! 2^256, well past float32 at both ends, as the scales of subnormal and of huge blocks must.
 
-use crate::vectors::ORDINARY_FACTOR;
+use crate::vectors::{ORDINARY_FACTOR, power_of_two};
 
 pub const LEN: usize = 2;
 
@@ -45,7 +45,7 @@ impl Header {
 
     #[inline(always)]
     pub fn read(message: &[u8]) -> Self {
-        Self(u16::from_le_bytes([message[0], message[1]]))
+        Self(bytemuck::pod_read_unaligned(&message[..LEN]))
     }
 
     #[inline(always)]
@@ -71,11 +71,28 @@ impl Header {
     /// The scale, unless the block is zero or float32 cannot hold it.
     #[inline(always)]
     pub fn ordinary_scale(self) -> Option<f32> {
-        ORDINARY_FACTOR.contains(&self.scale()).then_some(self.scale() as f32)
+        let code = u32::from(self.0 & !STALE);
+        let bits = code.wrapping_sub(code_of(power_of_two(-127))) << (23 - 6);
+        (code_of(ORDINARY_FACTOR.start)..code_of(ORDINARY_FACTOR.end))
+            .contains(&code)
+            .then_some(f32::from_bits(bits))
     }
 
     #[inline(always)]
     pub fn scale(self) -> f64 {
         f64::from_bits((u64::from(self.0 & !STALE) + ORIGIN) << DROPPED_BITS)
+    }
+}
+
+#[inline(always)]
+const fn code_of(scale: f64) -> u32 {
+    ((scale.to_bits() >> DROPPED_BITS) - ORIGIN) as u32
+}
+
+#[test]
+fn an_ordinary_scale_is_the_scale() {
+    for header in (0..=u16::MAX).map(Header) {
+        let expected = ORDINARY_FACTOR.contains(&header.scale()).then(|| header.scale());
+        assert_eq!(header.ordinary_scale().map(f64::from), expected);
     }
 }

@@ -61,7 +61,8 @@ impl Pacing {
     }
 
     /// Stages the holdback. Gives what to send in place of the input, and the rest of the residual,
-    /// each with its energy. For `share`, see [`Load::share`](crate::feedback::Load::share).
+    /// each with its energy. The first's may be given as the input's, if it is less.
+    /// For `share`, see [`Load::share`](crate::feedback::Load::share).
     #[inline(always)]
     pub fn apply<'a, V: Vector, const N: usize>(
         self,
@@ -86,8 +87,11 @@ impl Pacing {
             rarely();
             0.0
         };
+        // Under half as much is released as is taken in, and that is far more than rounding moves.
+        let released = f64::from(release).powi(2) * carried;
+        let is_shrunk = intake > 1e-4 && 4.0 * released < f64::from(intake).powi(2) * input.energy;
         let (intake, release) = (V::splat(intake), V::splat(share * release));
-        let (mut paced_squares, mut rest_squares) = (Dot::new(), Dot::new());
+        let mut rest_squares = Dot::new();
         with_lines(
             staged,
             inlined!(|staged| for pair in 0..N / 2 {
@@ -101,12 +105,17 @@ impl Pacing {
                     held.add(change).stream(&mut staged[i]);
                     prefetch_ahead(holdback, i);
                     (paced[i], rest[i]) = (sent.to_array(), fed.to_array());
-                    paced_squares.add_now(sent, sent);
                     rest_squares.add_now(fed, fed);
                 });
             }),
         );
-        [(paced, paced_squares.energy_of(paced)), (rest, rest_squares.energy_of(rest))]
+        let paced_energy = if is_shrunk {
+            input.energy
+        } else {
+            rarely();
+            energy::<V, N>(paced)
+        };
+        [(paced, paced_energy), (rest, rest_squares.energy_of(rest))]
     }
 
     #[cold]

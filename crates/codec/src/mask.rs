@@ -33,11 +33,7 @@ impl Mask {
     /// The zeros among the first `len` values, if there are any.
     #[inline(always)]
     pub fn of<V: Vector, const N: usize>(values: &Values<N>, len: usize) -> Option<Self> {
-        let mut any = 0;
-        for i in 0..N {
-            any |= V::load(&values[i]).zero_lanes();
-        }
-        if any == 0 {
+        if !V::may_have_zero(values) {
             return None;
         }
         rarely();

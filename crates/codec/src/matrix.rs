@@ -109,6 +109,17 @@ impl Segments {
         }
     }
 
+    /// Moves past the blocks that fit in the rest of a row that has been begun, and counts them.
+    #[inline(always)]
+    pub fn skip_whole_blocks(&mut self) -> usize {
+        let count = if self.column == 0 { 0 } else { (self.columns - self.column) / BLOCK_LEN };
+        if count > 0 {
+            self.column += (count - 1) * BLOCK_LEN;
+            self.advance();
+        }
+        count
+    }
+
     /// The only segment, if the block lies in one row and has no padding.
     #[inline(always)]
     pub fn whole(&self, padded_len: usize) -> Option<Segment> {

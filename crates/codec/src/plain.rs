@@ -71,7 +71,10 @@ impl Kernel for Sum<'_> {
         let mut outcome = Outcome::default();
         for (index, staged) in staged.chunks_mut(BLOCK_LEN).enumerate() {
             let bytes = || bytes_of(&run, index);
-            let mut input = load::<V, LANES>(gradient.block::<V, _>(index, &mut buffer));
+            let mut input = load::<V, LANES>(match gradient.in_place().get(index) {
+                Some(own) => own,
+                None => gradient.read::<V, _>(index, &mut buffer),
+            });
             outcome.measure.gradient_energy += energy::<V, LANES>(&store(&input));
             for child in children {
                 input = add(input, &read(&child.bytes[bytes()]));

@@ -28,8 +28,9 @@ impl Sink<'_> {
     /// Block number `index`, if it can be streamed to as it is decoded. The caller applies `factor`.
     #[inline(always)]
     pub(crate) fn float32_lines<const N: usize>(&mut self, index: usize) -> Option<&mut [Line; N]> {
-        let bytes = self.bytes.chunks_exact_mut(size_of::<[Line; N]>()).nth(index)?;
-        bytemuck::try_from_bytes_mut(bytes).ok().filter(|_| self.dtype == Dtype::Float32)
+        let bytes = (self.dtype == Dtype::Float32).then_some(&mut *self.bytes)?;
+        let len = size_of::<[Line; N]>();
+        bytemuck::try_from_bytes_mut(bytes.get_mut(index * len..)?.get_mut(..len)?).ok()
     }
 
     /// Writes as much of block number `index` as there is room for. `block` gives its vectors.

@@ -7,7 +7,7 @@ use crate::layout::BLOCK_LEN;
 use crate::simd::{
     self, Kernel, LANES, Level, Vector, inlined, prefetch, rarely, with_standard_floats,
 };
-use crate::vectors::Values;
+use crate::vectors::{Values, blocks};
 
 /// A tensor's values. They count as if widened to float32 and multiplied by `factor`.
 #[derive(Clone, Copy, Debug)]
@@ -37,29 +37,20 @@ impl<'a> Source<'a> {
         Self { bytes: &self.bytes[values.start * size..values.end * size], ..self }
     }
 
-    /// Block number `index`: in place if it needs no conversion, and otherwise in `buffer`.
+    /// Its whole blocks, if they need no conversion, and otherwise none.
     #[inline(always)]
-    pub(crate) fn block<'b, V: Vector, const N: usize>(
-        self,
-        index: usize,
-        buffer: &'b mut Values<N>,
-    ) -> &'b Values<N>
-    where
-        'a: 'b,
-    {
-        if (self.dtype, self.factor) == (Dtype::Float32, 1.0)
-            && let Some(bytes) = self.bytes.chunks_exact(size_of::<Values<N>>()).nth(index)
-            && let Ok(block) = bytemuck::try_from_bytes(bytes)
-        {
-            return block;
-        }
-        self.read::<V, N>(index, buffer);
-        buffer
+    pub(crate) fn in_place<const N: usize>(self) -> &'a [Values<N>] {
+        let is_ready = (self.dtype, self.factor) == (Dtype::Float32, 1.0);
+        blocks(bytemuck::try_cast_slice(self.bytes).ok().filter(|_| is_ready).unwrap_or_default())
     }
 
     /// Converts block number `index` into `buffer`.
     #[inline(always)]
-    pub(crate) fn read<V: Vector, const N: usize>(self, index: usize, buffer: &mut Values<N>) {
+    pub(crate) fn read<V: Vector, const N: usize>(
+        self,
+        index: usize,
+        buffer: &mut Values<N>,
+    ) -> &Values<N> {
         let len = N * LANES * self.dtype.size();
         let mut bytes = self.bytes.get(index * len..).unwrap_or_default();
         let mut padded: [Words; N];
@@ -72,6 +63,7 @@ impl<'a> Source<'a> {
         let factor = V::splat(self.factor);
         let keep = inlined!(|i: usize, values: V| buffer[i] = values.mul(factor).to_array());
         self.dtype.widen::<V, N>(bytes, keep);
+        buffer
     }
 
     /// Asks for block number `index`, which need not exist.

@@ -1,5 +1,8 @@
 //! Spreads row and column scales out over the values of one block.
 
+use std::iter::Zip;
+use std::slice::Iter;
+
 use crate::layout::{BLOCK_LEN, Run};
 use crate::matrix::{Segment, Segments};
 use crate::scales::Matrix;
@@ -15,8 +18,10 @@ pub struct Weights<'a, const N: usize> {
 }
 
 /// Gives the weights of each block of a run.
-pub struct Weigher<'a> {
-    /// With the segments of the next block.
+pub struct Weigher<'a, const N: usize> {
+    /// Of the next few blocks, which lie in one row.
+    ahead: Zip<Iter<'a, Values<N>>, Iter<'a, Values<N>>>,
+    /// With the segments of the block after those.
     matrix: Option<(&'a Matrix, Segments)>,
     run: Run,
 }
@@ -27,37 +32,43 @@ pub type Spread = [[Line; BLOCK_LEN / LANES + 1]; 2];
 /// The weights of a tensor that has no scales end in this table's zeros.
 static EVEN: Aligned<[[f32; BLOCK_LEN]; 2]> = Aligned([[1.0; _], [0.0; _]]);
 
-impl<'a> Weigher<'a> {
+impl<'a, const N: usize> Weigher<'a, N> {
     #[inline(always)]
     pub fn new(matrix: Option<&'a Matrix>, run: Run) -> Self {
         let matrix = matrix.map(|matrix| (matrix, matrix.dimensions.segments(&run)));
-        Self { matrix, run }
+        Self { ahead: [].iter().zip(&[]), matrix, run }
     }
 
-    /// The next block's segments, if it is part of a matrix, and its weights. Their `inverse` is
-    /// only meaningful `with_inverse`.
+    /// Their `inverse` is only meaningful `with_inverse`.
     #[inline(always)]
-    pub fn next_block<'b, V: Vector, const N: usize>(
+    pub fn next_block<'b, V: Vector>(
         &mut self,
         with_inverse: bool,
         room: &'b mut Spread,
-    ) -> (Option<Segments>, Weights<'b, N>)
+    ) -> Weights<'b, N>
     where
         'a: 'b,
     {
+        if let Some((direct, inverse)) = self.ahead.next() {
+            return Weights { direct, inverse };
+        }
         let Some((matrix, next)) = &mut self.matrix else {
             let even = &EVEN.0.as_flattened()[BLOCK_LEN - self.run.block_len..];
-            return (None, Weights::new(even, even));
+            return Weights::new(even, even);
         };
         let (matrix, segments) = (*matrix, next.clone());
         next.advance();
         if let Some(Segment { column, .. }) = segments.whole(N * LANES) {
             let (sizes, inverses) = (matrix.columns.sizes(), matrix.columns.inverses());
-            return (Some(segments), Weights::new(&sizes[column..], &inverses[column..]));
+            // A short block is the last of its tensor.
+            let count = if N == LANES { next.skip_whole_blocks() } else { 0 };
+            let ahead = column + N * LANES..column + (1 + count) * N * LANES;
+            self.ahead = blocks(&sizes[ahead.clone()]).iter().zip(blocks(&inverses[ahead]));
+            return Weights::new(&sizes[column..], &inverses[column..]);
         }
         self.spread::<V>(matrix, segments.clone(), with_inverse, room);
         let [direct, inverse] = &*room;
-        (Some(segments), Weights::new(bytemuck::cast_slice(direct), bytemuck::cast_slice(inverse)))
+        Weights::new(bytemuck::cast_slice(direct), bytemuck::cast_slice(inverse))
     }
 
     #[inline(always)]

@@ -164,11 +164,25 @@ impl Vector for Avx2 {
         both!(pin, self)
     }
 
+    /// A lane that has met a zero holds a NaN, which then compares as equal to anything.
+    #[inline(always)]
+    fn may_have_zero<const N: usize>(values: &[[f32; LANES]; N]) -> bool {
+        let mut found = [Self::splat(0.0); 2];
+        for i in 0..N {
+            let (Self([a, b]), Self([low, high])) = (found[0], Self::load(&values[i]));
+            let next =
+                avx2!([_mm256_cmp_ps::<_CMP_EQ_UQ>(a, low), _mm256_cmp_ps::<_CMP_EQ_UQ>(b, high)]);
+            found = [found[1], Self(next)];
+        }
+        let Self([low, high]) = found[0].or(found[1]);
+        avx2!(_mm256_movemask_ps(_mm256_or_ps(low, high))) != 0
+    }
+
     /// Keeps to one register.
     #[inline(always)]
     fn add_squares_to(self, totals: Self) -> Self {
         let ([low, high], [total, unused]) = (self.0, totals.0);
-        Self([avx2!(_mm256_fmadd_ps(high, high, _mm256_fmadd_ps(low, low, total))), unused])
+        Self([avx2!(pin(_mm256_fmadd_ps(high, high, _mm256_fmadd_ps(low, low, total)))), unused])
     }
 
     #[inline(always)]
@@ -186,12 +200,6 @@ impl Vector for Avx2 {
     fn exchange(self, distance: usize) -> Self {
         let [low, high] = avx2!([exchange(self.0[0], distance), exchange(self.0[1], distance)]);
         Self(if distance < LANES / 2 { [low, high] } else { [high, low] })
-    }
-
-    #[inline(always)]
-    fn pick(self, values: [f32; 4]) -> Self {
-        let ([low, high], values) = (cast::<_, [__m256i; 2]>(self.0), cast([values; 2]));
-        Self(avx2!([_mm256_permutevar_ps(values, low), _mm256_permutevar_ps(values, high)]))
     }
 
     #[inline(always)]

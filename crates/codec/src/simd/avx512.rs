@@ -129,11 +129,6 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
-    fn pick(self, values: [f32; 4]) -> Self {
-        Self(avx512!(_mm512_permutevar_ps(cast([values; 4]), cast(self.0))))
-    }
-
-    #[inline(always)]
     fn zero_lanes(self) -> u16 {
         avx512!(_mm512_cmpeq_ps_mask(self.0, _mm512_setzero_ps()))
     }

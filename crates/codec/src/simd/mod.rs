@@ -55,8 +55,6 @@ pub trait Vector: Copy {
     fn sum(self) -> f32;
     /// Lane `i` takes the value of lane `i ^ distance`.
     fn exchange(self, distance: usize) -> Self;
-    /// Each lane's two lowest bits pick its value.
-    fn pick(self, values: [f32; 4]) -> Self;
     /// A bit for each lane that is zero, of either sign.
     fn zero_lanes(self) -> u16;
     /// Makes each lane zero whose bit is set.
@@ -89,6 +87,16 @@ pub trait Vector: Copy {
     #[inline(always)]
     fn pin(self) -> Self {
         self
+    }
+
+    /// Whether any of the values is zero, of either sign. So it may say of a NaN.
+    #[inline(always)]
+    fn may_have_zero<const N: usize>(values: &[[f32; LANES]; N]) -> bool {
+        let mut any = 0;
+        for i in 0..N {
+            any |= Self::load(&values[i]).zero_lanes();
+        }
+        any != 0
     }
 
     /// Adds the squares to any lanes of `totals`, so backends differ in the last bits of the `sum`.

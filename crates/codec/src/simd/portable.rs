@@ -102,11 +102,6 @@ impl Vector for Portable {
     }
 
     #[cfg_attr(target_arch = "x86_64", inline(never))]
-    fn pick(self, values: [f32; 4]) -> Self {
-        Self(from_fn(|i| values[self.bits(i) as usize % 4]))
-    }
-
-    #[cfg_attr(target_arch = "x86_64", inline(never))]
     fn zero_lanes(self) -> u16 {
         (0..LANES).map(|i| u16::from(self.0[i] == 0.0) << i).sum()
     }

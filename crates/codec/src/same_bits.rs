@@ -48,9 +48,20 @@ fn transcript(level: Level, bits: u8, chunk_blocks: usize) -> Transcript {
     skewed_transcript(level, bits, chunk_blocks, 0)
 }
 
-/// Everything that a chain of workers sends, keeps and delivers, if they cut each step into chunks
-/// of this many blocks, and decode all of them at once.
 fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -> Transcript {
+    owners_transcript(level, bits, chunk_blocks, skew, None)
+}
+
+/// Everything that a chain of workers sends, keeps and delivers, if they cut each step into chunks
+/// of this many blocks, and decode all of them at once. With `tries`, the owner decodes what it can as
+/// it encodes, each time after a job that fails, and counts where it could not and where it could.
+fn owners_transcript(
+    level: Level,
+    bits: u8,
+    chunk_blocks: usize,
+    skew: usize,
+    mut tries: Option<&mut [usize; 2]>,
+) -> Transcript {
     let mut codec = Codec::at_level(level, tensors(), Settings::new(bits).unwrap(), 5);
     let layout = codec.layout().clone();
     let chunk = |start: usize| start..layout.block_count().min(start + chunk_blocks);
@@ -67,6 +78,8 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
         let layout = codec.layout().clone();
         let next_held = skewed(&mut holdback_room, layout.buffer_len(), skew);
         next_held.fill(0.0);
+        let (mut sums_room, mut decoded) = (Vec::new(), Vec::new());
+        let sums = skewed(&mut sums_room, layout.buffer_len(), skew);
         let mut received: Option<(i8, Vec<Vec<u8>>)> = None;
         for (worker, extra_bits) in EXTRA_BITS.into_iter().enumerate() {
             let mut gradient = gradient(Key(step).child(worker as u64), size, layout.buffer_len());
@@ -84,7 +97,7 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
                     .map(|(bits, all)| Message { extra_bits: *bits, bytes: &all[chunk] });
                 let mut message =
                     vec![chunk as u8; layout.partial_sum_len(blocks.clone(), extra_bits)];
-                let job = Encode {
+                let mut job = Encode {
                     step,
                     blocks: blocks.clone(),
                     gradients: &gradients.collect::<Vec<_>>(),
@@ -98,7 +111,24 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
                     extra_bits,
                     message: &mut message,
                 };
-                let encoded = codec.encode(job).unwrap();
+                let place = job.holdback.as_ref().and(codec.owners_place(blocks.clone()));
+                let encoded = match (&mut tries, place) {
+                    (Some(tries), Some(_)) => {
+                        let sums = &mut sums[layout.values(blocks.clone())];
+                        let right = codec.checksum_of(blocks.clone(), job.residual);
+                        assert_eq!(
+                            codec.encode_and_decode(job.reborrow(), !right, sums.into()),
+                            None
+                        );
+                        sums.fill(f32::NAN);
+                        let (encoded, is_decoded) =
+                            codec.encode_and_decode(job, right, sums.into()).unwrap();
+                        decoded.extend(is_decoded.then(|| blocks.clone()));
+                        tries[usize::from(is_decoded)] += 1;
+                        encoded
+                    }
+                    _ => codec.encode(job).unwrap(),
+                };
                 checksum = checksum.wrapping_add(encoded.checksum);
                 is_sparse |= encoded.sparse.is_some();
                 encoded.sparse.unwrap_or(message)
@@ -115,13 +145,14 @@ fn skewed_transcript(level: Level, bits: u8, chunk_blocks: usize, skew: usize) -
             (residuals[worker], received) = (staged.to_vec(), Some((extra_bits, messages)));
         }
 
-        let sums = skewed(&mut room, layout.buffer_len(), skew);
         thread::scope(|scope| {
             let mut rest = &mut sums[..];
             for (blocks, result) in chunks.iter().zip(received.unwrap().1).rev() {
                 let sums = rest.split_off_mut(layout.values(blocks.clone()).start..).unwrap();
                 let codec = &codec;
-                scope.spawn(move || codec.decode(step, blocks.clone(), &result, sums));
+                if !decoded.contains(blocks) {
+                    scope.spawn(move || codec.decode(step, blocks.clone(), &result, sums));
+                }
             }
         });
         codec.commit(false);
@@ -179,6 +210,21 @@ fn chunks_and_threads_change_no_bits() {
         for chunk_blocks in [1, 2, 7] {
             let found = transcript(Level::chosen(), bits, chunk_blocks);
             assert!(found.rest == expected.rest, "chunks of {chunk_blocks} at {bits} bits");
+        }
+    }
+}
+
+#[test]
+fn an_owner_that_decodes_as_it_encodes_changes_no_bits() {
+    for (level, bits) in Level::available().into_iter().cycle().zip([2, 2, 1, 8, 3]) {
+        for (chunk_blocks, skew) in [(1, 0), (5, 1), (8, 0)] {
+            let mut tries = [0; 2];
+            let found = owners_transcript(level, bits, chunk_blocks, skew, Some(&mut tries));
+            assert!(
+                found == transcript(Level::chosen(), bits, chunk_blocks),
+                "{level:?} at {bits} bits"
+            );
+            assert!(0 < tries[0] && tries[0] < tries[1], "{tries:?}");
         }
     }
 }

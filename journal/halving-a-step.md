@@ -80,7 +80,7 @@ We had guessed that encoding waited for memory. The last row suggests that it ha
 |---|---|
 | A residual of 16 bits | Touching half the bytes gained no time, before any cost of conversion. It would save 4.8 GB. In bfloat16, the bound on conservation would be half of one worker's gradient at 256 workers. |
 | One version of the residual | It saves the same 4.8 GB, and no traffic. An abort or a kill in the middle of a step could not be undone. |
-| An owner delivers its sums as it stages them | By our count 7% on two workers, and nothing on 256. |
+| An owner delivers its sums as it stages them | By our count 7% on two workers, and nothing on 256. It [was built later](an-owner-delivers.md). |
 | Rotations in 16-bit integers | By our count under a fifth. It changes every bit. |
 | Adding a child while it is rotated | About a sixth, for [the bound that can see a lost gradient](where-partial-sums-add.md). |
 

@@ -6,7 +6,17 @@ from pathlib import Path
 import pytest
 from ringsum.core import joining
 from ringsum.lab.namespace import Namespace
+from support import importing_from
 from threaded_job import Job
+
+QUICK_START = Path(__file__).with_name("quick_start")
+
+
+def pytest_configure() -> None:
+    """The tests start thousands of processes, so what each pays to start and to end counts."""
+    os.environ.update(importing_from(QUICK_START))
+    # On import, NumPy would start a thread for each core, and each would spin for 0.1 s.
+    os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_WAIT_POLICY="passive")
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
@@ -18,6 +28,13 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
 def job(tmp_path: Path) -> Iterator[Job]:
     with Job(tmp_path) as job:
         yield job
+
+
+@pytest.fixture
+def stock_python(monkeypatch: pytest.MonkeyPatch) -> None:
+    """For tests of imports and exits: a script that uses PyTorch gets no quick start."""
+    folders = os.environ["PYTHONPATH"].split(":")
+    monkeypatch.setenv("PYTHONPATH", ":".join(each for each in folders if each != str(QUICK_START)))
 
 
 @pytest.fixture

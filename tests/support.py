@@ -5,6 +5,7 @@ import socket
 import sys
 import time
 from collections.abc import Callable
+from pathlib import Path
 from types import FrameType
 from typing import TypeVar
 
@@ -55,6 +56,10 @@ def until(condition: Callable[[], T]) -> T:
     while not (value := condition()):
         time.sleep(0.01)
     return value
+
+
+def importing_from(folder: Path) -> dict[str, str]:
+    return {"PYTHONPATH": ":".join(filter(None, [str(folder), os.environ.get("PYTHONPATH")]))}
 
 
 def hold_a_port(held: socket.socket, ip: str = "127.0.0.1", port: int = 0) -> str:

@@ -91,6 +91,7 @@ def changes_by(modules, planted=""):
     return ended.stdout.splitlines()
 
 
+@pytest.mark.usefixtures("stock_python")
 def test_importing_every_module_patches_nothing():
     assert changes_by([module for module in MODULES if not module.endswith("__main__")]) == []
 

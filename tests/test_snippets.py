@@ -42,6 +42,7 @@ def test_the_readme_has_snippets():
 
 
 @pytest.mark.parametrize(("language", "code", "script"), list(snippets()))
+@pytest.mark.usefixtures("stock_python")
 def test_a_snippet_runs(tmp_path, language, code, script):
     assert language in ("python", "sh"), f"mark output as one of {NOT_CODE}"
     (tmp_path / "train.py").write_text(script)

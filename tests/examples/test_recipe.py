@@ -12,6 +12,7 @@ import torch
 from example_runs import EXAMPLES, HERE, ONE_THREAD, run
 from ringsum.checkpoints import Folder
 from ringsum.job import load_checkpoint
+from support import importing_from
 
 RECIPE = EXAMPLES / "recipe"
 
@@ -98,7 +99,7 @@ def test_it_survives_a_kill_of_rank_0_a_freeze_and_a_resume_on_fewer_workers(dat
 def test_the_released_recipe_stops_at_once_with_its_upgrade_step(data, tmp_path):
     words = [sys.executable, "-m", "ringsum", "run", "-n2", "--", sys.executable]
     words += [HERE / "released" / "recipe.txt", *options(data, tmp_path, 1)]
-    env = os.environ | ONE_THREAD | {"PYTHONPATH": str(RECIPE)}
+    env = os.environ | ONE_THREAD | importing_from(RECIPE)
     done = subprocess.run(words, env=env, capture_output=True, text=True)
     assert done.returncode and "Give is_whole=False" in done.stdout + done.stderr
     assert not [*tmp_path.glob("*.pt")]

@@ -3,6 +3,7 @@
 import re
 
 from example_runs import EXAMPLES, HERE, run
+from support import importing_from
 
 SPEECH = EXAMPLES / "speech"
 KILLING_W1_AT_STEP_10 = """
@@ -33,11 +34,11 @@ def check_both_have_learnt(printed, plot):
 def test_the_example_learns_on_two_workers_through_a_restart(tmp_path):
     words = "-c", KILLING_W1_AT_STEP_10, SPEECH / "train.py", "--batches=160", "--folder", tmp_path
     # Both workers are needed, so the job waits for the restart however long that takes.
-    printed = run(2, *words, restarts=1, PYTHONPATH=str(SPEECH))
+    printed = run(2, *words, restarts=1, **importing_from(SPEECH))
     assert "restart 1 of 1" in printed and "of all workers" not in printed
     check_both_have_learnt(printed, tmp_path / "loss.png")
 
 
 def test_the_released_example_learns_on_two_workers(tmp_path):
     words = HERE / "released" / "speech.txt", "--steps=80", "--plot", tmp_path / "loss.png"
-    check_both_have_learnt(run(2, *words, PYTHONPATH=str(SPEECH)), tmp_path / "loss.png")
+    check_both_have_learnt(run(2, *words, **importing_from(SPEECH)), tmp_path / "loss.png")

@@ -37,6 +37,7 @@ def assert_trained_together(ends):
     assert outputs == [(0, f"{rank} 2 w0 w1 1.0") for rank in range(2)], ends[0].stderr
 
 
+@pytest.mark.usefixtures("stock_python")
 def test_every_call_answers_as_on_gloo(tmp_path):
     run(3, "backend_calls.py", tmp_path)
 
@@ -99,6 +100,7 @@ def test_ranks_may_meet_at_the_coordinator_with_no_master_address(job):
     ],
     ids=["dead", "late"],
 )
+@pytest.mark.usefixtures("stock_python")
 def test_a_lost_rank_is_named_and_the_other_exits_for_a_restart(job, fault, call, error):
     init = "dist.init_process_group('ringsum', 'ringsum://', rank=rank, world_size=2)"
     lost, other = two_ranks(job, f"{init}\ndist.barrier()\n{call} if rank else {fault}")

@@ -3,6 +3,8 @@
 import subprocess
 import sys
 
+import pytest
+
 SCRIPT = """
 import threading, weakref, torch
 from ringsum.torch import background
@@ -22,5 +24,6 @@ has_begun.wait()
 """
 
 
+@pytest.mark.usefixtures("stock_python")
 def test_a_script_that_ends_while_a_copy_is_under_way_does_not_abort() -> None:
     assert subprocess.run([sys.executable, "-c", SCRIPT], check=False).returncode == 0

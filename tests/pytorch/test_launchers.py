@@ -18,6 +18,7 @@ MPIRUN = ["mpirun", "--allow-run-as-root", "--oversubscribe", "-n", "2", sys.exe
     [(TORCHRUN, "wrapper"), (TORCHRUN, "hook"), (TORCHRUN, "accelerate"), (MPIRUN, "wrapper")],
     ids=["torchrun-wrapper", "torchrun-hook", "torchrun-accelerate", "mpirun-wrapper"],
 )
+@pytest.mark.usefixtures("stock_python")
 def test_replicas_learn_and_stay_identical(tmp_path, launcher, way):
     with ringsum.Coordinator(secret="open sesame") as coordinator:
         told = {"RINGSUM_COORDINATOR": coordinator.url, "RINGSUM_SECRET": "open sesame"}

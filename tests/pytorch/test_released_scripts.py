@@ -14,6 +14,7 @@ GUIDES = sorted(path.name for path in (HERE / "released").glob("guide-*.txt"))
 
 
 @pytest.mark.parametrize("name", GUIDES)
+@pytest.mark.usefixtures("stock_python")
 def test_an_example_of_the_released_guides_runs_unchanged(name, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     run(2, f"released/{name}")
@@ -88,5 +89,6 @@ assert not (ours := [name for name in found if name.startswith(ringsum.__path__[
 """
 
 
+@pytest.mark.usefixtures("stock_python")
 def test_neither_importing_nor_training_replaces_a_function_of_pytorch(job):
     subprocess.run([sys.executable, "-c", WATCHING, job.coordinator.url, job.state_dir], check=True)

@@ -7,6 +7,7 @@ import replica_parity
 import torch
 from launching import HERE, NEEDS_GPU, assert_identical, run
 from replica_parity import CASES, LAYOUTS
+from support import importing_from
 from test_parity import tensors
 
 ALL = os.environ.get("REPLICA_LAYOUTS", "whole zero sharded").split()
@@ -30,7 +31,7 @@ def test_gradients_and_weights_match_ddp_and_hsdp(tmp_path, device, sizes, layou
     for folder in (ours, theirs):
         folder.mkdir()
         arguments = folder, folder.name, device, sizes, *layouts
-        run(sum(counts), replica_parity.__file__, *arguments, PYTHONPATH=str(HERE))
+        run(sum(counts), replica_parity.__file__, *arguments, **importing_from(HERE))
 
     for layout in layouts:
         for name in LAYOUTS[layout]:

@@ -172,7 +172,11 @@ impl Guarded<'_> {
         let is_missing = entry.version == etcd::MISSING_VERSION;
         let has_restarted = live.is_a_majority() && !has_process_ids;
         if has_restarted || is_missing || entry.serial != envelope.serial {
-            (envelope.process_ids, envelope.may_be_rolled_back) = (live.present, true);
+            // Otherwise `live` stopped at a bare majority, which the next restart would break.
+            if !has_process_ids {
+                envelope.process_ids = live.present;
+            }
+            envelope.may_be_rolled_back = true;
             return Ok(Check::Amended);
         }
         if !has_process_ids {

@@ -7,18 +7,21 @@ unexport MAKEFLAGS MFLAGS
 
 PYTHON := .venv/bin/python
 DEVELOP := .venv/bin/maturin develop --release
+NEXTEST := "$$(scripts/install-conda cargo-nextest=0.9.132)/bin/cargo-nextest" nextest run --workspace
+TIMED_CRATES := package(=ringsum) | package(=ringsum-secure) | package(=ringsum-store)
 LAB_PACKAGES := etcd-server iproute2 nftables openmpi-bin
 FLEET_PACKAGES := bubblewrap etcd-client munge openssl slurm-client slurmctld slurmd
 SPEECH_PACKAGES := $(foreach language,en es fr it ru,asterisk-core-sounds-$(language)-wav)
 SPEECH_PACKAGES += $(SPEECH_PACKAGES:-wav=)
-# A test starts several processes of its own. Below 3 cores this is 0: one test at a time.
-TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
+# A test starts several processes of its own. On one core this is 0: one test at a time.
+TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 2 )))
 
 .PHONY: build demo test lint bench accuracy pretrained bench-codec wheel toolchain everything
 .PHONY: rust-lint rust-tests peers simulate planted-bugs fuzz uneven faults recovery transfer returns
 .PHONY: replicas rehearsal bench-pytorch gpu speech overload crowd differential oldest-frameworks
 .PHONY: recipe recipe-gate whisper stragglers bench-job bench-checkpoints checkpoint-faults
 .PHONY: gpu-build gpu-emulated kernel job-promises agents slurm sick
+.PHONY: python-packages extension rust-test-programs rust-timed-tests rust-untimed-tests
 
 # A release build, in .venv.
 build: toolchain
@@ -28,22 +31,31 @@ demo: toolchain
 	$(DEVELOP) --extras torch
 	$(PYTHON) examples/demo.py
 
-# Many of the Python tests have clocks, so they wait until nothing else runs.
+# Many of the Python tests have clocks, so they wait until cargo has ended.
 # Thousands of processes import the package, and some may not write bytecode.
-test: everything rust-tests $(filter lint,$(MAKECMDGOALS))
-	$(PYTHON) -m compileall -q python
+test: everything rust-tests $(if $(filter lint,$(MAKECMDGOALS)),rust-lint)
+	$(PYTHON) -m compileall -q -j0 python benchmarks tests
 	$(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal -ra --durations 25
 
-rust-tests: toolchain
+rust-tests: rust-timed-tests rust-untimed-tests
+	cargo test --workspace --doc
+
+rust-timed-tests: rust-test-programs
+	$(NEXTEST) -E '$(TIMED_CRATES)'
+
+rust-untimed-tests: rust-test-programs
+	nice -n 19 $(NEXTEST) -E 'not ($(TIMED_CRATES))'
+
+rust-test-programs: toolchain
 	scripts/install-debian $(LAB_PACKAGES) $(SPEECH_PACKAGES) $(FLEET_PACKAGES) chromium
-	cargo test --workspace
+	nice cargo test --workspace --no-run
 
 # In a folder of its own, Clippy does not wait for the tests' build.
 rust-lint: toolchain
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --target-dir target/clippy -- -D warnings
+	nice cargo clippy --workspace --all-targets --target-dir target/clippy -- -D warnings
 
-lint: everything rust-lint
+lint: python-packages rust-lint
 	.venv/bin/ruff check
 	.venv/bin/ruff format --check
 	$(PYTHON) -m mypy
@@ -258,8 +270,15 @@ wheel: toolchain
 	.venv/bin/maturin build --release --zig --compatibility manylinux_2_28 --out dist \
 		-- -C link-arg=$$(cc -print-file-name=libgcc_s.so.1)
 
-everything: toolchain
-	$(DEVELOP) --extras accelerate,bench,lightning,plot,speechbrain,test,torch,transformers
+everything: python-packages extension
+	$(DEVELOP)
+
+python-packages: toolchain
+	scripts/install-python
+
+# Pip has one core and takes longest, so under `make -j` cargo gives way to it.
+extension: toolchain
+	nice $(DEVELOP) --skip-install
 
 toolchain:
 	@scripts/install-toolchain

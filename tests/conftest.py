@@ -10,6 +10,13 @@ from support import importing_from
 from threaded_job import Job
 
 QUICK_START = Path(__file__).with_name("quick_start")
+LONGEST = (
+    "test_whispers_word_error_rate_falls",
+    "test_an_overloaded_machine_removes_nobody",
+    "test_the_defaults_train_like_float32",
+    "test_of_many_that_create_one_name_one_wins[s3]",
+    "test_memory_and_descriptors_stay_flat",
+)
 
 
 def pytest_configure() -> None:
@@ -19,9 +26,15 @@ def pytest_configure() -> None:
     os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_WAIT_POLICY="passive")
 
 
+@pytest.hookimpl(trylast=True)  # After `-m` and `-k`.
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """The longest test goes first, or all may wait minutes for it at the end."""
-    items.sort(key=lambda item: item.path.name != "test_whisper.py")
+    """Each process of pytest begins with an equal run of the list. The longest tests head a run
+    each, or all might wait minutes for one at the end."""
+    each = len(items) // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1)) + 1
+    longest = [item for item in items if item.name.startswith(LONGEST)]
+    items[:] = [item for item in items if item not in longest]
+    for number, item in enumerate(longest):
+        items.insert(number * each, item)
 
 
 @pytest.fixture

@@ -1,3 +1,4 @@
+import gc
 import os
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
@@ -75,3 +76,11 @@ def simulated_device(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyP
 def no_half_copies() -> None:
     """A process remembers an interrupted `join` for good, and each test stands for a new one."""
     joining._overwritten.clear()
+
+
+@pytest.fixture(autouse=True, scope="session")
+def short_collections() -> Iterator[None]:
+    """Walking all that the tests import, the collector would stop their threads for a second."""
+    gc.freeze()
+    yield
+    gc.unfreeze()

@@ -29,6 +29,8 @@ Of all lines, 4,640 are blank, 2,710 are comments and docstrings, 2,330 are impo
 
 Coverage was not measured, so a branch that never runs may remain. `launch/`, `replicas/`, `integrations/` and most of `tools/` had only the first three searches.
 
+At 30,000 lines, the search for runs of six like lines found 14 pairs, and none outside `lab/` was longer than nine lines. Nothing was removed.
+
 ## What 15,000 would cost
 
 No set of small rules comes near. It takes whole features, each of which a guide of the first release or the fleet's brief promises.

@@ -72,6 +72,12 @@ fn view_changes_do_not_put_off_the_flush_of_a_ring_that_all_leave() {
     assert_eq!(sweep(4294981113..4294981114, None, 1, 1).1, []);
 }
 
+/// The same, but a third member comes and goes between two steps, which voids the count of leavers.
+#[test]
+fn a_change_of_members_does_not_put_off_the_flush_of_a_ring_that_all_leave() {
+    assert_eq!(sweep(71000067..71000068, None, 1, 1).1, []);
+}
+
 /// The only member that has the last step dies while the other is still fetching it.
 #[test]
 fn a_member_gives_up_once_all_that_had_the_last_step_are_dead() {

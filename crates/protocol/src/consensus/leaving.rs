@@ -66,7 +66,8 @@ impl Consensus {
 
     /// Whether we need the step after this one to be a flush.
     pub(super) fn needs_flush_to_leave(&self) -> bool {
-        self.leaving == Leaving::AwaitsFlush && !self.position.is_flush() && !self.is_needed()
+        let may_go = self.stay.was_spare || !self.is_needed();
+        self.leaving == Leaving::AwaitsFlush && !self.position.is_flush() && may_go
     }
 
     /// We have entered a view that needed a quorum's acknowledgements. If it lets us go, we stay

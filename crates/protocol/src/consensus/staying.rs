@@ -16,6 +16,9 @@ pub(super) struct Stay {
     pub leavers: Option<usize>,
     /// The members that meant to go on when we asked to be let go.
     pub left_behind: usize,
+    /// The last commit found that we could go. Our flush is then asked for, even if a view change
+    /// has since voided the count.
+    pub was_spare: bool,
 }
 
 impl Consensus {

@@ -162,6 +162,7 @@ impl Consensus {
         let non_finite = summary.map_or(members, |summary| summary.non_finite);
         self.non_finite.commit(result.refused && can_be_spared, non_finite, members);
         self.stay.leavers = summary.map(|it| it.leavers.min(members)).or(self.stay.leavers);
+        self.stay.was_spare = self.is_leaving() && !self.is_needed();
         let attempt = self.current_attempt();
         if let Some((sent, fate @ None)) = &mut self.sent {
             *fate = Some(*sent == attempt && !result.refused);

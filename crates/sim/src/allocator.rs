@@ -1,13 +1,14 @@
 //! The command's allocator. A schedule frees and asks for the same few sizes millions of times, so
 //! each thread hands back the block that it freed last, which is still in the cache. It never
-//! returns one to the system. journal/a-faster-simulator.md compares it with glibc's and mimalloc.
+//! returns a small one to the system. journal/a-faster-simulator.md compares it with glibc's and mimalloc.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::ptr::null_mut;
 
 const GRAIN: usize = 16;
-const CLASSES: usize = 512;
+/// Larger sizes vary with the ring, so their blocks would pile up unused.
+const CLASSES: usize = 64;
 
 thread_local! {
     /// By size in grains, the first of a list of free blocks. Each begins with the next one's address.

@@ -47,6 +47,7 @@ pub fn config(job: &str, state_dir: &Path) -> Config {
         tensors: vec![TensorSpec::new("weight", [4, 8])],
         codec: Settings::new(2).unwrap(),
         divisor: None,
+        spare_tensors: 0,
         schedule: Default::default(),
         coordinator: coordinator_url(),
         job: job.into(),

@@ -45,6 +45,12 @@ pub(crate) fn cut(
     bounds
 }
 
+/// The end of each chunk of some spare blocks. They mostly travel empty, so the chunks are large.
+pub(crate) fn cut_spare(blocks: Range<usize>, result_bytes: usize) -> impl Iterator<Item = usize> {
+    let count = result_bytes.div_ceil(LARGEST_BYTES).min(blocks.len());
+    (1..=count).map(move |chunk| blocks.start + blocks.len() * chunk / count)
+}
+
 /// How many short chunks come before `count` usual ones: whole laps of the innermost ring.
 fn short_count(count: usize, block_count: usize, periods: &[usize]) -> usize {
     let short = SHORT_CHUNKS.next_multiple_of(periods.get(1).copied().unwrap_or(1));

@@ -146,6 +146,19 @@ impl Plan {
         Self { narrow_first_hops, ..self }
     }
 
+    /// Adds the blocks up to `end`, which most steps leave empty. The others keep their chunks.
+    pub fn with_spare_blocks(
+        mut self,
+        end: usize,
+        result_len: &dyn Fn(Range<usize>) -> usize,
+    ) -> Self {
+        let blocks = self.bounds[self.chunk_count()]..end;
+        if !blocks.is_empty() {
+            self.bounds.extend(chunks::cut_spare(blocks.clone(), result_len(blocks)));
+        }
+        self
+    }
+
     /// The schedule in use, never [`Schedule::Auto`].
     pub fn schedule(&self) -> Schedule {
         self.schedule

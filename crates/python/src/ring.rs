@@ -144,6 +144,10 @@ impl Ring {
         Ok(())
     }
 
+    fn omit(&self, py: Python<'_>, tensors: Vec<usize>) {
+        py.detach(|| self.ring.omit(&tensors));
+    }
+
     fn request_flush(&self, py: Python<'_>, step: Option<u64>) {
         py.detach(|| self.ring.request_flush(step));
     }

@@ -19,6 +19,8 @@ pub struct Config {
     pub codec: Settings,
     /// An exact tensor of one value, by whose sum [`crate::Outputs`] divides diverted tensors.
     pub divisor: Option<usize>,
+    /// So many of the last tensors are absent from most steps, and get chunks of their own.
+    pub spare_tensors: usize,
     pub schedule: Schedule,
 
     /// The store's URL.

@@ -17,7 +17,7 @@ from ringsum.core import exact_bytes
 from ringsum.core.buffers import Buffer
 from ringsum.core.step import Array
 
-CARRIER = "(checkpoint)"
+CARRIER = "~(checkpoint)"
 """The exact tensor in which the files travel."""
 
 _FEWEST_VALUES = 1 << 17

@@ -93,11 +93,14 @@ def join(
     if divisor is not None and (divisor not in exact or checked[divisor] != (1,)):
         raise SettingError(f"divisor must name one exact value, and not {divisor!r}")
     divisor_index = None if divisor is None else sorted(checked).index(divisor)
+    spare = options.get("spare_tensors", 0)
+    if spare and not (0 < spare < len(checked) and exact >= set(sorted(checked)[-spare:])):
+        raise SettingError("spare_tensors must count exact tensors that sort after another")
 
     record = storage_at(settings.record) if settings.record else None
     log = _core.Log()
     try:
-        config = _core.Config(tensors, divisor_index, settings, log, desk)
+        config = _core.Config(tensors, divisor_index, spare, settings, log, desk)
     except ValueError as error:
         raise SettingError(str(error)) from None
     # `start` waits on a lock that an interrupt can break, and only the main thread is interrupted.

@@ -19,6 +19,8 @@ class Compression(TypedDict, total=False):
     """Overrides the codec's settings, for experiments. See docs/accuracy.md."""
     divisor: str | None
     """For `ringsum.torch`: the exact tensor of one value that `Ring.divert` divides by."""
+    spare_tensors: int
+    """For `ringsum.torch`: so many exact tensors, the last by name, are absent from most steps."""
     threads: int | None
     """How many encode and decode. It never changes a bit of the result."""
 

@@ -1,6 +1,6 @@
 """A step whose tensors are handed in one by one."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
 from ringsum.core.errors import Error
@@ -91,6 +91,11 @@ class Pending:
         return self._rounds.finish(
             self._token, self._submit, is_empty=self._is_empty, abstains=self._abstains
         )
+
+    def _omit(self, names: Sequence[str]) -> None:
+        """After an `add`. These tensors will not be added, so their empty chunks may leave now."""
+        self._names |= {*names}
+        self.add_by(partial(self._handle.core.omit, [self._tensors.index[name] for name in names]))
 
     def _hand_in(self) -> None:
         """Lets the step commit while the caller does other work. Only `finish` may follow."""

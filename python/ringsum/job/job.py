@@ -39,6 +39,7 @@ Loss = Callable[[Any], Tensor | tuple[Tensor, Any]]
 
 _TRAIN = "train"
 _OURS = {"same_start", "repeats_work", "save_state", "load_state", "divisor", "cancel", "lockstep"}
+_OURS |= {"spare_tensors"}
 _FOR_JOIN = {"coordinator", "name", "rank", "workers", "bits", "exact", *Options.__optional_keys__}
 
 

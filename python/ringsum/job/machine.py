@@ -30,6 +30,9 @@ from ringsum.torch.exchange import Exchange, Outcome
 
 logger = logging.getLogger("ringsum")
 
+_ORDER_OF_TENSORS = 2
+"""The codec's saved state knows tensors by their places. Raise this if a job's own ones move."""
+
 
 class Parts(NamedTuple):
     """Those that a sharded replica has its own kinds of."""
@@ -203,6 +206,7 @@ class Machine:
         course, changed = self.course, {name.partition(".")[0] for name in start.changed}
         fresh = ring.state_dict()["codec"]
         fits = len(fresh) == len(self._codec["codec"])  # Other widths or tensors need another.
+        fits &= self._codec.get("order") == _ORDER_OF_TENSORS
         ring.load_state_dict(self._codec if fits else self._codec | {"codec": fresh})
         self._hyperparameters.put_in_changes()
         self._sample.resume()
@@ -236,7 +240,7 @@ class Machine:
                 "load it. Prune or reparametrize it before you make the Job"
             )
         self.course.carries = False  # A resume has no carried batch, and must do as we do.
-        self._codec.update(ring.state_dict())
+        self._codec.update(ring.state_dict(), order=_ORDER_OF_TENSORS)
         return {"epoch": self.ledger.epoch, "stopped_under": self.course.stopped_under}
 
     def _go_to(self, place: start_from.Place, ring: Ring) -> None:

@@ -177,6 +177,9 @@ class Rounds:
             exchange.submit(lambda: exact, lambda: self._note)
             with self._watchdog.working():
                 self._machine.work_ahead(self._loaders)
+        elif note.flags & Flag.PLAYED and not self._replica:
+            exchange.submit(lambda: exact, lambda: self._note)
+            exchange.foresee()
         outcome = exchange.finish(lambda: exact, lambda: self._note)
         is_heard = exchange.ring.name in outcome.notes and not only_reports
         self._unheard = 0 if is_heard else self._unheard + 1

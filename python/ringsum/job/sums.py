@@ -28,7 +28,8 @@ class Sums:
         start = 0
         while start < capacity:
             stop = min(capacity, max(_FIRST_PAGE, 2 * start))
-            self._pages[f"(sums from {start})"], start = slice(start, stop), stop
+            name = f"~(sums from {start:010})" if start else "(sums)"
+            self._pages[name], start = slice(start, stop), stop
         self.sizes = {name: page.stop - page.start for name, page in self._pages.items()}
         self._kinds: dict[str, list[Any]] = {}
         """For each name: its shape, whether it is an integer, and whether it is on the CPU."""
@@ -78,6 +79,10 @@ class Sums:
                 values = self.added[name].reshape(-1).cpu()
                 flat[place] = _digits(values) if self._kinds[name][1] else values
         return {name: flat[page] for name, page in used.items()}
+
+    def unused_pages(self) -> list[str]:
+        """Work cannot change these, since a new name is first announced."""
+        return [*self._pages][len(self._used_pages()) :]
 
     # ---- Apply
 

@@ -13,6 +13,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from ringsum.checkpoints.resuming import CARRIER
 from ringsum.core.errors import BadInput
 from ringsum.core.step import Array, Step
 from ringsum.job.buffers import Buffers
@@ -100,6 +101,8 @@ class Training:
         self.update: Update | None = None
         """While the script's update runs."""
         self._all_parameters = [p for each in recipe.modules.values() for p in each.parameters()]
+        self._graph: Tensor | None = None
+        """A loss. Its graph is slow to free, so it outlives the update, as in a plain loop."""
         self._modes, self._pace = modes, Pace(recipe.micro_batches)
         self._draws = recipe.micro_batches
         self.carried: Carried | None = None
@@ -243,7 +246,7 @@ class Training:
             if survey and at < len(batches):
                 survey.note_batch(weight, is_last=at == len(batches) - 1)
         if is_careful or not batches:
-            exchange.begin(weight, scale, is_sum=True, unscaled=True)
+            self._begin(exchange, weight, scale)
             for parameter in exchange.lacking():
                 exchange.add(parameter, parameter.grad)
         total = 0.0
@@ -266,13 +269,18 @@ class Training:
                 loss, own_weight = self._forward(batch, read)
                 weight += own_weight
                 if exchange:
-                    exchange.begin(weight, scale, is_sum=True, unscaled=True)
+                    self._begin(exchange, weight, scale)
                 with exchange.handing_in() if exchange else nullcontext():
                     (loss if scale == 1 else loss.float() * scale).backward()
+                self._graph = loss if exchange else None
                 return loss.detach(), weight
         finally:
             self.batch = None
             self._buffers.put_back()
+
+    def _begin(self, exchange: Exchange, weight: float, scale: float) -> None:
+        omitted = [CARRIER, *self.sums.unused_pages()]
+        exchange.begin(weight, scale, is_sum=True, unscaled=True, omitted=omitted)
 
     def _forward(self, batch: BatchId, read: Read) -> tuple[Tensor, float]:
         turn, values = self._recipe.turns[self._course.turn], read.batch()
@@ -312,6 +320,7 @@ class Training:
         self.sums.begin()
 
     def _clear_gradients(self) -> None:
+        self._graph = None
         for parameter in self._all_parameters:
             parameter.grad = None
 
@@ -389,8 +398,8 @@ class Training:
         course, (total, carried_weight) = self._course, step.sums["(loss)"].tolist()
         weight = float(step.sums["(weight)"][0]) + carried_weight
         moved = self._buffers.average(step, len(counted))
-        averages = exchange.averages(step)
-        self._clear_gradients()
+        if (averages := exchange.averages(step)) is not exchange.foreseen:
+            self._clear_gradients()
         carriers, is_spike = counted[:0, 0], False
         if self._recipe.carry:
             is_spike = self._stand_in(step, averages, weight)

@@ -50,7 +50,8 @@ T = TypeVar("T")
 Outcome = Step | BadInput
 Metadata = Mapping[str, Array]
 """Small tensors that ride in the step, summed exactly: the "(buffers)", and so on.
-A name in brackets sorts first, and so is sent last. The exception is "(weight)", the divisor."""
+A name in brackets sorts first, and so is sent last. The exception is "(weight)", the divisor.
+A name that begins with "~" sorts last, and is spare room, which most steps leave empty."""
 
 
 class _Slot(NamedTuple):
@@ -89,6 +90,9 @@ class Exchange:
         self._weight: float | None = None
         """None while this worker abstains."""
         self._factor = 0.0
+        self._omitted: Sequence[str] = ()
+        self.foreseen: dict[Tensor, Tensor] = {}
+        """What each `.grad` has been set to, before the commit."""
         self._lender: _core.Lender | None = None
         """Takes this step's usual gradients, if the model is on the CPU."""
         self._bucket: dict[str, Tensor] = {}
@@ -123,6 +127,7 @@ class Exchange:
             self._shapes | metadata,
             **{**settings, "exact": exact, "tensor_bits": widths, "tuning": tuning},
             divisor="(weight)",
+            spare_tensors=sum(name.startswith("~") for name in sizes),
         )
         slots = (
             _Slot(p, k, p.numel(), self.ring._tensors.index[k]) for p, k in self._names.items()
@@ -167,6 +172,7 @@ class Exchange:
         *,
         is_sum: bool = False,
         unscaled: bool = False,
+        omitted: Sequence[str] = (),
     ) -> None:
         """With a weight of None this worker abstains, and so is not among the step's members.
 
@@ -175,6 +181,7 @@ class Exchange:
         Args:
             is_sum: The gradients are sums over `weight` things, and not their means.
             unscaled: The averages are wanted without the loss scale.
+            omitted: Metadata that this worker will not add.
         """
         if loss_scale < _LEAST_LOSS_SCALE:
             why = "the loss scale has fallen to zero: no scale made the gradients finite"
@@ -182,7 +189,7 @@ class Exchange:
         self.abandon()
         self.bridge.flush()  # Ctrl-C may have cut the last one short.
         self.withdraw()
-        self._weight, self._into = weight, {}
+        self._weight, self._into, self._omitted = weight, {}, omitted
         self._factor = (1.0 if is_sum else weight or 0.0) / loss_scale
         self._open(1.0 if unscaled else loss_scale)
         self._pending = self._begin_attempt()
@@ -258,6 +265,19 @@ class Exchange:
             self._pending._hand_in()
             self._submitted = self._pending
 
+    def foresee(self) -> None:
+        """After `submit`, makes each `.grad` the tensor that its average is being written to.
+
+        If `averages` then returns `foreseen`, nothing is left to do between commit and update.
+        """
+        if self._weight and not self._row_counts:
+            targets = self.bridge.targets()
+            parameters = [self._by_name[name] for name in targets]
+            if all(map(Tensor.is_contiguous, parameters)):
+                self.foreseen = dict(zip(parameters, targets.values(), strict=True))
+                for parameter, target in self.foreseen.items():
+                    parameter.grad = target
+
     def finish(
         self, metadata: Callable[[], Metadata] = dict, note: Callable[[], bytes] = bytes
     ) -> Outcome:
@@ -282,6 +302,7 @@ class Exchange:
         try:
             if self._pending is None or self._pending is not self._submitted:
                 self._send_the_rest()
+                self.bridge.flush()
             return self._persist(attempt)
         except BadInput as refusal:
             self._last_refusal = str(refusal)
@@ -310,8 +331,17 @@ class Exchange:
             self.abandon()
             return {p: self._filled(p, 0.0) for p in self._names if p.requires_grad}
         is_same_scale = loss_scale == self._loss_scale
+        # A worker that did not count may have loaded a copy, and so have run the script's code.
+        is_foreseen = bool(self.foreseen) and self.ring.name in step.members
+        foreseen, self.foreseen = self.foreseen, {}
         written, is_whole = self._close()
-        if not (is_whole and is_same_scale and used.keys() <= written.keys()):
+        is_whole &= is_same_scale and used.keys() <= written.keys()
+        self.foreseen = foreseen
+        self._unforesee([self._by_name[name] for name in step.absent if name in self._by_name])
+        if is_whole and is_foreseen and len(foreseen) == len(used):
+            return foreseen
+        self._unforesee([*foreseen])
+        if not is_whole:
             # The step was replayed, or has been delivered before, or the model was replaced.
             del written
             written = self._decode_again(used, loss_scale)
@@ -332,6 +362,9 @@ class Exchange:
 
     def set_gradients(self, gradients: Mapping[Tensor, Tensor]) -> None:
         """Every other parameter's `.grad` becomes None."""
+        if gradients is self.foreseen:
+            self.foreseen = {}
+            return
         private.set_gradients(
             self._names, gradients, self.bridge.own_users, self.bridge.keeps_memory
         )
@@ -408,7 +441,6 @@ class Exchange:
                 self._outputs.ignore(name)
             elif not self._expects_all:
                 self._expect(parameter, name)
-        self.bridge.flush()
 
     def _send_bucket(self) -> None:
         bucket, computed, self._bucket, self._computed = self._bucket, self._computed, {}, []
@@ -436,7 +468,14 @@ class Exchange:
         self._loss_scale, self._expects_all = loss_scale, False
         self.bridge.open(loss_scale)
 
+    def _unforesee(self, parameters: list[Tensor]) -> None:
+        """So that nobody finds an average that was not committed."""
+        for parameter in parameters:
+            if self.foreseen.pop(parameter, None) is not None:
+                parameter.grad = None
+
     def _close(self) -> tuple[dict[str, Tensor], bool]:
+        self._unforesee([*self.foreseen])
         closed = self.bridge.close()
         self._loss_scale = None
         return closed
@@ -465,6 +504,8 @@ class Exchange:
         pending = self.ring.begin()
         if self._weight is not None:
             pending.add("(weight)", np.array([self._weight], np.float32))
+            if self._omitted:
+                pending._omit(self._omitted)
         return pending
 
     def _hand_in(self, factor: float, arrays: Mapping[str, Memory]) -> None:

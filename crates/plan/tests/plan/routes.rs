@@ -178,3 +178,19 @@ fn a_schedule_is_parsed_from_its_name() {
     }
     assert!("ring".parse::<Schedule>().unwrap_err().to_string().contains("nested"));
 }
+
+#[test]
+fn spare_blocks_get_large_chunks_and_leave_the_others_theirs() {
+    let result_len = |blocks: std::ops::Range<usize>| 1024 * blocks.len();
+    let plan = || Plan::new(&[""; 64], Auto, 2, 1500, &result_len);
+    let chunks = |plan: &Plan| Vec::from_iter((0..plan.chunk_count()).map(|at| plan.blocks(at)));
+    let plain = plan();
+    for (end, ends) in [(1500, vec![]), (1501, vec![1501]), (1650, vec![1550, 1600, 1650])] {
+        let spared = plan().with_spare_blocks(end, &result_len);
+        let all = chunks(&spared);
+        let (usual, spare) = all.split_at(plain.chunk_count());
+        assert_eq!(usual, chunks(&plain));
+        assert_eq!(Vec::from_iter(spare.iter().map(|blocks| blocks.end)), ends);
+        assert!(spared.routes(5).starts_with(&plain.routes(5)));
+    }
+}

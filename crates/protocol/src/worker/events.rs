@@ -205,6 +205,13 @@ impl<B: Backend> Worker<B> {
         }
     }
 
+    /// The caller will not supply this tensor, so its chunks need not wait for the `Finish`.
+    pub fn omit(&mut self, tensor: usize, now: Duration) {
+        if self.delivery.omit(tensor) {
+            self.exchange.run().into_iter().for_each(|run| run.supply(tensor, now));
+        }
+    }
+
     /// Makes this round a refusal on every member. `reason` follows "tensor T of worker W".
     pub fn refuse(&mut self, tensor: String, reason: String) {
         if let Some(submission) = &mut self.delivery.submission {

@@ -172,8 +172,9 @@ impl<B: Backend> Reduction<B> {
             consensus.note_epoch(backend.read().epoch());
             submission.attempts += 1;
             is_finished = submission.finished.is_some();
-            let gradients = submission.gradients.iter().enumerate();
-            gradients.filter(|(_, g)| g.is_some()).for_each(|(tensor, _)| run.supply(tensor, now));
+            let Submission { gradients, omitted, .. } = submission;
+            let known = (0..gradients.len()).filter(|&at| gradients[at].is_some() || omitted[at]);
+            known.for_each(|tensor| run.supply(tensor, now));
         }
         if is_finished {
             run.release(now);

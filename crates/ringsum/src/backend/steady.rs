@@ -47,6 +47,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &Path, adjust: impl Fn(&mut Config
         tensors: vec![TensorSpec::new("weight", [VALUES])],
         codec: Settings::new(32).unwrap(),
         divisor: None,
+        spare_tensors: 0,
         schedule: Schedule::Nested,
         coordinator: String::new(),
         job: "steady".into(),

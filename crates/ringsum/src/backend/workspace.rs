@@ -86,6 +86,7 @@ impl ringsum_protocol::Sums for Sums {
 struct Blocks {
     layout: Layout,
     divisor: Option<usize>,
+    spare_tensors: usize,
     narrow_first_hops: bool,
 }
 
@@ -112,7 +113,11 @@ impl Shape for Blocks {
 
     fn plan(&self, sites: &[Site<'_>], schedule: Schedule) -> Plan {
         let result_len = |blocks| self.layout.result_len(blocks);
-        Plan::new(sites, schedule, self.layout.least_bits(), self.layout.block_count(), &result_len)
+        let spare = (0..self.tensor_count()).rev().take(self.spare_tensors);
+        let spare: usize = spare.map(|tensor| self.layout.tensor_blocks(tensor).len()).sum();
+        let blocks = self.layout.block_count();
+        Plan::new(sites, schedule, self.layout.least_bits(), blocks - spare, &result_len)
+            .with_spare_blocks(blocks, &result_len)
             .with_narrow_first_hops(self.narrow_first_hops)
     }
 }
@@ -125,6 +130,7 @@ pub struct Workspace {
     pub residual: Residual,
     pub outputs: Arc<Outputs>,
     pub(super) holdbacks: Holdbacks,
+    spare_tensors: usize,
     narrow_first_hops: bool,
     /// The attempt under way decodes to the outputs.
     delivers: bool,
@@ -159,6 +165,7 @@ impl Workspace {
             residual,
             outputs,
             holdbacks: Holdbacks::new(&[], false),
+            spare_tensors: config.spare_tensors,
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
             delivered: Mutex::default(),
@@ -178,6 +185,7 @@ impl Workspace {
         Blocks {
             layout: self.codec.layout().clone(),
             divisor: self.outputs.divisor_block(),
+            spare_tensors: self.spare_tensors,
             narrow_first_hops: self.narrow_first_hops,
         }
     }

@@ -182,7 +182,7 @@ impl Node {
     pub(super) fn metrics(&self, state: &State, now: Duration) -> Metrics {
         let (worker, recent_steps) = (state.worker.consensus(), &state.recent_steps);
         let position = worker.position().max(worker.view().start);
-        let tensors = 0..self.layout.tensors().len();
+        let tensors = 0..self.layout.tensors().len() - self.config.spare_tensors;
         let values = tensors.map(|tensor| self.layout.tensor_values(tensor).len()).sum();
         let schedule = state.worker.routing().map_or(self.config.schedule, |r| r.schedule);
         let owned = |names: Vec<&str>| names.into_iter().map(str::to_owned).collect();

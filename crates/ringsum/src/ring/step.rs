@@ -55,6 +55,14 @@ impl Ring {
         self.node.inbox.put(tensor, gradient);
     }
 
+    /// Lets the chunks of these tensors leave without them. None of them may then be added.
+    pub fn omit(&self, tensors: &[usize]) {
+        self.node.update(|state, now| {
+            self.node.inbox.collect(state, now);
+            tensors.iter().for_each(|&tensor| state.worker.omit(tensor, now));
+        });
+    }
+
     /// A whole round, for a caller that has all its tensors.
     pub fn allreduce(
         &self,

@@ -43,6 +43,7 @@ class ReplicaExchange:
     ) -> None:
         self._processes, self._sharded, self._recipe = processes, sharded, recipe
         self._real: Any = None
+        self.foreseen = None
         self._gradients = gradients_of(processes, recipe.parameters)
         self.lacking = self._gradients.lacking
         self._hooks = GradientHooks(recipe.parameters.values(), self._on_gradient)
@@ -69,7 +70,7 @@ class ReplicaExchange:
 
         self.ring = ReplicaRing(processes, settings["state"], join, is_sharded=bool(sharded))
 
-    def begin(self, weight: float | None, loss_scale: float = 1.0, **_: bool) -> None:
+    def begin(self, weight: float | None, loss_scale: float = 1.0, **how: Any) -> None:
         """A second call in a round does nothing. The process's note says that it has given up."""
 
         def begin(parts: list[tuple[float | None, float]]) -> list[int] | None:
@@ -78,9 +79,10 @@ class ReplicaExchange:
             scale = next((scale for each, scale in parts if each is not None), 1.0)
             # FSDP has divided by the number of processes.
             scale = scale / self._processes.size if self._sharded else scale
-            self._real.begin(sum(given) if given else None, scale, is_sum=True, unscaled=True)
+            self._real.begin(sum(given) if given else None, scale, **how)
             return self._gradients.open() if sum(given) else None
 
+        how |= {"is_sum": True, "unscaled": True}
         if not self._has_begun:
             self._has_begun = True
             order = self.ring.call("a round's start", begin, (weight, loss_scale))

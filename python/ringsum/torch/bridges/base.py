@@ -65,8 +65,13 @@ class Bridge(ABC):
     def flush(self) -> None:
         self._executor.flush()
 
-    def let_go(self) -> None:  # noqa: B027
-        """After `flush`. From now on it neither reads nor sets any parameter's `.grad`."""
+    def let_go(self) -> None:
+        """As `flush`. From now on it neither reads nor sets any parameter's `.grad`."""
+        self.flush()
+
+    def targets(self) -> Mapping[str, Tensor]:
+        """After `let_go`: the tensors that the ring is writing to, or none if it cannot tell."""
+        return {}
 
     @abstractmethod
     def close(self) -> tuple[dict[str, Tensor], bool]:

@@ -94,6 +94,9 @@ class CodingBridge(Bridge):
             self._tell([self.mark()], lambda: None)
         super().flush()
 
+    def targets(self) -> Mapping[str, Tensor]:
+        return self._averages
+
     def close(self) -> tuple[dict[str, Tensor], bool]:
         averages, self._averages, self._untold = self._averages, {}, {}
         return averages, self._outputs.close()

@@ -137,7 +137,13 @@ class DeviceBridge(Bridge):
 
     def let_go(self) -> None:
         assert self._uploader is not None
+        self.flush()
         self._uploader.place_latest()
+
+    def targets(self) -> Mapping[str, Tensor]:
+        assert self._uploader is not None
+        averages = self._uploader.averages.items()
+        return {name: each.tensor for name, each in averages if each.tensor is not None}
 
     def close(self) -> tuple[dict[str, Tensor], bool]:
         is_whole = self._outputs.close()

@@ -68,6 +68,13 @@ class HostBridge(Bridge):
         taken, self._taken = self._taken, {}
         self._averages.update(zip(taken, map(Tensor.detach, taken.values()), strict=True))
 
+    def let_go(self) -> None:
+        """The ring has every gradient already."""
+
+    def targets(self) -> Mapping[str, Tensor]:
+        self.flush()
+        return self._averages
+
     def close(self) -> tuple[dict[str, Tensor], bool]:
         self.flush()
         averages, self._averages = self._averages, {}

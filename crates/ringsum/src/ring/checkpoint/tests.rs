@@ -43,6 +43,7 @@ fn with_two_workers(test: impl FnOnce(&Ring, &dyn Fn() -> bool)) {
             tensors: vec![TensorSpec::new("weight", vec![1 << 17])],
             codec: Settings::new(2).unwrap(),
             divisor: None,
+            spare_tensors: 0,
             schedule: Default::default(),
             coordinator: url.clone(),
             job: "copying".into(),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use numpy::PyArray1;
 use numpy::ndarray::ArrayView1;
 use parking_lot::Mutex;
+use pyo3::exceptions::PyFloatingPointError;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyTuple};
 use pyo3::{PyTraverseError, PyVisit};
@@ -146,6 +147,14 @@ impl Ring {
 
     fn omit(&self, py: Python<'_>, tensors: Vec<usize>) {
         py.detach(|| self.ring.omit(&tensors));
+    }
+
+    /// Returns true or raises, so that it can be a bucket's `running`.
+    fn check_finite(&self) -> PyResult<bool> {
+        match self.ring.has_non_finite() {
+            true => Err(PyFloatingPointError::new_err("its gradient is not finite")),
+            false => Ok(true),
+        }
     }
 
     fn request_flush(&self, py: Python<'_>, step: Option<u64>) {

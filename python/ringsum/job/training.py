@@ -1,5 +1,6 @@
 """A training round: a worker's batches become its gradient, and the committed sum an update."""
 
+import logging
 import math
 import time
 from collections.abc import Callable, Iterable, Mapping
@@ -42,6 +43,8 @@ from ringsum.job.sums import Sums
 from ringsum.torch import private
 from ringsum.torch.exchange import Exchange
 
+logger = logging.getLogger("ringsum")
+
 _MOST_REFUSALS = 40
 _STEPS_BEFORE_GROWTH = 2000
 _LEAST_SCALE, _MOST_SCALE = 2.0**-14, 2.0**40
@@ -49,6 +52,10 @@ _LEAST_SCALE, _MOST_SCALE = 2.0**-14, 2.0**40
 
 class _Overflow(Exception):
     """A gradient is not finite at this loss scale, and is at a lower one."""
+
+
+class _NotFinite(BatchFailed):
+    """The gradient is not, after this batch. An earlier one of the step may be the cause."""
 
 
 class _Outweighed(Exception):
@@ -108,6 +115,8 @@ class Training:
         self.carried: Carried | None = None
         self._to_carry: Callable[[], list[BatchId]] = list
         """Lists the next step's batches, if this round may compute the first of them."""
+        self._is_wary = False
+        """This worker's last gradient was not finite, so it examines its batches one by one."""
         self._is_level = False
         """The last round counted this worker, which could have carried a batch as the rest did."""
 
@@ -130,11 +139,14 @@ class Training:
             batches = self._draw(name, loaders, note)
             note.is_idle = batches is None
             if batches is not None:
-                if not (
+                if self._may_sit_out(exchange):
+                    self._is_wary |= self._failures.doubts(self._catalogue, batches)
+                if self._is_wary or not (
                     batches and self._recipe.carry and self._all(self._counts(carried, batches))
                 ):
                     carried = None
                 exact = self._compute(exchange, batches, carried)
+                self._is_wary = False
                 if batches:
                     seconds = (time.monotonic() - began) / (len(batches) - bool(carried))
                     note.paces = [self._pace.mark(seconds) | CARRIED * bool(carried)]
@@ -150,7 +162,11 @@ class Training:
                     return {key: each.reshape(-1).cpu().numpy() for key, each in exact.items()}
                 note.details["kinds"] = kinds
         except BatchFailed as failed:
-            note.details["failed"] = self._failures.report(name, self._catalogue, failed)
+            if isinstance(failed, _NotFinite) and not self._is_wary:
+                logger.warning("%s sits out step %d: %s", name, course.step, failed.why)
+                self._is_wary = note.details["wary"] = True
+            else:
+                note.details["failed"] = self._failures.report(name, self._catalogue, failed)
         except _Overflow:
             note.details["overflow"] = True
         except _Outweighed:
@@ -241,7 +257,7 @@ class Training:
                 continue
             hides = exchange if at == len(batches) and not is_careful else None
             losses[batch], weight = self._backward(batch, read, scale, weight, hides)
-            if is_careful:
+            if is_careful or (self._is_wary and not hides):
                 self._examine(batch, read)
             if survey and at < len(batches):
                 survey.note_batch(weight, is_last=at == len(batches) - 1)
@@ -249,11 +265,7 @@ class Training:
             self._begin(exchange, weight, scale)
             for parameter in exchange.lacking():
                 exchange.add(parameter, parameter.grad)
-        total = 0.0
-        for batch, loss in losses.items():
-            if not math.isfinite(total := total + loss.item()):
-                raise BatchFailed(batch, f"its loss is {loss.item()}")
-        unweighed = carried.weight if carried else 0.0
+        total, unweighed = _total(losses), carried.weight if carried else 0.0
         if unweighed > 2 * weight:
             raise _Outweighed
         exact = {"(loss)": torch.tensor([total, unweighed], dtype=torch.float32, device="cpu")}
@@ -270,13 +282,26 @@ class Training:
                 weight += own_weight
                 if exchange:
                     self._begin(exchange, weight, scale)
-                with exchange.handing_in() if exchange else nullcontext():
-                    (loss if scale == 1 else loss.float() * scale).backward()
+                is_watched = exchange is not None and self._may_sit_out(exchange)
+                try:
+                    with exchange.handing_in(is_watched=is_watched) if exchange else nullcontext():
+                        (loss if scale == 1 else loss.float() * scale).backward()
+                except FloatingPointError as error:
+                    if not is_watched:
+                        raise
+                    _total({batch: loss})
+                    raise _NotFinite(batch, str(error) or repr(error)) from None
                 self._graph = loss if exchange else None
                 return loss.detach(), weight
         finally:
             self.batch = None
             self._buffers.put_back()
+
+    def _may_sit_out(self, exchange: Exchange) -> bool:
+        """Whether the ring finds a NaN in time is a race, so a job that must repeat itself waits
+        for the refusal. So does one with a loss scale, which all must lower together."""
+        is_own = isinstance(exchange, Exchange)
+        return is_own and not (self._recipe.loss_scale or exchange.ring.waits_for_all)
 
     def _begin(self, exchange: Exchange, weight: float, scale: float) -> None:
         omitted = [CARRIER, *self.sums.unused_pages()]
@@ -345,7 +370,7 @@ class Training:
         if names := [name for name, (batch, *_) in failed.items() if batch[1] in doubted]:
             ledger.pass_on(names)
 
-        has_trouble = bool(failed or overflows or kinds) or counted is None
+        has_trouble = bool(failed or overflows or kinds or notes.details("wary")) or counted is None
         self._follow_refusals(outcome, has_overflow=bool(overflows), has_trouble=has_trouble)
         if has_counted or not has_trouble:
             course.turn = 0 if is_last_turn else course.turn + 1
@@ -444,6 +469,14 @@ class Training:
             course.loss_scale = min(max(scale, _LEAST_SCALE), _MOST_SCALE)
             course.scaled_at = course.step
             self._log.add(loss_scale=course.loss_scale)
+
+
+def _total(losses: Mapping[BatchId, Tensor]) -> float:
+    total = 0.0
+    for batch, loss in losses.items():
+        if not math.isfinite(total := total + loss.item()):
+            raise BatchFailed(batch, f"its loss is {loss.item()}")
+    return total
 
 
 def _loss_and_weight(result: Any) -> tuple[Tensor, float]:

@@ -210,12 +210,17 @@ class Exchange:
         self._lender = None
 
     @contextmanager
-    def handing_in(self) -> Iterator[None]:
-        """Around a step's last backward pass, so that each gradient leaves once it is whole."""
+    def handing_in(self, *, is_watched: bool = False) -> Iterator[None]:
+        """Around a step's last backward pass, so that each gradient leaves once it is whole.
+
+        If it `is_watched`, the pass raises `FloatingPointError` once the ring has come to a value
+        that is not finite. The caller may then abstain, and spare the others a refusal.
+        """
+        running: Callable[[], object] = self.ring._core.check_finite if is_watched else tuple
         self._hooks.refresh()
         self._is_handing_in = True
         try:
-            self._hooks.collect(bucket := self.bucket(tuple))
+            self._hooks.collect(bucket := self.bucket(running))
             yield
             bucket.send()
         finally:
@@ -223,6 +228,9 @@ class Exchange:
             self._hooks.collect(None)
         for parameter in self.lacking():
             self.add(parameter, parameter.grad)
+        if is_watched:  # A device may be far behind its hooks.
+            self.bridge.mark().synchronize()
+            running()
 
     def bucket(self, running: Callable[[], object]) -> _core.Bucket:
         """For `GradientHooks.collect`. It does what `add` does, until `running` gives None."""

@@ -212,6 +212,11 @@ impl<B: Backend> Worker<B> {
         }
     }
 
+    /// Whether the gradient so far will have the round refused, unless the caller takes it back.
+    pub fn has_non_finite(&self) -> bool {
+        self.exchange.has_non_finite()
+    }
+
     /// Makes this round a refusal on every member. `reason` follows "tensor T of worker W".
     pub fn refuse(&mut self, tensor: String, reason: String) {
         if let Some(submission) = &mut self.delivery.submission {

@@ -120,6 +120,10 @@ impl<B: Backend> Reduction<B> {
         self.running.as_mut()?.paused.take()
     }
 
+    pub fn has_non_finite(&self) -> bool {
+        self.running.as_ref().is_some_and(|running| running.non_finite)
+    }
+
     pub fn is_flushing(&self) -> bool {
         self.running.as_ref().is_some_and(|running| running.run.routing().is_flush)
     }

@@ -63,6 +63,12 @@ impl Ring {
         });
     }
 
+    /// Whether a NaN or an infinity has been found in what was added. A backward pass must not wait
+    /// for the lock, so it may take several calls to say so.
+    pub fn has_non_finite(&self) -> bool {
+        self.node.state.try_lock().is_some_and(|state| state.worker.has_non_finite())
+    }
+
     /// A whole round, for a caller that has all its tensors.
     pub fn allreduce(
         &self,

@@ -90,7 +90,8 @@ class ReplicaExchange:
                 self._gradients.begin(order, 1.0)
 
     @contextmanager
-    def handing_in(self) -> Iterator[None]:
+    def handing_in(self, **_: bool) -> Iterator[None]:
+        """No pass is watched, since the ring cannot tell whose part of a sum was not finite."""
         self._hooks.refresh()
         self._arrived = set() if self._overlaps else None
         try:

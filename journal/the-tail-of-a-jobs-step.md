@@ -3,7 +3,7 @@
 In the rehearsal, `Job`'s median step exposed 124 ms. The first release's wrapper had 47, and 97% goodput allows about 20.
 
 `python -m benchmarks.job_timeline 64 6e6` runs the rehearsal's script and network for 17 steps, one of which has a NaN, and puts all workers on one clock.
-Figures for 64 workers are from two runs of each build, in turn, on a 32-core EYPC whose host was busy. Those for 4 workers are single runs on four cores of a loaded Xeon.
+Figures for 64 workers are from two runs of each build, in turn, on a 32-core EPYC whose host was busy. Those for 4 workers are single runs on four cores of a loaded Xeon.
 
 ## Where the time went
 
@@ -67,7 +67,8 @@ In its next round that worker examines each micro-batch, so that it blames the r
 So is one under a loss scale, in a replica, or with `straggler_wait=inf`, where a race must not decide who is in a step.
 On a GPU the hooks may run far ahead of the device, so the ring is asked once more when the device is done. The wire's time would then be exposed. That has not run on a GPU.
 
-**A batch that fails twice still costs the others.** The worker that gives the second opinion first repeats a good batch, and so is late. It could abstain and repeat it during the wait. That was not built.
+A batch that fails twice gets a second opinion, from a worker that first repeats a good batch. That worker now draws one batch fewer, so as not to be late.
+**With one batch a step it is still late.** It could abstain, and repeat the good one during the wait. That was not built.
 
 ## The start
 

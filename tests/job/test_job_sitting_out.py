@@ -67,6 +67,7 @@ def check_only_spoilt_work_was_lost(crew):
         for name, batches in event["members"].items()
     }
     spoilt = turns("spoilt")
+    assert max(turns("loss").values()) == Script.micro_batches
     assert spoilt and {k: n for k, n in turns("loss").items() if k not in spoilt} == counted
 
 

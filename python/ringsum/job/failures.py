@@ -85,6 +85,10 @@ class Failures:
         read = loaders.get(batch)
         return read._replace(pickled=None) if key in self._dropped else read
 
+    def repeats(self, data: str, batches: Callable[[], Iterable[BatchId]]) -> bool:
+        """Whether reading them will take the time of one more, since a good one comes first."""
+        return bool(self._suspects) and any((data, *each) in self._suspects for each in batches())
+
     def suspects(self, data: str) -> dict[int, str]:
         """The units that await a second opinion, and the worker that gave the first."""
         return {key[2]: name for key, name in self._suspects.items() if key[0] == data}

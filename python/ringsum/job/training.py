@@ -132,6 +132,11 @@ class Training:
         if not course.turn:
             is_behind = course.carries and not self._is_level
             self._draws = max(1, self._pace.batches - is_behind)
+            if self._draws > 1 and self._may_sit_out(exchange):
+                # A stream's last draw cannot be put off, since no other may come to its shard.
+                most = self._draws - (not self._catalogue.data.is_indexed)
+                draw = partial(self.ledger.draw, name, course.step, 0, lambda _: False, most)
+                self._draws -= self._failures.repeats(self._catalogue.name, lambda: draw()[0])
         if self._draws < self._recipe.micro_batches:
             note.details["draws"] = self._draws
         carried, self.carried, self._to_carry = self.carried, None, list

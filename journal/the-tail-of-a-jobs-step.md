@@ -52,6 +52,8 @@ A first version freed the graph during the wait too. That made the wait's Python
 The check that work has changed no state is 2.5 of the first row's 3.1 ms. It reads 1,450 tensors' versions and sizes from cold memory.
 It could run during the wait and report in the next round. But a wrong update would then be applied before it was named, so it stays.
 
+Before these changes, `make bench-job` gave a tiny model 6.0 ms a step, and 2.9 under `DataParallel`, with two workers on a 32-core EPYC. At 57e6 parameters they were alike. It has not run since.
+
 ## A NaN
 
 A NaN in one gradient had the step refused. All workers then repeated it with no overlap, to find the batch, and a second opinion made another worker late.

@@ -1,6 +1,5 @@
 """What a rehearsal's record says: goodput, what each event cost, and a timeline."""
 
-import re
 import statistics
 from collections import defaultdict
 from collections.abc import Iterator
@@ -10,6 +9,7 @@ import numpy as np
 from matplotlib.figure import Figure
 from ringsum.lab.faults import record
 
+from benchmarks.evictions import evictions
 from benchmarks.rehearsal import orders, promises
 from benchmarks.rehearsal.conductor import EVENTS, SICKNESS
 
@@ -54,18 +54,12 @@ class Report:
 
     def bystanders(self) -> set[str]:
         """Evictions of workers that no recent event had struck."""
-        found = {}
-        pattern = r"^([\d.]+) \S+ \S+ (.*?)(?: and \d+ more)? evicted (from step .*)"
-        for time, names, rest in re.findall(pattern, self.log, re.MULTILINE):
-            for name in names.split(", "):
-                found.setdefault((name, rest), float(time))
         return {
-            f"{name} {rest}"
-            for (name, rest), time in found.items()
-            if "closed its ring" not in rest
-            and name not in self.sick
+            str(eviction)
+            for eviction, time in evictions(self.log).items()
+            if eviction.name not in self.sick
             and not any(
-                name in event["victims"] and 0 <= time - event["time"] <= CHARGED_FOR_S
+                eviction.name in event["victims"] and 0 <= time - event["time"] <= CHARGED_FOR_S
                 for event in self.events
             )
         }

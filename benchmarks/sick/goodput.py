@@ -6,6 +6,8 @@ from dataclasses import dataclass
 
 from ringsum.lab.check.history import History
 
+from benchmarks.evictions import evictions
+
 HEALTHY_STEPS = 6
 
 
@@ -43,9 +45,16 @@ class Goodput:
     def lost_seconds(self) -> float:
         return sum(period - self.healthy_step for period, _ in self._steps(self.spell.began))
 
-    def bystanders_evicted(self) -> list[str]:
+    def bystanders_evicted(self, log: str) -> list[str]:
+        """A victim that counts as healthy, as a restarted one does, may go only by its death."""
+        healthy, victims = self.spell.healthy, self.spell.victims
         stayed = self.everyone.intersection(*(step.ring for _, step in self.commits))
-        return sorted(self.everyone - stayed - self.spell.victims)
+        found = {name: name for name in self.everyone - stayed - victims}
+        for eviction in evictions(log):
+            was_killed = eviction.name in victims and eviction.reason == "its process is gone"
+            if eviction.name in healthy and not was_killed:
+                found[eviction.name] = str(eviction)
+        return sorted(found.values())
 
     def seconds_to_return(self) -> float:
         """From the cure to the first step that counts everyone."""

@@ -147,6 +147,27 @@ fn the_timeout_grows_with_repeated_delays_and_shrinks_once_they_end() {
 }
 
 #[test]
+fn delays_that_have_stopped_coming_soon_count_half() {
+    let mut watcher = Watcher::in_group();
+    for _ in 0..2 {
+        watcher.run(ms(200), &[2]);
+        watcher.look(&[]);
+    }
+    watcher.run(ms(10_000), &[]);
+    assert_eq!(watcher.time_until_overdue(), ms(450));
+}
+
+#[test]
+fn two_freezes_do_not_make_a_group_wait_out_the_third() {
+    let mut watcher = Watcher::in_group();
+    watcher.run(ms(2_000), &[2]);
+    watcher.look(&[]);
+    watcher.now += ms(2_000);
+    watcher.run(ms(1_000), &[]);
+    assert_eq!(watcher.time_until_overdue(), ms(250));
+}
+
+#[test]
 fn a_second_connection_that_carries_only_pings_is_not_taken_for_jitter() {
     let mut watcher = Watcher::in_group();
     for ping_age_ms in (0..300).step_by(50).cycle().take(60) {

@@ -10,6 +10,7 @@ use crate::reports::Reports;
 use crate::set::MemberSet;
 use crate::succession::Successor;
 use crate::view::{Reason, View, fingerprint};
+use crate::worth::Stakes;
 
 /// The head start that each group of writers gives the group before it. Groups double in size.
 const HEAD_START: Duration = Duration::from_millis(250);
@@ -167,7 +168,7 @@ impl ViewChange {
         if !self.reports.denials.is_empty() {
             self.denials_until.get_or_insert(now + heartbeat_timeout);
         }
-        let is_full = self.may_bypass(&self.reports.missing(self.members), view);
+        let is_full = self.may_bypass(&self.reports.missing(self.members), view, now);
         // Whoever went silent with the suspects has already had its `heartbeat_timeout`.
         let is_late = now >= self.stopped_at + heartbeat_timeout
             || self.suspected_since.is_some_and(|since| now >= since + heartbeat_timeout / 4);
@@ -215,13 +216,20 @@ impl ViewChange {
         }
     }
 
-    /// Whether we need not wait for these: all are overdue, and they are few, or one machine's.
-    fn may_bypass(&self, missing: &MemberSet, view: &View) -> bool {
+    /// Whether we need not wait for these: all are overdue, and they are few, or one machine's. One
+    /// rack's are first waited for as long as their gradients are worth.
+    fn may_bypass(&self, missing: &MemberSet, view: &View, now: Duration) -> bool {
+        let rack = |rank: usize| &view.members[rank].worker.rack;
+        let other_rack = missing.iter().map(rack).find(|&it| it != rack(self.me));
+        let patience =
+            Stakes { members: self.members, ..Stakes::default() }.patience(missing.len());
         let machine = |rank: usize| view.members[rank].worker.address.ip();
         let other_machine = missing.iter().map(machine).find(|&ip| ip != machine(self.me));
         missing.iter().all(|rank| self.reports.overdue.contains(rank))
             && (missing.len() <= (self.members * MOST_BYPASSED_PERCENT / 100).max(1)
-                || missing.iter().all(|rank| Some(machine(rank)) == other_machine))
+                || missing.iter().all(|rank| Some(machine(rank)) == other_machine)
+                || (now >= self.stopped_at + patience * self.stretch
+                    && missing.iter().all(|rank| Some(rack(rank)) == other_rack)))
     }
 
     fn is_healing(&self, now: Duration, heartbeat_timeout: Duration) -> bool {
@@ -513,6 +521,22 @@ mod tests {
         });
         let (wrote, _) = turns.into_iter().find(|&(_, may_write)| may_write).unwrap();
         assert_eq!(wrote, 140 * TICK + SETTLE);
+    }
+
+    #[test]
+    fn many_that_are_overdue_are_bypassed_before_the_timeout_only_if_they_share_a_rack() {
+        let wrote = [16, 8].map(|rack_size| {
+            let mut view = ring_of(64);
+            for (rank, member) in view.members.iter_mut().enumerate() {
+                member.worker.rack = format!("r{}", rank / rack_size);
+            }
+            let turns = turns(0, &view, |change, _| {
+                hear_from(change, 0..48);
+                change.reports.overdue = (48..64).collect();
+            });
+            turns.into_iter().find(|&(_, may_write)| may_write).unwrap().0
+        });
+        assert_eq!(wrote, [Duration::from_secs(2) + SETTLE, TIMEOUT + SETTLE]);
     }
 
     /// A third of the ring is blocked for 6 s. Then all but one of the rest are back.

@@ -20,7 +20,7 @@
 //! - `skipping`: closing a round without the latest of them.
 //! - `roll`: who added no gradient to a round, and whether the next step is a flush.
 //! - `notes`: what each member's caller tells the others in a round.
-//! - `traffic`, `slow_link`: which flow, if any, held a round up, and whether our link is to blame.
+//! - `traffic`, `crawl`, `slow_link`: which flow holds a round up, and whether our link is to blame.
 //! - `numbering`, `work`: the model's step, and how long each caller worked, for people to read.
 //! - [`Consensus`] joins these, and leaves by a flush.
 //! - [`CatchUp`] brings a worker back into the ring, from the members' [`History`].
@@ -36,6 +36,7 @@ mod breaks;
 mod catch_up;
 mod commit_tree;
 pub mod consensus;
+mod crawl;
 mod decide;
 mod detector;
 pub mod encoding;
@@ -80,6 +81,7 @@ pub use catch_up::{
 };
 pub use commit_tree::{Summary, Vote};
 pub use consensus::{Commit, Consensus, Stored, Timing};
+pub use crawl::{FlowSample, Look};
 pub use decide::{Candidate, Founder, Proposal, bootstrap};
 pub use detector::LinkSample;
 pub use error::{CallerError, Error};

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::commit_tree::Vote;
+use crate::crawl::Symptom;
 use crate::detector::Heartbeat;
 use crate::lateness::Notice;
 use crate::lockstep::Loss;
@@ -88,4 +89,12 @@ pub enum Body {
         round: u64,
         delay: Duration,
     },
+    /// What the sender sends us in this round crawls, though most of its other flows do not.
+    Crawls {
+        round: u64,
+        symptom: Symptom,
+    },
+    /// From a member whose link may be too sick for it to see that in time.
+    IsStoreUp,
+    StoreIsUp,
 }

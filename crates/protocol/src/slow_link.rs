@@ -22,9 +22,14 @@ const HEALTHY_ABOVE: f64 = 0.75;
 /// Above this share a healthy neighbour's probe may have been disturbed, so it takes two, a few rounds
 /// apart at most. None will do if the verdict may end a job in lockstep, or a worker with no state.
 const SURELY_SLOW_BELOW: f64 = 0.25;
+/// No probe of a healthy link comes to so small a share of what it has carried in a round.
+const FALLEN_BELOW: f64 = 0.5;
+/// Buffers and bursts hold about this much, which a short round's bytes may owe their speed to.
+const BUFFERED: Duration = Duration::from_millis(100);
 const DOUBT_LASTS: Duration = Duration::from_secs(10);
-/// A probe costs the ring up to a second. So after one that finds nothing, delays that are no worse
-/// are looked into again only once they have added up to this.
+const PROBE_COST: Duration = Duration::from_secs(1);
+/// After a probe that finds nothing, delays that are no worse are looked into again only once they
+/// have added up to this.
 const INQUIRE_EVERY: Duration = Duration::from_secs(30);
 const RETEST_EVERY: Duration = Duration::from_secs(2);
 /// Each retest takes some of its partners' bandwidth, so a lasting fault gets fewer.
@@ -42,6 +47,14 @@ pub struct SlowLink {
     /// Going on without this worker would end it, or its job.
     pub is_fatal: bool,
     evidence: Evidence,
+    /// Any link that is fit for this ring has this rate, as of the last commit.
+    least_rate: f64,
+    /// The highest rate that ours has kept up for a whole round.
+    carried_rate: f64,
+    /// It came near that in the last round too, so a delay is likelier chance than a new fault.
+    has_kept_pace: bool,
+    /// What our flows have added to rounds since the last probe.
+    delays: Duration,
     inquiry: Option<Inquiry>,
     /// The round and the time of a probe that was slow, but not surely so.
     doubted: Option<(u64, Duration)>,
@@ -59,7 +72,8 @@ struct Evidence {
     sent: Vec<Option<Duration>>,
     /// By sender.
     received: BTreeMap<usize, Duration>,
-    least_rate: f64,
+    /// Whether any flow within our rack was slow, if there are such. Otherwise its uplink is to blame.
+    is_slow_in_rack: Option<bool>,
     implicates_us: bool,
 }
 
@@ -76,7 +90,7 @@ impl Evidence {
         };
         let sent = of_most(self.sent.iter().flatten().copied().collect());
         sent.max(of_most(self.received.values().copied().collect()))
-            .filter(|_| !self.sent.is_empty())
+            .filter(|_| !self.sent.is_empty() && self.is_slow_in_rack != Some(false))
     }
 }
 
@@ -84,9 +98,7 @@ impl Evidence {
 #[derive(Default)]
 struct Inquiry {
     began: Duration,
-    least_rate: f64,
     delay: Duration,
-    delays_since: Duration,
     has_cleared_us: bool,
 }
 
@@ -129,12 +141,20 @@ impl SlowLink {
         now: Duration,
     ) -> bool {
         if let Some(evidence) = self.evidence_of(round) {
-            (evidence.sent, evidence.least_rate) = (delays, least_rate);
+            evidence.sent = delays;
+            self.least_rate = least_rate;
         }
         self.weigh(now)
     }
 
-    /// The same for one that we received, of which we may hear before or after the commit.
+    /// Call it before a flow within our rack is noted.
+    pub fn note_rackmate(&mut self, round: u64, has_delayed: bool) {
+        if let Some(evidence) = self.evidence_of(round) {
+            *evidence.is_slow_in_rack.get_or_insert_default() |= has_delayed;
+        }
+    }
+
+    /// As [`note_sent`](Self::note_sent), for a flow that we received. We may hear of it before the commit.
     pub fn note_received(
         &mut self,
         round: u64,
@@ -144,6 +164,31 @@ impl SlowLink {
     ) -> bool {
         self.evidence_of(round).map(|evidence| evidence.received.insert(sender, delay));
         self.weigh(now)
+    }
+
+    /// Our link is seen to lose packets in the round under way, which counts as a first probe. Returns
+    /// whether to probe both links.
+    pub fn note_losses(&mut self, now: Duration) -> bool {
+        let is_due = self.inquiry.as_ref().is_none_or(|last| {
+            now >= last.began + if last.has_cleared_us { INQUIRE_EVERY } else { RETEST_EVERY }
+        });
+        if is_due {
+            self.doubted = Some((self.evidence.round, now));
+            self.inquiry = Some(Inquiry { began: now, ..Inquiry::default() });
+        }
+        is_due
+    }
+
+    /// Our flows of a whole round came to these `bytes`, and we were ready after this `time`.
+    pub fn note_carried(&mut self, bytes: f32, time: Duration) {
+        let rate = 8.0 * f64::from(bytes) / (time + BUFFERED).as_secs_f64();
+        self.has_kept_pace = rate >= HEALTHY_ABOVE * self.carried_rate;
+        self.carried_rate = self.carried_rate.max(rate);
+    }
+
+    /// A rate under this needs no comparison. A ring's pace may need nearly all of a healthy link.
+    pub fn surely_slow_below(&self) -> f64 {
+        (FALLEN_BELOW * self.carried_rate).max(SLOW_BELOW * self.least_rate).min(self.least_rate)
     }
 
     fn evidence_of(&mut self, round: u64) -> Option<&mut Evidence> {
@@ -158,16 +203,16 @@ impl SlowLink {
         if std::mem::replace(&mut self.evidence.implicates_us, true) || self.is_slow() {
             return false;
         }
-        let is_due = self.inquiry.as_mut().is_none_or(|last| {
-            last.delays_since = last.delays_since.saturating_add(delay);
-            match last.has_cleared_us {
-                true => last.delays_since >= INQUIRE_EVERY || delay / 2 >= last.delay,
+        self.delays = self.delays.saturating_add(delay);
+        let is_worth_it = !self.has_kept_pace || self.delays >= PROBE_COST;
+        let is_due = is_worth_it
+            && self.inquiry.as_ref().is_none_or(|last| match last.has_cleared_us {
+                true => self.delays >= INQUIRE_EVERY || delay / 2 >= last.delay,
                 false => now >= last.began + RETEST_EVERY,
-            }
-        });
+            });
         if is_due {
-            let least_rate = self.evidence.least_rate;
-            self.inquiry = Some(Inquiry { began: now, delay, least_rate, ..Inquiry::default() });
+            self.delays = Duration::ZERO;
+            self.inquiry = Some(Inquiry { began: now, delay, ..Inquiry::default() });
         }
         is_due
     }
@@ -175,15 +220,18 @@ impl SlowLink {
     /// Takes a probe's rates, in bits a second. Returns the rate that ours was held against.
     pub fn measured(&mut self, rate: f64, usual_rate: Option<f64>, now: Duration) -> Option<f64> {
         let compared = usual_rate.map(|rate| (rate, now));
+        let is_surely_slow = rate < self.surely_slow_below();
         let Some(finding) = &mut self.finding else {
             let inquiry = self.inquiry.get_or_insert_default();
-            let (least_rate, round) = (inquiry.least_rate, self.evidence.round);
+            let (least_rate, round) = (self.least_rate, self.evidence.round);
             let is_slow = match usual_rate.map(|usual| rate / usual) {
-                None => rate < least_rate && !self.is_fatal,
+                None => is_surely_slow && !self.is_fatal,
                 Some(..SURELY_SLOW_BELOW) => true,
                 Some(SURELY_SLOW_BELOW..SLOW_BELOW) if !self.is_fatal => {
                     let last = self.doubted.replace((round, now));
-                    last.is_some_and(|(then, at)| round <= then + 2 || now < at + DOUBT_LASTS)
+                    rate < FALLEN_BELOW * self.carried_rate
+                        || last
+                            .is_some_and(|(then, at)| round <= then + 2 || now < at + DOUBT_LASTS)
                 }
                 Some(_) => {
                     (inquiry.has_cleared_us, self.doubted) = (true, None);
@@ -224,6 +272,15 @@ impl SlowLink {
             (self.recovered, self.finding) = (Some((now, finding.passes)), None);
         }
         Some(usual_rate)
+    }
+
+    /// Keeps a comparison that has come after the verdict, which spares the ring one at our return.
+    pub fn compared(&mut self, usual_rate: Option<f64>, now: Duration) {
+        if let Some(finding) = &mut self.finding
+            && let Some(rate) = usual_rate.filter(|&it| it > self.carried_rate.max(self.least_rate))
+        {
+            finding.usual_rate.get_or_insert((rate, now));
+        }
     }
 
     /// In place of [`tick`](Self::tick), for a run in lockstep. It ends the run once every probe over
@@ -356,14 +413,61 @@ mod tests {
         assert_eq!(verdicts, [true, true, true, true, true, false]);
     }
 
-    /// Expected to fail. A flat ring's pace can need nearly all of a healthy link.
+    /// A flat ring's pace can need nearly all of a healthy link.
     #[test]
-    #[should_panic(expected = "convicted")]
     fn a_healthy_link_is_not_found_slow_for_one_probe_just_under_the_rings_pace() {
         let mut link = SlowLink::default();
         link.note_sent(7, vec![Some(SECOND)], 0.85 * USUAL, SECOND);
         link.measured(0.83 * USUAL, None, SECOND);
         assert!(!link.is_slow(), "it is convicted");
+    }
+
+    #[test]
+    fn a_link_just_under_the_rings_pace_needs_no_comparison_if_it_has_carried_far_more() {
+        let mut link = SlowLink::default();
+        link.note_carried(USUAL as f32 / 8.0, SECOND);
+        link.note_sent(7, vec![Some(SECOND)], 0.15 * USUAL, SECOND);
+        link.measured(0.12 * USUAL, None, SECOND);
+        assert!(link.is_slow());
+    }
+
+    #[test]
+    fn a_late_comparison_is_kept_for_the_retests_unless_that_link_was_slow_too() {
+        for (share, kept) in [(1.0, Some(USUAL)), (0.3, None)] {
+            let mut link = SlowLink::default();
+            link.note_carried(USUAL as f32 / 16.0, SECOND);
+            link.note_sent(7, vec![Some(SECOND)], USUAL / 5.0, SECOND);
+            link.measured(USUAL / 10.0, None, SECOND);
+            link.compared(Some(share * USUAL), SECOND);
+            assert_eq!(link.measured(USUAL, None, SECOND), kept);
+        }
+    }
+
+    #[test]
+    fn one_probe_at_a_third_of_the_usual_rate_convicts_a_link_that_has_carried_far_more() {
+        let mut link = SlowLink::default();
+        link.note_carried(USUAL as f32 / 8.0, SECOND);
+        link.measured(USUAL / 3.0, Some(USUAL), SECOND);
+        assert!(link.is_slow());
+    }
+
+    #[test]
+    fn a_link_that_carries_what_it_always_has_is_probed_only_once_its_delays_cost_as_much() {
+        let mut link = SlowLink::default();
+        let probes = [0, 1, 2].map(|round| {
+            link.note_carried(1e6, SECOND);
+            link.note_sent(round, vec![Some(SECOND * 2 / 5)], 0.0, SECOND)
+        });
+        assert_eq!(probes, [false, false, true]);
+    }
+
+    #[test]
+    fn a_link_is_not_suspected_unless_a_flow_within_its_rack_was_slow_too() {
+        let mut link = SlowLink::default();
+        link.note_rackmate(7, false);
+        assert!(!link.note_sent(7, vec![Some(SECOND), Some(SECOND), None], 0.0, SECOND));
+        link.note_rackmate(7, true);
+        assert!(link.note_received(7, 1, SECOND, SECOND));
     }
 
     #[test]

@@ -97,10 +97,10 @@ impl Traffic {
         (stands_out && stakes.gains(absent.max(1), delay)).then_some(delay)
     }
 
-    /// Bits a second. Below this, a member's `bytes` take longer than a whole usual round, and four
-    /// times as long as the typical flow.
+    /// Bits a second. Below this, a member's `bytes` take clearly longer than a whole usual round, and
+    /// four times as long as the typical flow.
     pub(crate) fn least_rate(&self, bytes: f32, period: Duration) -> f64 {
-        (8.0 * bytes / period.as_secs_f32().max(4.0 * self.typical_s())).into()
+        (8.0 * bytes / (period.as_secs_f32() + LEAST_BUSY_S).max(4.0 * self.typical_s())).into()
     }
 
     /// The flow that held up a round in which even the last member to hand in waited `exposed_s`.

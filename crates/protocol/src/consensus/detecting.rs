@@ -125,13 +125,32 @@ impl Consensus {
         self.pleads_slow = is_slow;
         match self.phase {
             Phase::Stepping(_) if is_slow && now >= self.store_seen + STORE_SEEN_FOR => {
-                self.check_store_is_up(now)
+                self.ask_after_store(now)
             }
             _ => self.leave_if_slow(now),
         }
     }
 
-    pub(super) fn leave_if_slow(&mut self, now: Duration) {
+    /// A call to the store crosses our sick link several times, and a word with the watch group once.
+    pub(crate) fn ask_after_store(&mut self, now: Duration) {
+        self.check_store_is_up(now);
+        for rank in Vec::from_iter(self.detector.group().into_iter().flat_map(Group::ranks)) {
+            self.send(rank, Body::IsStoreUp);
+        }
+    }
+
+    pub(super) fn vouch_for_store(&mut self, is_up: bool) {
+        for asker in std::mem::take(&mut self.store_askers).into_iter().filter(|_| is_up) {
+            self.reply(asker, Body::StoreIsUp);
+        }
+    }
+
+    pub(super) fn note_store_is_up(&mut self, now: Duration) {
+        self.store_seen = now;
+        self.leave_if_slow(now);
+    }
+
+    fn leave_if_slow(&mut self, now: Duration) {
         if std::mem::take(&mut self.pleads_slow) {
             self.excuse(Reason::Slow, now);
         }

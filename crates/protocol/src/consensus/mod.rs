@@ -33,6 +33,7 @@ use crate::backoff::Backoff;
 use crate::blocked::Blocked;
 use crate::breaks::Breaks;
 use crate::commit_tree::{self, Summary, Votes};
+use crate::crawl::Symptom;
 use crate::decide::{Candidate, Proposal};
 use crate::detector::Detector;
 use crate::lateness::Lateness;
@@ -121,6 +122,8 @@ pub enum Output {
         round: u64,
         delay: Duration,
     },
+    /// The flow of the member at this rank crawls on its way to us, in the round under way.
+    Crawls(usize, Symptom),
     /// Leave this in the run's note, unless that has one. Answer with [`Consensus::loss_noted`].
     NoteLoss(Loss),
     /// The run is over, and our neighbours have been told. This worker must end.
@@ -187,6 +190,8 @@ pub struct Consensus {
     pleads_slow: bool,
     /// When the store last answered.
     store_seen: Duration,
+    /// The members that want to know how our next read of it goes.
+    store_askers: BTreeSet<Incarnation>,
     skipping: Skipping,
     pub(crate) backoff: Backoff,
     non_finite: NonFinite,
@@ -241,6 +246,7 @@ impl Consensus {
             detector: Detector::new(timing.heartbeat_timeout, now),
             pleads_slow: false,
             store_seen: Duration::ZERO,
+            store_askers: BTreeSet::new(),
             skipping: Skipping::default(),
             backoff: Backoff::default(),
             non_finite: NonFinite::default(),
@@ -487,6 +493,15 @@ impl Consensus {
                 let is_recent = round.abs_diff(self.position.round) <= 1;
                 self.outputs.extend(is_recent.then_some(Output::HeldUp { sender, round, delay }));
             }
+            (Body::Crawls { round, symptom }, Some(sender)) => {
+                let is_current = round == self.position.round;
+                self.outputs.extend(is_current.then_some(Output::Crawls(sender, symptom)));
+            }
+            (Body::IsStoreUp, Some(sender)) => {
+                self.store_askers.insert(self.view.members[sender].worker.incarnation);
+                self.read_store(now);
+            }
+            (Body::StoreIsUp, Some(_)) => self.note_store_is_up(now),
             (Body::Refute, Some(sender)) => self.hear_refutation(sender),
             (Body::Stopped(reports), Some(sender)) => self.hear_reports(sender, &reports, now),
         }

@@ -128,6 +128,7 @@ impl Consensus {
             _ => return,
         };
         self.store_is_up = held_proposals && result.is_ok();
+        self.vouch_for_store(result.is_ok());
         let Stored { version, view, may_be_rolled_back, empty_for } = match result {
             Ok(stored) => stored,
             Err(mut error) => {
@@ -143,8 +144,7 @@ impl Consensus {
             self.alibi.note_view_in_store(self.store_watched);
         }
         self.bypass_the_overdue(now);
-        self.store_seen = now;
-        self.leave_if_slow(now);
+        self.note_store_is_up(now);
         let ours = self.view.ring;
         match view {
             Some(view) if view.run != self.view.run => self.outputs.push_back(Output::Replaced),

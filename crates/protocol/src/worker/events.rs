@@ -10,6 +10,7 @@ use super::{ChunkJob, Outcome, Rates, Settle, Settled, Worker};
 use crate::backend::Backend;
 use crate::catch_up::{CallError, CallId, CatchUp, Query, Reply};
 use crate::consensus::{Consensus, Stored};
+use crate::crawl::Look;
 use crate::decide::Proposal;
 use crate::error::Error;
 use crate::frame::Frame;
@@ -44,6 +45,14 @@ impl<B: Backend> Worker<B> {
 
     pub fn has_slow_link(&self) -> bool {
         self.inquiry.link.is_slow()
+    }
+
+    /// Takes what has gone to each of our sinks since our last vote, a few times a second.
+    pub fn note_flows(&mut self, look: Look) {
+        // A ring that has stopped for one slow link may have another, whose queue is still full.
+        if self.exchange.is_running() || self.consensus.is_stopped() {
+            self.inquiry.note_flows(&mut self.consensus, look, &mut self.outbox);
+        }
     }
 
     pub fn inquired(&mut self, rates: Rates, now: Duration) {

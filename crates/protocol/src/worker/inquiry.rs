@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::output::{Level, Outbox, Output};
 use crate::commit_tree::Summary;
 use crate::consensus::Consensus;
+use crate::crawl::{Crawl, Look};
 use crate::message::Body;
 use crate::slow_link::{Probe, SlowLink};
 use crate::traffic::Flow;
@@ -23,14 +24,48 @@ pub(super) struct Inquiry {
     /// Set while the link is slow and not being tested, and once after.
     pub deadline: Option<Duration>,
     /// What we sent in the attempt that we last voted in.
-    pub flows: Vec<Flow>,
+    flows: Vec<Flow>,
     /// We also sent much besides, as a partner in a probe does.
-    pub was_disturbed: bool,
+    was_disturbed: bool,
+    /// When our first attempt since then began.
+    pub sending_since: Option<Duration>,
+    pub crawl: Crawl,
     /// A retest that waits for the ring to commit this round, after which links are idlest.
     held: Option<(Probe, u64)>,
 }
 
 impl Inquiry {
+    /// Judges a round that is under way.
+    pub fn note_flows(&mut self, consensus: &mut Consensus, look: Look, outbox: &mut Outbox) {
+        let now = look.at;
+        if self.link.is_fatal || consensus.rank().is_none() || !may_judge(consensus) {
+            return;
+        }
+        for (receiver, symptom) in self.crawl.look(look) {
+            consensus.send(receiver, Body::Crawls { round: consensus.position().round, symptom });
+        }
+        if self.link.is_slow() {
+            return;
+        }
+        let least = self.link.surely_slow_below();
+        if self.crawl.early_rate().is_some_and(|rate| rate < least) {
+            consensus.ask_after_store(now);
+            self.inquired((self.crawl.full_rate(), None), outbox, now);
+        }
+        if self.crawl.lossy_rate().is_some_and(|rate| rate < least) && self.link.note_losses(now) {
+            consensus.ask_after_store(now);
+            outbox.push(Output::Inquire);
+        }
+    }
+
+    pub fn note_vote(&mut self, flows: Vec<Flow>, was_disturbed: bool, now: Duration) {
+        if let Some(since) = self.sending_since.take() {
+            self.link
+                .note_carried(flows.iter().map(|flow| flow.bytes).sum(), now.saturating_sub(since));
+        }
+        (self.flows, self.was_disturbed, self.crawl) = (flows, was_disturbed, Crawl::default());
+    }
+
     /// Tells both ends of each flow of ours that has held up `round`, which has just committed.
     pub fn note_round(
         &mut self,
@@ -54,17 +89,19 @@ impl Inquiry {
         for flow in self.flows.drain(..).filter(|_| round >= view.start.round) {
             let delay = summary.traffic.delay(flow, summary.shortest_wait_s, stakes);
             delays.push(delay.filter(|&delay| delay >= least));
+            if is_rackmate(consensus, flow.to) {
+                self.link.note_rackmate(round, matches!(delays.last(), Some(Some(_))));
+            }
             if let Some(&Some(delay)) = delays.last() {
                 consensus.send(flow.to, Body::HeldUp { round, delay });
             }
         }
-        let machine = consensus.me().address.ip();
-        let siblings = view.members.iter().filter(|it| it.worker.address.ip() == machine);
-        if siblings.count() > 1 || consensus.stretch() > 1 {
+        self.crawl.heard.clear();
+        if !may_judge(consensus) {
             delays.clear();
         }
         if self.link.note_sent(round, delays, least_rate, now) {
-            consensus.check_store_is_up(now);
+            consensus.ask_after_store(now);
             outbox.push(Output::Inquire);
         }
     }
@@ -78,13 +115,20 @@ impl Inquiry {
         outbox: &mut Outbox,
         now: Duration,
     ) {
+        if self.was_disturbed && delay < OPENING {
+            return;
+        }
+        if is_rackmate(consensus, sender) {
+            self.link.note_rackmate(round, true);
+        }
         if self.link.note_received(round, sender, delay, now) {
-            consensus.check_store_is_up(now);
+            consensus.ask_after_store(now);
             outbox.push(Output::Inquire);
         }
     }
 
     pub fn inquired(&mut self, rates: Rates, outbox: &mut Outbox, now: Duration) {
+        self.link.compared(rates.1, now);
         // Another inquiry may have got there first.
         let Some(rates) = (!self.link.is_slow()).then(|| self.measured(rates, now)).flatten()
         else {
@@ -142,4 +186,15 @@ impl Inquiry {
             }
         }
     }
+}
+
+fn is_rackmate(consensus: &Consensus, rank: usize) -> bool {
+    consensus.view().members.get(rank).is_some_and(|it| it.worker.rack == consensus.me().rack)
+}
+
+/// Not by a link that others of our machine share, nor on a machine that is overloaded.
+fn may_judge(consensus: &Consensus) -> bool {
+    let (machine, members) = (consensus.me().address.ip(), &consensus.view().members);
+    let siblings = members.iter().filter(|it| it.worker.address.ip() == machine);
+    siblings.count() <= 1 && consensus.stretch() <= 1
 }

@@ -279,6 +279,9 @@ impl<B: Backend> Worker<B> {
             let submission = self.delivery.submission.as_mut().filter(|_| is_usable);
             self.exchange.start(&mut self.consensus, submission, &self.backend, now);
         }
+        if self.exchange.is_running() {
+            self.inquiry.sending_since.get_or_insert(now);
+        }
         self.exchange.send(&mut self.outbox);
         self.advance_transfer(now)
     }
@@ -337,6 +340,9 @@ impl<B: Backend> Worker<B> {
                         &mut self.outbox,
                         now,
                     );
+                }
+                Asked::Crawls(from, symptom) => {
+                    _ = self.inquiry.crawl.heard.insert((from, symptom))
                 }
                 Asked::NoteLoss(loss) => self.outbox.push(Output::NoteLoss(loss)),
                 Asked::Lost(loss) => return Err(Error::Lost(loss)),
@@ -425,6 +431,7 @@ impl<B: Backend> Worker<B> {
         self.watch.enter_ring(&view, warning, &mut self.outbox, now);
         self.stopwatch.enter_ring(rank.is_some(), now);
         self.settling.enter_ring();
+        self.inquiry.crawl = Default::default();
         self.exchange.enter_ring(&view, membership);
         self.outbox.push(Output::Ring { view, sinks });
         self.outbox.wake();
@@ -449,7 +456,7 @@ impl<B: Backend> Worker<B> {
         let handed_in = counted.and_then(|given| given.finished);
         let wait_s = handed_in.map(|at| (now - at).as_secs_f32());
         let (traffic, flows) = traffic(consensus);
-        (self.inquiry.flows, self.inquiry.was_disturbed) = (flows, traffic.disturbed);
+        self.inquiry.note_vote(flows, traffic.disturbed, now);
         let summary = Summary {
             keep_history: self.snapshots.machine.wants_history() || self.catch_up.has_joiner(now),
             snapshots: self.snapshots.machine.demand(now),

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use ringsum_protocol::{Fault, Frame, Incarnation, LinkSample, Message, Peer, View};
+use ringsum_protocol::{Fault, FlowSample, Frame, Incarnation, LinkSample, Message, Peer, View};
 use ringsum_secure::Stream;
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
@@ -192,6 +192,22 @@ impl<L: Listen> Links<L> {
         })
     }
 
+    /// What [`readings`](Self::readings) would give, and how those links fare.
+    pub fn peek(&self, view: &View) -> Vec<FlowSample> {
+        let sample = |&peer: &_| {
+            let meters = || self.carriers(peer).map(|link| &link.meter);
+            let sent = meters().filter_map(Meter::peek).reduce(Reading::beside)?;
+            Some(FlowSample {
+                to: view.rank_of(peer)?,
+                bytes: sent.bytes,
+                busy: Duration::from_micros(sent.busy_us),
+                round_trip: meters().map(Meter::longest_round_trip).min()?,
+                is_lossy: sent.is_lossy() || meters().any(Meter::is_lossy),
+            })
+        };
+        self.sinks.iter().filter_map(sample).collect()
+    }
+
     /// Pings the open links that are idle, and closes those that are no longer needed.
     pub fn ping(
         &mut self,
@@ -239,8 +255,10 @@ impl<L: Listen> Links<L> {
     }
 
     /// Dials and calls cross the same queues as the open links. This also notes what those lose.
-    pub fn adapt_to_queues(&mut self) {
-        if self.read_round_trips.elapsed() >= READ_ROUND_TRIPS_AFTER {
+    /// Returns whether it was time to.
+    pub fn adapt_to_queues(&mut self) -> bool {
+        let is_due = self.read_round_trips.elapsed() >= READ_ROUND_TRIPS_AFTER;
+        if is_due {
             self.read_round_trips = Instant::now();
             let meters = self.peers.values().flatten().map(|watched| &watched.link.meter);
             if self.tail_probe.is_enabled() {
@@ -249,6 +267,7 @@ impl<L: Listen> Links<L> {
             let longest = meters.map(Meter::longest_round_trip).max();
             self.identity.patience.note_round_trip(longest.unwrap_or_default());
         }
+        is_due
     }
 
     /// One for each peer that has an open link. A flush fills queues at once, and so may delay

@@ -22,12 +22,24 @@ pub struct Reading {
     pub bytes: u64,
     /// How long bytes were outstanding, less the time for which the peer was too slow to read them.
     pub busy_us: u64,
+    /// Roughly, and less those that were resent needlessly.
+    lost_bytes: u64,
 }
 
 impl Reading {
     /// Of two connections that were busy at the same time.
     pub fn beside(self, other: Self) -> Self {
-        Self { bytes: self.bytes + other.bytes, busy_us: self.busy_us.max(other.busy_us) }
+        Self {
+            bytes: self.bytes + other.bytes,
+            busy_us: self.busy_us.max(other.busy_us),
+            lost_bytes: self.lost_bytes + other.lost_bytes,
+        }
+    }
+
+    /// It takes several packets.
+    pub fn is_lossy(self) -> bool {
+        self.lost_bytes as f32 > LOSSY_SHARE * self.bytes as f32
+            && self.lost_bytes > 3 * SMALL_PACKET_BYTES
     }
 }
 
@@ -77,15 +89,26 @@ impl Meter {
 
     /// What has been sent since the last call.
     pub fn take(&self) -> Option<Reading> {
+        self.sent_since(std::mem::replace)
+    }
+
+    /// What [`take`](Self::take) would give.
+    pub fn peek(&self) -> Option<Reading> {
+        self.sent_since(|last, _| *last)
+    }
+
+    fn sent_since(&self, before: fn(&mut Reading, Reading) -> Reading) -> Option<Reading> {
         let mut attached = self.socket.lock();
         let (socket, last) = attached.as_mut()?;
         let info = read(*socket)?;
         let busy_us = info.tcpi_busy_time.saturating_sub(info.tcpi_rwnd_limited);
-        let now = Reading { bytes: info.tcpi_bytes_acked, busy_us };
-        let before = std::mem::replace(last, now);
+        let lost_bytes = u64::from(packets_lost(&info)) * u64::from(info.tcpi_snd_mss);
+        let now = Reading { bytes: info.tcpi_bytes_acked, busy_us, lost_bytes };
+        let before = before(last, now);
         Some(Reading {
             bytes: now.bytes.saturating_sub(before.bytes),
             busy_us: now.busy_us.saturating_sub(before.busy_us),
+            lost_bytes: now.lost_bytes.saturating_sub(before.lost_bytes),
         })
     }
 
@@ -146,10 +169,14 @@ impl Drop for Attached<'_> {
 }
 
 /// Of all the packets with data that a connection has sent.
-pub fn share_resent(socket: BorrowedFd) -> f64 {
-    let share =
-        |i: tcp_info| f64::from(i.tcpi_total_retrans) / f64::from(i.tcpi_data_segs_out.max(1));
+pub fn share_lost(socket: BorrowedFd) -> f64 {
+    let share = |i: tcp_info| f64::from(packets_lost(&i)) / f64::from(i.tcpi_data_segs_out.max(1));
     read(socket.as_raw_fd()).map_or(0.0, share)
+}
+
+/// A queue that grows at once makes TCP resend packets that were only waiting, as the peer then reports.
+fn packets_lost(info: &tcp_info) -> u32 {
+    info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups)
 }
 
 fn read(socket: RawFd) -> Option<tcp_info> {

@@ -12,7 +12,7 @@ mod patience;
 mod presence;
 mod tail_probe;
 
-pub use self::meter::share_resent;
+pub use self::meter::share_lost;
 pub use self::patience::Patience;
 pub use acceptor::{Acceptor, DialError, Identity, Inbound, OBSERVER, Purpose};
 pub use link::{Link, Listen};

@@ -75,7 +75,7 @@ impl Node {
                     consensus.neighbours().any(|w| w.incarnation == peer)
                 });
                 links.adapt_to_losses();
-                links.adapt_to_queues();
+                let has_read_links = links.adapt_to_queues();
                 // Once a ring has stepped its paths are known to be wide enough, and this is a cut.
                 if consensus.position().round <= consensus.view().start.round
                     && let Some((peer, mtu)) = links.new_black_hole()
@@ -83,6 +83,9 @@ impl Node {
                 {
                     let peer = &consensus.view().members[rank].worker;
                     self.config.log.say(Level::Warning, black_hole_warning(peer, mtu));
+                }
+                if has_read_links {
+                    self.note_flows(state);
                 }
             }
             Output::Disconnect(peer) => links.disconnect(peer),
@@ -184,9 +187,10 @@ impl Node {
                 node.update(|state, now| state.worker.inquired(rates, now));
             }),
             Output::Retest(probe) => self.spawn(|node| async move {
-                let rate = node.probe().await;
-                let compares = rate.is_some() && probe == Probe::BothLinks;
+                // The comparison fills members' links, so it goes first, while they are idlest.
+                let compares = probe == Probe::BothLinks;
                 let usual_rate = if compares { node.usual_rate().await } else { None };
+                let rate = node.probe().await;
                 node.update(|state, now| state.worker.retested((rate, usual_rate), now));
             }),
 

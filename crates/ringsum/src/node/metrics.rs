@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ringsum_protocol::{Consensus, Flow, Peer, Record, Summary, Traffic, View};
+use ringsum_protocol::{Consensus, Flow, Look, Peer, Record, Summary, Traffic, View};
 
 use super::{Node, State};
 use crate::net::Links;
@@ -177,6 +177,20 @@ impl Node {
             leaves_machine.then_some(Flow { busy_s, ..flow })
         });
         (Traffic::new(sent_bytes, background_bytes, flows), own)
+    }
+
+    /// Tells the worker the same of the round under way.
+    pub(super) fn note_flows(&self, State { worker, links, .. }: &mut State) {
+        worker.note_flows(Look {
+            at: self.now(),
+            flows: links.peek(worker.consensus().view()),
+            background_bytes: self.background_bytes_sent.load(Relaxed),
+            received_bytes: self.all_bytes_received(),
+        });
+    }
+
+    pub(super) fn all_bytes_received(&self) -> u64 {
+        self.bytes_received.load(Relaxed) + self.rpc.bytes_received.load(Relaxed)
     }
 
     pub(super) fn metrics(&self, state: &State, now: Duration) -> Metrics {

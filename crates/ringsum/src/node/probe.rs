@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::io::{InspectReader, InspectWriter};
 
 use super::Node;
-use crate::net::{Purpose, share_resent};
+use crate::net::{Purpose, share_lost};
 use crate::rpc::{Request, Response, shuffled};
 
 /// Together they have room to spare, even if one is slow and all are busy.
@@ -62,7 +62,7 @@ impl Node {
             rate = measure => rate,
         }?;
         // What all the connections have lost, our own link has.
-        let lost = streams.iter().map(|it| share_resent(socket_of(it).as_fd())).reduce(f64::min)?;
+        let lost = streams.iter().map(|it| share_lost(socket_of(it).as_fd())).reduce(f64::min)?;
         Some(rate / (1.0 + COST_OF_LOSS * lost))
     }
 
@@ -127,8 +127,7 @@ impl Node {
     /// `None` if this thread was kept from running for so long that the fault may be its own.
     async fn throughput(&self) -> Option<f64> {
         let sent = || self.bytes_sent.load(Relaxed) + self.background_bytes_sent.load(Relaxed);
-        let received = || self.bytes_received.load(Relaxed) + self.rpc.bytes_received.load(Relaxed);
-        let counts = || [sent(), received()];
+        let counts = || [sent(), self.all_bytes_received()];
         let (before, began, mut ticks) = (counts(), Instant::now(), 0);
         while began.elapsed() < WINDOW {
             sleep(TICK).await;

@@ -88,7 +88,7 @@ Eight healthy workers with batches of 0.5 to 1.5 times the usual length kept 77.
 
 ## Still open
 
-- A link is judged only once a round has committed, which took 6 to 14 s with a lossy link. A member could see its own losses during the round. That is most of what the lossy row and the mixed one lose.
+- A link is judged only once a round has committed, which took 6 to 14 s with a lossy link. A member could see its own losses during the round. That is most of what the lossy row and the mixed one lose. It has since been [built](what-a-fault-costs.md).
 - Only 3% of a ring are bypassed at once when they freeze, as before.
 - A trainer that begins on time, and is slow only in an overlapped backward pass, is still waited for.
 

@@ -224,7 +224,7 @@ stragglers: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.stragglers $(ROWS)
 
-# Needs root, 8 idle cores and an hour. `make sick ROWS="lossy-link --seeds 1"` takes three minutes.
+# Needs root, and about 12 minutes on 32 idle cores. `make sick ROWS="lossy-link --seeds 1"` takes three minutes.
 sick: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.sick $(ROWS)

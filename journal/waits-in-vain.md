@@ -55,3 +55,15 @@ A draft whose name holds nothing stays, since it may be the only checkpoint.
 
 - **A restart's ignored load (L46)** gave the right weights, but listed no write-off. The epoch of its next round shows whether the others loaded there too, so it is listed then.
 - **Exit code 75 for a script's own error.** The launcher kills whoever outlives a loss by 1.5 s. If that was the culprit, slow to end, only the others' 75 was left. A script now reports its error. The one sighting has no log, so this may not be its cause.
+
+## Slices of `make faults`
+
+Five labs ran with 30 faults each, on starved cores. No sum was wrong, and every job became whole again. **Four failed the check of recovery**, and none was repeated.
+
+| at | labs | cores | complaints |
+|---|---|---|---|
+| 1314e3e6 | 7, 9 | two, shared with compilers | Four and six. Each lab evicted a stalled trainer, when steps took 3 s against a `step_timeout` of 10. The others that were printed are late recoveries. |
+| 1314e3e6 | 14 | the same | None. |
+| 2f652469 | 3, 20 | one | Eight and one. All that were printed are late recoveries. |
+
+In lab 3, a worker that froze in step 11 was evicted after 14.9 s, against 3.3, and nobody logged anything meanwhile. Overload stretches `heartbeat_timeout`, and the lab's bound does not allow for that. That cause was not proven.

@@ -19,6 +19,8 @@ _SECONDS_PER_MESSAGE = 60e-6
 _SECONDS_PER_TENSOR = 16e-6
 # For so long each tensor holds up the backward pass.
 _PAUSE_IN_PYTORCH, _PAUSE_IN_NUMPY = 125e-6, 65e-6
+# After the last chunk, each tensor is measured for the vote, and its sum is handed to the script.
+_RETURN_IN_PYTORCH, _RETURN_IN_NUMPY = 15e-6, 4e-6
 # A transformer has most of its values in about a hundred matrices, and one of them comes last.
 _LAST_TENSORS_SHARE = 0.01
 _LAST_CHUNKS_ARE_SHORTER_BY = 8
@@ -124,8 +126,12 @@ def forecast(fleet: FleetSpec) -> Forecast:
     vote_hops = 2 * math.ceil(math.log(fleet.workers, _VOTE_FAN_OUT))
     hop = cost.mean_bytes / messages * seconds_per_byte + core_seconds / cost.chunks / 2
     upload = 4 * fleet.held_values / fleet.bus if fleet.processes else 0.0
-    ending = (cost.hops + vote_hops) * fleet.round_trip / 2 + upload
-    pauses = fleet.tensors * (_PAUSE_IN_NUMPY if fleet.is_numpy else _PAUSE_IN_PYTORCH)
+    tensors = fleet.slowness * fleet.tensors
+    # All workers return at the same moment, so those that share a core take turns.
+    returning = tensors * (_RETURN_IN_NUMPY if fleet.is_numpy else _RETURN_IN_PYTORCH)
+    returning /= min(fleet.cores, 1)
+    ending = (cost.hops + vote_hops) * fleet.round_trip / 2 + returning + upload
+    pauses = tensors * (_PAUSE_IN_NUMPY if fleet.is_numpy else _PAUSE_IN_PYTORCH)
     last_tensor = _LAST_TENSORS_SHARE * pace + cost.hops * hop / _LAST_CHUNKS_ARE_SHORTER_BY
     return Forecast(
         cost=cost,

@@ -58,6 +58,8 @@ enum Path {
     BothWays,
     /// Straight between the picked part and each of the others.
     Star,
+    /// Along a binomial tree: each part that has a message passes it half way to the next that has.
+    Halving,
 }
 
 impl Path {
@@ -67,13 +69,16 @@ impl Path {
             Self::BothWays if 2 * position < size => position - 1,
             Self::BothWays | Self::Ring => (position + 1) % size,
             Self::Star => 0,
+            Self::Halving => position & (position - 1),
         }
     }
 
     /// Whether nothing in the group is sent to this position. In a star, only half are counted.
     fn is_first_hop(self, position: usize, size: usize) -> bool {
         match self {
-            Self::BothWays => (1..size).all(|sender| self.next(sender, size) != position),
+            Self::BothWays | Self::Halving => {
+                (1..size).all(|sender| self.next(sender, size) != position)
+            }
             Self::Star => 2 * position <= size,
             Self::Ring => false,
         }
@@ -83,7 +88,7 @@ impl Path {
     fn before(self, position: usize, size: usize) -> usize {
         match self {
             Self::Ring => position - 1,
-            Self::BothWays | Self::Star => self.next(position, size),
+            Self::BothWays | Self::Star | Self::Halving => self.next(position, size),
         }
     }
 }
@@ -132,7 +137,7 @@ impl Plan {
                 (Tree::new(sites, 4), Path::BothWays, Path::BothWays)
             }
             Schedule::Direct if tiny => (Tree::new(sites, 16), Path::Star, Path::Star),
-            Schedule::Direct => (Tree::new(sites, 16), Path::Star, Path::Ring),
+            Schedule::Direct => (Tree::new(sites, 16), Path::Star, Path::Halving),
         };
         let picks = Picks::new(&tree);
         // In stars of 16, even a short chunk too many would unbalance its owner.
@@ -192,7 +197,7 @@ impl Plan {
                 let ahead = group.distance(place, self.picks.pick(group, chunk));
                 let way_to_go = match self.reduce {
                     Path::BothWays => ahead.min(group.parts.len() - ahead),
-                    Path::Ring | Path::Star => ahead,
+                    Path::Ring | Path::Star | Path::Halving => ahead,
                 };
                 (chunk == 0, Reverse(chunk / lap), Reverse(way_to_go))
             });

@@ -105,6 +105,11 @@ fn a_small_ring_gets_the_schedule_with_the_least_error_for_the_same_bytes() {
 }
 
 #[test]
+fn a_result_reaches_16_members_in_four_hops() {
+    assert_eq!(cost(&[16], Auto, VALUES).depth, 1 + 4);
+}
+
+#[test]
 fn a_tiny_step_takes_one_hop_each_way_for_each_level() {
     assert_eq!(cost(&[16], Auto, 1024).depth, 2);
     assert_eq!(cost(&[16; 16], Auto, 1024).depth, 4);

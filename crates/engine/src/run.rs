@@ -150,6 +150,7 @@ impl<F: Clone> Run<F> {
         let (chunk, state) =
             self.routing.chunks.get(index).zip(self.chunks.get(index)).ok_or(Unexpected)?;
         let fits = |expected| len.is_none_or(|len| len == expected);
+        self.window.hear(now);
         match pass {
             Pass::Reduce => {
                 let child = chunk.route.children.iter().position(|hop| is_sender(hop.member));

@@ -14,6 +14,10 @@ use std::time::Duration;
 
 /// During the backward pass, chunks that have had no result for this long leave the window.
 const STALLED_AFTER: Duration = Duration::from_millis(50);
+/// A full window can take as long on a busy link. So the time begins again whenever frames for a
+/// quarter of it have come, until there have been the two for each chunk that a whole lap brings.
+const REPRIEVES_PER_WINDOW: usize = 4;
+const FRAMES_PER_CHUNK: usize = 2;
 
 pub struct Window {
     size: usize,
@@ -21,14 +25,16 @@ pub struct Window {
     open: VecDeque<usize>,
     /// Open chunks that start with us and have yet to, by priority.
     waiting: BinaryHeap<Reverse<(usize, usize)>>,
-    /// When the first open chunk last left.
-    slid: Duration,
+    /// Since when the first open chunk has seemed to be stalled.
+    still_since: Duration,
+    /// The frames that have come while it was the first.
+    heard: usize,
 }
 
 impl Window {
     pub fn new(size: usize, chunks: usize, now: Duration) -> Self {
         let (open, waiting) = (VecDeque::with_capacity(chunks), BinaryHeap::with_capacity(chunks));
-        Self { size, open, waiting, slid: now }
+        Self { size, open, waiting, still_since: now, heard: 0 }
     }
 
     pub fn open(&mut self, priority: usize) {
@@ -39,8 +45,18 @@ impl Window {
         if let Ok(place) = self.open.binary_search(&priority) {
             self.open.remove(place);
             if place == 0 {
-                self.slid = now;
+                (self.still_since, self.heard) = (now, 0);
             }
+        }
+    }
+
+    /// A frame of any chunk has come.
+    pub fn hear(&mut self, now: Duration) {
+        self.heard += 1;
+        if self.heard <= FRAMES_PER_CHUNK * self.size
+            && self.heard.is_multiple_of(self.size.div_ceil(REPRIEVES_PER_WINDOW))
+        {
+            self.still_since = now;
         }
     }
 
@@ -63,10 +79,10 @@ impl Window {
     /// Another member may have skipped some tensors, and so hold their chunks back until it
     /// finishes. They would fill the window, and end all overlap.
     pub fn forget_stalled(&mut self, now: Duration) {
-        if now - self.slid > STALLED_AFTER {
+        if self.open.is_empty() || now.saturating_sub(self.still_since) > STALLED_AFTER {
             let next = self.next_priority().unwrap_or(usize::MAX);
             self.open.retain(|&priority| priority >= next);
-            self.slid = now;
+            (self.still_since, self.heard) = (now, 0);
         }
     }
 
@@ -121,5 +137,31 @@ mod tests {
         assert_eq!(offer(&mut window, []), [3]);
         window.forget_stalled(began + 2 * STALLED_AFTER);
         assert_eq!(offer(&mut window, []), [4, 5, 6]);
+    }
+
+    /// How many chunks may start after three times the limit, if so many frames come evenly.
+    fn started_beyond_the_window(frames: u32) -> usize {
+        let mut window = Window::new(16, 100, Duration::ZERO);
+        assert_eq!(offer(&mut window, 0..100).len(), 16);
+        for frame in 1..=frames {
+            let now = 3 * STALLED_AFTER * frame / frames;
+            window.hear(now);
+            window.forget_stalled(now);
+        }
+        offer(&mut window, []).len()
+    }
+
+    #[test]
+    fn a_busy_link_is_no_stall_unless_it_has_carried_far_more_than_the_window() {
+        assert_eq!([6, 32, 100].map(started_beyond_the_window), [16, 0, 16]);
+    }
+
+    #[test]
+    fn the_time_before_any_chunk_was_open_is_no_stall() {
+        let mut window = Window::new(3, 10, Duration::ZERO);
+        window.forget_stalled(STALLED_AFTER);
+        assert_eq!(offer(&mut window, 0..10), [0, 1, 2]);
+        window.forget_stalled(2 * STALLED_AFTER);
+        assert_eq!(offer(&mut window, []), []);
     }
 }

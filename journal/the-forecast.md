@@ -52,3 +52,22 @@ These ran after the constants were fixed, and we changed nothing afterwards. We 
 
 **So the aim is missed in both rows with PyTorch**, by 14 and 26 ms of exposed time. A tensor's pause is one constant, and is probably longer on a busier machine.
 The plan has no term for a single worker's device, so it gives `--device simulated` the same 52 ms, where an earlier build exposed 181. The row with `--threads 2` was not run again.
+
+## Two more causes
+
+[Traces of the first two rows](the-tail-of-a-healthy-step.md) showed what was missing, so those two now count as fitted.
+
+- **A tensor's pause is CPU time**, and so grows with the slowness.
+- **Nothing stood for the time after the last chunk.** The vote, the commit and the return to the script took 5.5 ms for 363 tensors in PyTorch, which is 15 µs each. NumPy's 4 µs is a rougher estimate.
+  All workers do that at once, so those that share a core take turns.
+
+The slowness measured 0.87 on 16 cores and 1.22 on 32. The runs are from the same hour, but only the third row's are from the same machine.
+
+| row | exposed ms | planned | off by |
+|---|--:|--:|--:|
+| 2 workers, one traced run | 57 | 50 | -12% |
+| 64 workers, one traced run | 80 | 76 | -5% |
+| 16 workers, the median of three | 307 | 261 | -15% |
+| 256 workers, one traced run on a busy host | 1,401 | 994 | **-29%** |
+
+Against the earlier medians of 66 and 1,134, the first and last rows are off by -25% and -12%.

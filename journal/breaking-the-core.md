@@ -23,7 +23,7 @@ But they had handed in, and were waiting like the healthy. The first step waited
 A member stayed one for 30 s, and until a commit freed its slice. It now is one only while it has a joiner, or a copy to make.
 
 That also cured four of six more seeds, out of 34,000 sick ones. **The other two stay a known issue:** 17179900816 and 17179917039. There `auto` may skip in neither step, and each costs a `step_timeout`.
-Nothing can tell that a waiting script will hang next, and the bound on recovery allows each fault its own time. The simulator counts the two hangs as one fault, and we have not loosened it.
+Nothing can tell that a waiting script will hang next, and the bound on recovery allows each fault its own time. The simulator counts the two hangs as one fault, and we have not loosened it. [It has since been fixed](hangs-a-step-apart.md).
 
 ## Overload that outlives its machine
 

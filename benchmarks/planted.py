@@ -142,8 +142,8 @@ BUGS = {
     ),
     "a frozen worker is never bypassed": Bug(
         "protocol/src/detector/jitter.rs",
-        "LEAST_TIMEOUT.max(MARGIN * second_longest)",
-        "(LEAST_TIMEOUT * if IS_ON { 200 } else { 1 }).max(MARGIN * second_longest)",
+        "LEAST_TIMEOUT.max(MARGIN * delay)",
+        "(LEAST_TIMEOUT * if IS_ON { 200 } else { 1 }).max(MARGIN * delay)",
         "recovery",
         "bypass",
         SKIPPING,

@@ -87,7 +87,7 @@ All members have the same unit, so sums are whole multiples too, and a message p
 - [The bound on conservation](the-bound-on-conservation.md#zeros-and-outliers) assumes that an outlier is taken out whole.
 - Its reader has not been fuzzed, nor its CPU time measured.
 
-The prototype that packs outliers is kept as [a patch](packed-outliers.patch), and was [passed over again](after-a-fall.md#packed-outliers).
+The prototype that packs outliers is kept as [a patch](packed-outliers.patch), and was [passed over again](after-a-fall.md#packed-outliers). So was [a spike that costs no bytes](a-cheap-spike.md).
 
 ## Five minutes on Job
 

@@ -75,10 +75,11 @@ Four workers summed Gaussian tensors of 32 by 256 values at 2 bits, with `stale_
 | 30 times, in a random half | 10 | 7% | 6%, roughly |
 | log-normal sizes, with a sigma of 1.5 | 9 | 16% | 9% |
 
-Today's code wrote nothing off in any of these. Every write-off was listed on every member. Neither code lost anything to periods of 2 or 4, a rise that lasts, unfreezing, a changing scale or a rare expert.
+Today's code wrote nothing off in any of these. Every write-off was listed on every member. In that run neither code lost anything to periods of 2 or 4, a rise that lasts, unfreezing, a changing scale or a rare expert.
 Nor did 50-fold and 300-fold steps with periods up to 32, but those began in step 0, and so probably passed for falls.
 
-The patch now begins no episode within 1,000 steps of a tensor's last write-off or `discard`, which should hold the loss near 1%. The codec's ring tests and the emulated GPU's pass with that, and the table above was not measured again.
+The patch now begins no episode within 1,000 steps of a tensor's last write-off or `discard`. Over 1,260 steps no row then had more than two write-offs, or lost over 1% of its large gradients.
+A rare expert had one, and lost 2%. The codec's ring tests and the emulated GPU's pass with the pause, and the Python tests were not run.
 The pause gives up most of the gain where spikes are frequent, as in the training run above. The patch's documents do not mention it, and its `spike_bytes` must now be given one spike a run.
 
 The design to try next holds nothing back of a spike, and keeps the holdback through a write-off, so that only noise is lost. That changes the CPU's kernels and the GPU's.

@@ -27,6 +27,11 @@ The second row still had those subtractions, which were then removed. The code a
   But [rolled loops and one shared middle pass](shorter-kernels.patch) gained nothing that showed: 1.36, 0.56 and 2.50. Nor did eight blocks a phase.
 - Fusing the signs with the first sums saved 16 operations and added as many copies and spills. We did not time it.
 
+## A tester's comparison
+
+Somebody who wrote none of this ran 159 random jobs on both this code and 1314e3e6. They had one to three workers, 1 to 8 bits and all three float types, and decoded to the sums, to a caller's memory or to an upload queue.
+Their steps had NaNs, overflows, outliers, spikes, zeros, absent tensors, discards and damaged residual files. All sums, residuals and saved states had the same bits.
+
 ## Why eight threads cost more
 
 Sixteen processes each encoded 14,400 values again and again, with ordinary stores and so no memory traffic. On a quiet host most took either 1.50 ns a value for a leaf and 2.31 for an owner, or about 2.9 and 4.3.

@@ -61,3 +61,8 @@ The five had links of 10% and 30%, a loss of a fifth of the packets sent, and co
 - A slow worker's log said that another's link carries "over 19.5" Mbit/s, which is true, and far from 100.
 
 In a second job, 26 of 255 workers were cut off at once, silently. That step took 6.0 s, and nobody else was evicted. Their return was not timed: the script then ended at `StepAborted`, and did not call again.
+
+## The same, since links are judged during a round
+
+The rules for [slow trainers](one-rule.md) and [sick links](what-a-fault-costs.md) have changed since, and were tried with at most 48 workers on one kernel. 256 workers overload one machine, and the simulator has no TCP.
+So one question is left for separate machines: at 256, do the same five settle sooner, and is still no healthy worker evicted?

@@ -7,8 +7,9 @@ the row has today: 201 to 216, 201 to 208, or 201 to 206. This was written befor
 
 The first row, AdamW for 2,048 steps, gave **+0.57% ± 0.46** on its 16 seeds, against a limit of 1%. The codec was no better than when the same row gave +1.01% ± 0.44, so that is luck
 of the seeds. Together they give 0.8% ± 0.3. Its validation loss rose by 0.57% ± 0.43. None of the 16 runs wrote off a stale residual.
+The row with ten flushes gave **+0.57% ± 0.62** on its eight.
 
-[The guide](../docs/accuracy.md#a-speech-recognizer) lists the rows that have finished. **The whole gate has not run**, and we expect the rows with ten flushes and ten resumes to be near the limit or over it.
+[The guide](../docs/accuracy.md#a-speech-recognizer) lists the rows that have finished. **The whole gate has not run**, and we expect the row with ten resumes to be over the limit.
 `make accuracy STUDY=recognizer OPTIONS="--first-seed 201"` runs it.
 
 ## What it costs
@@ -25,4 +26,4 @@ The six gated rows and their references would take about 45 core-hours, by an es
 With both flags a step at 16x takes 0.62 s, of which the ring has 0.21, so a run takes 21 core-minutes. They change only rounding. The first 12 float32 runs began before we found them.
 They are not in the Makefile, since JAX is not pinned and one is experimental.
 
-A later try at the rows with ten flushes and ten resumes, again in idle time, was stopped at about half of each run or less. It gave no result.
+A later try at the rows with ten flushes and ten resumes, again in idle time, was stopped at about half of each run or less. It gave no result. The runs with flushes were then begun again, and took over 25 core-minutes each.

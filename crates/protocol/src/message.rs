@@ -44,13 +44,13 @@ pub enum Body {
     /// Up the tree. `norm` is that of the sender's staged residual, in case the sender dies.
     Vote {
         round: u64,
-        vote: Box<Vote>,
+        vote: Vote,
         norm: f64,
     },
     /// Down the tree: all members are ready with this vote's result digest.
     Commit {
         round: u64,
-        vote: Box<Vote>,
+        vote: Vote,
         norm: f64,
     },
     /// Along the tree, either way, once a round is slow.

@@ -1,7 +1,6 @@
 //! Simulated time, and everything that is yet to happen.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +8,6 @@ use ringsum_protocol::transfer::{Response, Unreachable};
 use ringsum_protocol::{
     CallError, CallId, Fault, Incarnation, Peer, Query, Rates, Reply, Shard, Stored, View,
 };
-use slab::Slab;
 
 use crate::checker::promise;
 use crate::packet::Packet;
@@ -18,6 +16,7 @@ use crate::store::Call;
 
 const MOST_PENDING: usize = 1 << 20;
 
+#[expect(clippy::large_enum_variant, reason = "most events are of the large kind")]
 pub enum Event {
     Process(Incarnation, Input),
     Store(Incarnation, Call),
@@ -39,8 +38,8 @@ pub enum Input {
     Read(Result<Stored, String>),
     Swapped(Result<(), String>),
     LookedUp(Option<Arc<View>>),
-    Query(Box<Peer>, CallId, Box<Query>),
-    Reply(CallId, Result<Box<Reply<Shard>>, CallError>),
+    Query(Peer, CallId, Query),
+    Reply(CallId, Result<Reply<Shard>, CallError>),
     StateRequest(Box<StateCall>),
     StateResponse(Box<(StateCall, Result<Response, Unreachable>)>),
     Lockstep(Box<LockstepInput>),
@@ -89,10 +88,8 @@ pub enum Order {
 #[derive(Default)]
 pub struct Agenda {
     now: Duration,
-    added: usize,
-    /// From the highest bits down: the time in nanoseconds, the order of adding, and the key in `events`.
-    queue: BinaryHeap<Reverse<u128>>,
-    events: Slab<Event>,
+    added: u64,
+    events: BTreeMap<(Duration, u64), Box<Event>>,
 }
 
 impl Agenda {
@@ -103,10 +100,7 @@ impl Agenda {
     pub fn at(&mut self, time: Duration, event: Event) {
         promise!("recovery", self.events.len() < MOST_PENDING, "messages multiply without end");
         self.added += 1;
-        // No run lasts for the 584 years that fit.
-        let nanoseconds = time.as_nanos().min(u64::MAX.into());
-        let place = self.added * MOST_PENDING + self.events.insert(event);
-        self.queue.push(Reverse(nanoseconds << 64 | place as u128));
+        self.events.insert((time, self.added), Box::new(event));
     }
 
     pub fn after(&mut self, delay: Duration, event: Event) {
@@ -114,8 +108,8 @@ impl Agenda {
     }
 
     pub fn advance(&mut self) -> Event {
-        let Reverse(next) = self.queue.pop().expect("an inspection is always due");
-        self.now = Duration::from_nanos((next >> 64) as u64);
-        self.events.remove(next as usize % MOST_PENDING)
+        let ((time, _), event) = self.events.pop_first().expect("an inspection is always due");
+        self.now = time;
+        *event
     }
 }

@@ -105,8 +105,6 @@ pub enum Effect {
     Sealed(Attempt, Contribution),
 }
 
-pub type Effects = Rc<RefCell<Vec<Effect>>>;
-
 pub struct Toy {
     blocks: usize,
     messages: Messages,
@@ -122,7 +120,7 @@ pub struct Toy {
     pub widens: bool,
     /// To the attempt under way.
     contribution: RefCell<Contribution>,
-    pub effects: Effects,
+    pub effects: RefCell<Vec<Effect>>,
     /// Part of a gradient has been encoded since this was last taken.
     pub has_sent: Cell<bool>,
     /// Its next vote is to be for other bits.
@@ -151,7 +149,7 @@ impl Toy {
             is_flush: false,
             widens: false,
             contribution: RefCell::default(),
-            effects: Effects::default(),
+            effects: RefCell::default(),
             has_sent: false.into(),
             will_diverge: false.into(),
             diverges: false.into(),

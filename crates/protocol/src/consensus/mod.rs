@@ -85,7 +85,7 @@ pub enum Output {
         to: Incarnation,
         message: Message,
     },
-    Commit(Box<Commit>),
+    Commit(Commit),
     /// There is a new view. Any attempt of an earlier ring that has not committed is void.
     Ring(Arc<View>),
     /// Ping each open link that has sent nothing for this long, and close those no longer needed.
@@ -465,13 +465,13 @@ impl Consensus {
             (Body::Vote { round, vote, norm }, Some(sender)) => {
                 if round == self.position.round && commit_tree::parent(sender) == Some(self.rank) {
                     self.norms.stage(from, Norm::after(round, norm));
-                    self.count(sender, *vote, now);
+                    self.count(sender, vote, now);
                 }
             }
             (Body::Commit { round, vote, norm }, Some(_)) => {
                 self.norms.set(from, Norm::after(round, norm));
                 if round == self.position.round {
-                    self.announce(*vote, now);
+                    self.announce(vote, now);
                 }
             }
             (Body::WantView, Some(_)) => {

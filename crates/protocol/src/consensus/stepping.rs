@@ -116,7 +116,7 @@ impl Consensus {
             (Count::Unanimous(vote), None) => self.announce(vote, now),
             (Count::Unanimous(vote), Some(parent)) => {
                 let (round, norm) = (self.position.round, self.norms.latest(self.me.incarnation));
-                self.send(parent, Body::Vote { round, vote: vote.into(), norm });
+                self.send(parent, Body::Vote { round, vote, norm });
             }
         }
     }
@@ -129,7 +129,7 @@ impl Consensus {
         }
         let (round, norm) = (self.position.round, self.norms.latest(self.me.incarnation));
         for child in commit_tree::children(self.rank, self.view.members.len()) {
-            self.send(child, Body::Commit { round, vote: vote.into(), norm });
+            self.send(child, Body::Commit { round, vote, norm });
         }
         self.commit(vote.result, Some(vote.summary), now);
         self.alibi.note_unanimous();
@@ -168,8 +168,7 @@ impl Consensus {
             *fate = Some(*sent == attempt && !result.refused);
         }
         let skipped = self.close_attendance(summary.as_ref(), now).iter().collect();
-        let commit = Commit { attempt, skipped, summary, keep_history };
-        self.outputs.push_back(Output::Commit(commit.into()));
+        self.outputs.push_back(Output::Commit(Commit { attempt, skipped, summary, keep_history }));
 
         if !self.is_stopped() {
             self.detector.note_commit();

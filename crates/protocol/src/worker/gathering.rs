@@ -71,7 +71,7 @@ impl<B: Backend> Worker<B> {
         consensus.await_collective(gatherer.pending(), now);
         for (rank, id, message) in gatherer.poll(now) {
             if let Some(member) = member(rank) {
-                outbox.push(Output::Gather { to: member.worker.clone().into(), id, message });
+                outbox.push(Output::Gather { to: member.worker.clone(), id, message });
             }
         }
         if let Some(reason) = gatherer.own_fault(consensus.awaited_round(), now) {

@@ -308,7 +308,7 @@ impl<B: Backend> Worker<B> {
         while let Some(output) = self.consensus.poll() {
             match output {
                 Asked::Send { to, message } => self.outbox.push(Output::Send { to, message }),
-                Asked::Commit(commit) => self.commit(*commit, now),
+                Asked::Commit(commit) => self.commit(commit, now),
                 Asked::Ring(view) => self.enter_ring(view, now)?,
                 Asked::Ping { idle_for } => self.outbox.push(Output::Ping { idle_for }),
                 Asked::Silent(peer) => {
@@ -363,9 +363,7 @@ impl<B: Backend> Worker<B> {
         );
         while let Some(action) = self.catch_up.poll() {
             self.outbox.push(match action {
-                Action::Call { id, to, query } => {
-                    Output::Query { id, to: to.into(), query: query.into() }
-                }
+                Action::Call { id, to, query } => Output::Query { id, to, query },
                 Action::LookUp => Output::LookUp,
                 Action::Warn(line) => Output::Log(Level::Warning, line),
                 Action::Fail(failure) => return Err(failure.into()),
@@ -516,7 +514,7 @@ impl<B: Backend> Worker<B> {
         let gradients = if is_step { round.members.len() } else { 0 };
         self.stopwatch.commit(now);
         self.watch.numbering.commit(at.step, summary.and_then(|summary| summary.mark));
-        self.outbox.push(Output::Committed(Box::new(Record {
+        self.outbox.push(Output::Committed(Record {
             round: at.round,
             step: at.step,
             model_step: self.watch.numbering.of(at.step),
@@ -529,7 +527,7 @@ impl<B: Backend> Worker<B> {
             gradients,
             sum_energy: sums.energy(),
             summary,
-        })));
+        }));
         if let Some(summary) = &summary {
             self.inquiry.note_round(&mut self.consensus, at.round, summary, &mut self.outbox, now);
         }

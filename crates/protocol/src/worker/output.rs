@@ -60,21 +60,21 @@ pub enum Output {
     /// `replied`.
     Query {
         id: CallId,
-        to: Box<Peer>,
-        query: Box<Query>,
+        to: Peer,
+        query: Query,
     },
     /// We are caught up, and need the connections that carried our queries no longer.
     HangUp,
     /// `state_answered`.
     AskForState {
-        to: Box<Peer>,
+        to: Peer,
         request: Request,
         ticket: u64,
     },
     /// Answers `state_requested`.
     RespondWithState {
         ticket: u64,
-        response: Box<Response>,
+        response: Response,
     },
     /// A hint that our slice of a snapshot will need about this much memory in the coming step.
     ReserveSlice {
@@ -84,7 +84,7 @@ pub enum Output {
     FreeSlice,
     /// `gather_sent`.
     Gather {
-        to: Box<Peer>,
+        to: Peer,
         id: u64,
         message: gather::Message,
     },
@@ -97,7 +97,7 @@ pub enum Output {
     Wake,
     Log(Level, String),
     /// For the status and the record.
-    Committed(Box<Record>),
+    Committed(Record),
     /// For a fault that lies in wait, at this step.
     Reached(Milestone, u64),
     /// Cut every link, so that the others go on without us at once, and stop.

@@ -30,10 +30,10 @@ impl Snapshots {
         while let Some(output) = self.machine.poll() {
             outbox.push(match output {
                 transfer::Output::Ask { to, request, ticket } => {
-                    Output::AskForState { to: to.into(), request, ticket }
+                    Output::AskForState { to, request, ticket }
                 }
                 transfer::Output::Respond { ticket, response } => {
-                    Output::RespondWithState { ticket, response: response.into() }
+                    Output::RespondWithState { ticket, response }
                 }
                 transfer::Output::Reserve { bytes } => Output::ReserveSlice { bytes },
                 transfer::Output::Notice(notice) => log(notice),

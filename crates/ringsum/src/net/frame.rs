@@ -16,6 +16,7 @@ const PREFIX_BYTES: usize = 5;
 const PING: u8 = 0;
 const MESSAGE: u8 = 1;
 
+#[expect(clippy::large_enum_variant, reason = "it is returned, and never stored")]
 pub enum Incoming {
     Ping,
     Message(Message),

@@ -153,7 +153,7 @@ impl Node {
             }),
 
             Output::Query { id, to, query } => self.spawn(|node| async move {
-                let reply = node.query(&to, *query).await;
+                let reply = node.query(&to, query).await;
                 node.update(|state, now| state.worker.replied(id, reply, now));
             }),
             Output::HangUp => self.rpc.hang_up(),
@@ -164,7 +164,7 @@ impl Node {
                 });
             }),
             Output::RespondWithState { ticket, response } => {
-                state.transfer.respond(ticket, *response)
+                state.transfer.respond(ticket, response)
             }
             Output::ReserveSlice { bytes } => {
                 self.slice_memory.expect(bytes);
@@ -174,7 +174,7 @@ impl Node {
             }
             Output::FreeSlice => self.slice_memory.clear(),
             Output::Gather { to, id, message } => {
-                self.spawn(|node| async move { node.send_gather(*to, id, message).await });
+                self.spawn(|node| async move { node.send_gather(to, id, message).await });
             }
             Output::Inquire => self.spawn(|node| async move {
                 // A very slow link needs no comparison, which it would be slow to fetch.
@@ -203,7 +203,7 @@ impl Node {
                 self.timeline.mark(Activity::Commit);
                 self.note_commit(consensus);
                 self.recorder.iter().for_each(|it| it.commit(&record, state.worker.numbering()));
-                state.recent_steps.note(*record, self.now());
+                state.recent_steps.note(record, self.now());
                 self.tidy_up(state);
             }
             Output::Reached(Milestone::Sent, step) => self.die_soon_at("sent", step),

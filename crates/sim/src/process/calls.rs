@@ -76,7 +76,7 @@ impl Process {
             return env.agenda.after(env.rng.up_to(env.scenario.latency), fail(CallError::Gone));
         }
         env.agenda.after(env.scenario.timing.heartbeat_timeout, fail(CallError::Silent));
-        self.send_on_call(to, Input::Query(self.me.clone().into(), id, query.into()), env);
+        self.send_on_call(to, Input::Query(self.me.clone(), id, query), env);
     }
 
     pub(super) fn answer(&mut self, from: &Peer, id: CallId, query: Query, env: &mut Env) {
@@ -95,7 +95,7 @@ impl Process {
         }
         let is_coming = |offer: &_| matches!(offer, Offer::Coming);
         env.stats.waits_for_siblings += u64::from(reply.offers().iter().any(is_coming));
-        self.send_on_call(from, Input::Reply(id, Ok(reply.into())), env);
+        self.send_on_call(from, Input::Reply(id, Ok(reply)), env);
     }
 
     pub(super) fn hear_reply(

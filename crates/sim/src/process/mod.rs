@@ -32,7 +32,7 @@ use crate::residual::ResidualFile;
 use crate::rng::Rng;
 use crate::store::Operation;
 use crate::tokens::{Name, Outcome};
-use crate::toy::{Blocks, Effect, Effects, Toy};
+use crate::toy::{Blocks, Effect, Toy};
 use crate::trace::{Trace, note};
 
 const CHORES_EVERY: Duration = Duration::from_millis(300);
@@ -44,8 +44,6 @@ pub struct Process {
     name: Name,
     pub worker: Worker<Toy>,
     toy: Arc<RwLock<Toy>>,
-    /// The toy's, which are looked at too often to take its lock for.
-    effects: Effects,
     /// The number of effects on the world that it has left, so that it can die between any two.
     pub fuse: u64,
     pub threads: Threads,
@@ -75,7 +73,6 @@ impl Process {
         (host.running, host.round) = (Some(me.incarnation), 0);
         let mut toy = Toy::new(scenario.blocks, env.messages.clone(), host.file.clone(), rng);
         (toy.widens, toy.copy) = (scenario.widens, host.copy.take());
-        let effects = toy.effects.clone();
         #[expect(clippy::arc_with_non_send_sync, reason = "it is the runtime that has threads")]
         let toy = Arc::new(RwLock::new(toy));
         let settings = Settings {
@@ -94,7 +91,6 @@ impl Process {
             name: host.name,
             worker: Worker::new(me.clone(), view, settings, toy.clone(), history, now),
             toy,
-            effects,
             me,
             fuse: u64::MAX,
             threads: Threads::default(),
@@ -186,8 +182,8 @@ impl Process {
             }
             Input::Swapped(result) => self.worker.store_swapped(result, now),
             Input::LookedUp(view) => self.worker.looked_up(view.as_deref()),
-            Input::Query(from, id, query) => self.answer(&from, id, *query, env),
-            Input::Reply(id, reply) => self.hear_reply(id, reply.map(|it| *it), env),
+            Input::Query(from, id, query) => self.answer(&from, id, query, env),
+            Input::Reply(id, reply) => self.hear_reply(id, reply, env),
             Input::StateRequest(call) => self.take_state_request(*call, env),
             Input::StateResponse(response) => self.take_state_response(*response, env),
             Input::Lockstep(input) => self.take_lockstep_input(*input, env),
@@ -238,7 +234,8 @@ impl Process {
 
     /// As in the runtime, a file is written at once, while what is to be sent may die in a queue.
     fn carry_out(&mut self, env: &mut Env) {
-        for effect in self.effects.take() {
+        let effects = self.toy.read().effects.take();
+        for effect in effects {
             match effect {
                 Effect::Saved(file) => self.save_file(file, env),
                 Effect::Sealed(attempt, contribution) if self.survives() => {
@@ -279,11 +276,11 @@ impl Process {
             Output::Advertise => {
                 self.call_store(Operation::Signpost(self.consensus().view().clone()), env);
             }
-            Output::Query { id, to, query } => self.query(id, &to, *query, env),
+            Output::Query { id, to, query } => self.query(id, &to, query, env),
             Output::AskForState { to, request, ticket } => {
-                self.ask_for_state(*to, request, ticket, env)
+                self.ask_for_state(to, request, ticket, env)
             }
-            Output::RespondWithState { ticket, response } => self.respond(ticket, *response, env),
+            Output::RespondWithState { ticket, response } => self.respond(ticket, response, env),
             Output::Wake => self.trainer.wake(),
             Output::Log(_, line) => {
                 promise!("agreement", !line.contains("this is a bug"), "{line}");

@@ -16,7 +16,7 @@ use ringsum_protocol::{Founder, Incarnation, Launch, Peer, Quorum, RingId, View,
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::VERSION;
+use crate::RELEASE;
 use crate::requeues::GENERATIONS_A_REQUEUE;
 
 pub trait Portable: Serialize + DeserializeOwned {
@@ -29,7 +29,7 @@ pub trait Portable: Serialize + DeserializeOwned {
 }
 
 pub fn encode(value: &impl Portable) -> Vec<u8> {
-    encode_as(VERSION, value)
+    encode_as(RELEASE, value)
 }
 
 fn encode_as(release: &str, value: &impl Portable) -> Vec<u8> {
@@ -43,7 +43,7 @@ pub fn decode<T: Portable>(bytes: &[u8]) -> Option<T> {
         return Some(T::of_another_release(outline, None));
     }
     match postcard::take_from_bytes::<(&str, _)>(rest).ok()? {
-        ((VERSION, _), value) => postcard::from_bytes(value).ok(),
+        ((RELEASE, _), value) => postcard::from_bytes(value).ok(),
         ((_, supplement), _) => Some(T::of_another_release(outline, Some(supplement))),
     }
 }

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Patience;
 use super::presence::Presence;
-use crate::VERSION;
+use crate::RELEASE;
 
 const GREETING_LIMIT_BYTES: usize = 16 << 10;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -57,7 +57,7 @@ pub enum DialError {
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
-#[error("{name} runs ringsum {release}, which is another release than the {VERSION} here")]
+#[error("{name} runs ringsum {release}, which is another release than the {RELEASE} here")]
 pub struct OtherRelease {
     pub name: String,
     release: String,
@@ -67,7 +67,7 @@ impl OtherRelease {
     /// As `ours`, a worker's name, tells it.
     pub fn refusal(&self, ours: &str) -> String {
         format!(
-            "a worker of another release is refused: {} runs ringsum {}, and {ours} runs {VERSION}. \
+            "a worker of another release is refused: {} runs ringsum {}, and {ours} runs {RELEASE}. \
              Give all workers one release. To upgrade a job, pause it first",
             self.name, self.release
         )
@@ -119,7 +119,7 @@ impl Identity {
     ) -> io::Result<Greeting> {
         tune(stream);
         let rest = ringsum_protocol::encoding::encode(&(&self.me, purpose, to));
-        let version = format!("{VERSION}{FOR_0_1_0}");
+        let version = format!("{RELEASE}{FOR_0_1_0}");
         write_value(stream, &Greeting { version, job: self.job.clone(), rest }).await?;
         read_value(stream, GREETING_LIMIT_BYTES).await
     }
@@ -129,7 +129,7 @@ impl Identity {
             return Err(DialError::Gone);
         }
         let release = theirs.version.trim_end_matches(FOR_0_1_0);
-        if release != VERSION {
+        if release != RELEASE {
             let name = postcard::from_bytes(&theirs.rest).unwrap_or_default();
             return Err(DialError::Release(OtherRelease { name, release: release.to_owned() }));
         }
@@ -232,7 +232,7 @@ mod tests {
         let (dialled, _) = tokio::join!(identity.dial(&old, Purpose::Call), answering);
         let Err(DialError::Release(dialled)) = dialled else { panic!("it was not refused") };
         let words =
-            format!("another release is refused: old runs ringsum 0.1.0, and new runs {VERSION}");
+            format!("another release is refused: old runs ringsum 0.1.0, and new runs {RELEASE}");
         assert!(dialled.refusal("new").contains(&words));
 
         let address = identity.me.address;

@@ -52,7 +52,7 @@ impl Consensus {
         let (earlier, woke) = self.lockstep.slept;
         let slept = if now < woke + pause + LEAST_PAUSE { earlier + pause } else { pause };
         self.lockstep.slept = (slept, now);
-        if slept >= self.lockstep.patience {
+        if pause >= self.lockstep.patience {
             self.lockstep.has_overslept = true;
             self.stop(now);
         }
@@ -88,6 +88,8 @@ impl Consensus {
         let patience = self.lockstep.patience;
         let limits = Limits { patience, store: self.timing.step_timeout.max(patience) };
         let silence = self.heartbeat_timeout();
+        let (slept, woke) = self.lockstep.slept;
+        self.lockstep.has_overslept |= slept > patience && change.stopped_at < woke + silence;
         let vigil = &mut self.lockstep.vigil;
         let vigil = vigil.get_or_insert_with(|| Vigil::new(self.rank, members, limits, now));
         for rank in self.lockstep.found_silent.drain(..).filter_map(|it| self.view.rank_of(it)) {
@@ -255,8 +257,7 @@ mod tests {
     use crate::skipping::StragglerWait;
     use crate::view::{Quorum, View};
 
-    /// Whom `a` names if it stands still twice for 8 s, and then finds that the others have gone.
-    fn named_after_two_pauses(between: Duration) -> Vec<String> {
+    fn first_of_three() -> Consensus {
         let second = Duration::from_secs(1);
         let founders = [("a", 0), ("b", 1), ("c", 2)];
         let founders = founders.map(|(name, id)| candidate(name, id, &[]).worker.into());
@@ -269,11 +270,16 @@ mod tests {
         let view = Arc::new(View { is_lockstep: true, ..view });
         let mut a = Consensus::new(founders[0].worker.clone(), timing, view, Duration::ZERO);
         a.set_lockstep_patience(15 * second);
+        a
+    }
 
+    /// Whom `a` names if it stands still twice for 8 s, and then finds that the others have gone.
+    fn named_after_two_pauses(between: Duration) -> Vec<String> {
+        let (mut a, second) = (first_of_three(), Duration::from_secs(1));
         let woke = 16 * second + between;
         a.wake(8 * second, 8 * second);
         a.wake(8 * second, woke);
-        for other in &founders[1..] {
+        for other in &a.view.clone().members[1..] {
             a.suspect(other.worker.incarnation, Fault::Gone, woke);
         }
         (0..30).for_each(|tick| a.tick(woke + tick * second / 10));
@@ -288,5 +294,13 @@ mod tests {
     fn a_worker_whose_close_pauses_outlast_the_patience_does_not_blame_those_that_went() {
         assert_eq!(named_after_two_pauses(Duration::from_millis(10)), ["a"]);
         assert_eq!(named_after_two_pauses(Duration::from_secs(2)), ["b", "c"]);
+    }
+
+    /// It may have been heard between them, and a ring that has stopped needs the store.
+    #[test]
+    fn close_pauses_alone_do_not_stop_the_ring() {
+        let mut a = first_of_three();
+        (1..60).for_each(|at| a.wake(Duration::from_millis(750), Duration::from_secs(at)));
+        assert!(!a.is_stopped());
     }
 }

@@ -178,6 +178,7 @@ impl Consensus {
         self.progress = Progress::Partial;
         (self.handed_in, self.epoch, self.kept_waiting) = (None, None, Duration::ZERO);
         self.lockstep.spoilt_since = None;
+        self.lockstep.slept = Default::default();
         self.breaks.note_commit();
         self.lateness.take_if(|lateness| lateness.round < self.position.round);
         if let Phase::Stepping(votes) = &mut self.phase {

@@ -31,7 +31,8 @@ pub(crate) struct Lockstep {
     pub verdict: Verdict,
     /// The index of the collective that our caller waits in.
     pub collective: Option<u64>,
-    /// For how long we last stood still, with only moments between our pauses, and when we woke.
+    /// For how long we last stood still, with only moments and no commit between our pauses, and when
+    /// we woke.
     pub slept: (Duration, Duration),
     /// We stood still for the whole patience, and no ring has begun since.
     pub has_overslept: bool,

@@ -183,7 +183,8 @@ impl Guarded<'_> {
             return Ok(Check::Unanswered);
         }
 
-        let new = Vec::from_iter(live.present.into_iter().filter(|p| !known.contains(p)));
+        let met = live.present.into_iter().chain(live.late);
+        let new = Vec::from_iter(met.filter(|p| !known.contains(p)));
         // They are of the same cluster only if the witnesses have outlived their start.
         if new.is_empty() || !etcd.processes(known).await?.has_a_majority_of(known) {
             return Ok(Check::Unchanged);

@@ -9,6 +9,7 @@ mod seal;
 mod tls;
 mod usage;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use prost::Message;
@@ -35,7 +36,7 @@ pub(crate) const MISSING_VERSION: u64 = 0;
 
 pub(crate) struct Client {
     failover: Failover<grpc::Members>,
-    processes: ProcessList,
+    processes: Arc<ProcessList>,
     secret: Secret,
     user: login::User,
     /// etcd 3.5.28 lists them only for root, so they are counted from their metrics. To ask again
@@ -47,7 +48,7 @@ impl Client {
     pub fn new(url: &Url, secret: &Secret, access: &EtcdAccess) -> Result<Self, StoreError> {
         Ok(Self {
             failover: Failover::new(url, grpc::Members::new(url, access)?),
-            processes: ProcessList::new(url, access)?,
+            processes: Arc::new(ProcessList::new(url, access)?),
             secret: secret.clone(),
             user: login::User::new(access),
             hides_members: AtomicBool::new(false),

@@ -3,7 +3,9 @@
 //! Nothing in etcd's API tells a restart from an election, but each member's `/metrics` says when
 //! its process started.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -60,6 +62,10 @@ impl Process {
         self.member == other.member
     }
 
+    fn succeeds(&self, other: &Self) -> bool {
+        self.is_same_member(other) && self.started_ms > other.started_ms
+    }
+
     /// A member with no leader is not part of the cluster that answers us, and does not count.
     fn from_metrics(metrics: &str) -> Option<Self> {
         // A line that was cut short could pass for another start time.
@@ -78,6 +84,8 @@ impl Process {
 /// The processes that answered.
 pub(crate) struct LiveProcesses {
     pub present: Vec<Process>,
+    /// Of other members. They answered an earlier call too late, and so may have ended since.
+    pub late: Vec<Process>,
     majority: usize,
 }
 
@@ -97,6 +105,8 @@ pub(super) struct ProcessList {
     tls: Option<TlsConnector>,
     /// Each call begins at the next endpoint, so that a member that has restarted is soon met.
     calls: AtomicUsize,
+    /// By member, the answers that came after their call had ended.
+    late: Mutex<BTreeMap<u64, Process>>,
     /// As the member that answered last has it.
     pub usage: Mutex<Option<Usage>>,
 }
@@ -107,20 +117,33 @@ impl ProcessList {
             endpoints: url.endpoints.clone(),
             tls: tls::connector(url, access, b"http/1.1")?,
             calls: AtomicUsize::new(ringsum_secure::random() as usize % url.endpoints.len()),
+            late: Mutex::default(),
             usage: Mutex::default(),
         })
     }
 
     /// With no `voters`, there are as many as our endpoints, or as any member knows of.
-    pub async fn call(&self, voters: &[Member], process_ids: &[Process]) -> LiveProcesses {
+    pub async fn call(
+        self: &Arc<Self>,
+        voters: &[Member],
+        process_ids: &[Process],
+    ) -> LiveProcesses {
         let endpoints = self.endpoints_of(voters);
         let first = self.calls.fetch_add(1, Relaxed) % endpoints.len();
         let tries = endpoints.len().max(LEAST_TRIES);
         let mut unasked = endpoints.iter().copied().cycle().skip(first).take(tries);
-        let ask = |endpoint| async move { timeout(ANSWER_TIMEOUT, self.ask(endpoint)).await.ok()? };
+        let ask = |endpoint: &str| {
+            let (list, endpoint) = (self.clone(), endpoint.to_owned());
+            async move { timeout(ANSWER_TIMEOUT, list.ask(&endpoint)).await.ok()? }
+        };
+        let is_another_voter = |new: &Process, present: &[Process]| {
+            (voters.is_empty() || voters.iter().any(|voter| voter.id == new.member))
+                && present.iter().all(|other| !other.is_same_member(new))
+        };
 
         let mut members = if voters.is_empty() { endpoints.len() } else { voters.len() };
-        let mut live = LiveProcesses { present: Vec::new(), majority: members / 2 + 1 };
+        let mut live =
+            LiveProcesses { present: Vec::new(), late: Vec::new(), majority: members / 2 + 1 };
         let mut asked = FuturesUnordered::from_iter(unasked.by_ref().take(live.majority).map(ask));
         while !live.has_a_majority_of(process_ids) && live.present.len() < members {
             let answer = match timeout(ASK_NEXT_AFTER, asked.next()).await {
@@ -131,16 +154,26 @@ impl ProcessList {
                 members = members.max(peers + 1);
                 live.majority = members / 2 + 1;
             }
-            let new = answer.map(|(process, _)| process).filter(|new: &Process| {
-                (voters.is_empty() || voters.iter().any(|voter| voter.id == new.member))
-                    && live.present.iter().all(|other| !other.is_same_member(new))
-            });
+            let new = answer
+                .map(|(process, _)| process)
+                .filter(|new| is_another_voter(new, &live.present));
             // Each try that does not bring one of `process_ids` is replaced.
             if !new.as_ref().is_some_and(|new| process_ids.contains(new)) {
                 asked.extend(unasked.next().map(ask));
             }
             live.present.extend(new);
         }
+
+        live.late.extend(std::mem::take(&mut *self.late.lock()).into_values().filter(|late| {
+            is_another_voter(late, &live.present) && !process_ids.iter().any(|it| it.succeeds(late))
+        }));
+        // Or a member that is always the last to answer would never be met after its restart.
+        let list = self.clone();
+        tokio::spawn(async move {
+            while let Some(answer) = asked.next().await {
+                list.late.lock().extend(answer.map(|(process, _)| (process.member, process)));
+            }
+        });
         live
     }
 

@@ -1,12 +1,15 @@
 //! A witnessed key is in doubt whenever etcd may have come back old, and not after lesser faults.
 
+use std::time::Duration;
+
 use ringsum_store::{EtcdAccess, Reading, Store};
 use rustix::process::Signal;
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
-use crate::common::eventually;
+use crate::common::{FOREVER, eventually};
 use crate::{open, open_plain};
 
 const KEY: &str = "ring";
@@ -137,6 +140,57 @@ async fn neither_elections_nor_restarts_of_one_member_at_a_time_cast_doubt() {
             assert_eq!(shown(&store).await, "value");
         }
     }
+}
+
+/// The cluster's URL, where the first member's metrics come well after the others'.
+async fn url_with_a_slow_member(etcd: &Cluster) -> String {
+    let endpoint = etcd.url_of(&[0]).replace("etcd://", "");
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("{},{}", etcd.url_of(&[1, 2]), proxy.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = proxy.accept().await {
+            let Ok(mut member) = TcpStream::connect(&endpoint).await else { continue };
+            tokio::spawn(async move {
+                let mut start = [0];
+                if client.peek(&mut start).await.is_ok() && start == *b"G" {
+                    sleep(Duration::from_millis(300)).await;
+                }
+                _ = copy_bidirectional(&mut client, &mut member).await;
+            });
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn a_member_that_answers_last_is_a_witness_of_a_new_key() {
+    let mut etcd = Cluster::plain();
+    let store = open_plain(&url_with_a_slow_member(&etcd).await);
+    write(&store, "value").await;
+    etcd.kill(1);
+    etcd.wait_for(&[0, 2]);
+    assert_eq!(shown(&store).await, "value");
+}
+
+#[tokio::test]
+async fn a_member_that_answers_last_is_a_witness_again_after_its_restart() {
+    let mut etcd = Cluster::plain();
+    let store = open_plain(&url_with_a_slow_member(&etcd).await);
+    write(&store, "value").await;
+    let version = read(&store).await.version;
+    etcd.kill(0);
+    etcd.restart(0);
+    etcd.wait_for(&[0]);
+    let until_amended = async {
+        while read(&store).await.version == version {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(FOREVER, until_amended).await.expect("it was never met");
+
+    etcd.kill(1);
+    etcd.wait_for(&[0, 2]);
+    assert_eq!(shown(&store).await, "value");
 }
 
 #[tokio::test]

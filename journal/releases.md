@@ -18,6 +18,11 @@ A worker makes a view from another release's outline, and the rendezvous treats 
 The outline has the layout of 0.1.0's whole value, and that release ignores bytes that follow. So 0.1.0 finds a newer job's workers too, and a job can go back to it. It has no words for
 a refusal, but prints the version that it is sent, so a greeting now says `0.2.0 (another release)`. The cost is that a view lists its members twice.
 
+## Two builds of one version
+
+Messages and routes changed after 1314e3e6, which also greets as 0.2.0. Such workers waited out `join_timeout`, each saying that the other did not answer. Greetings and values now say `0.2.0+2`.
+In either order, a newcomer and a restart then name both builds, and a run follows the other build's killed one.
+
 ## What was run
 
 Tag v0.1.0 was built, and so was a 0.2.1 whose view has one more field. Each row passed on etcd 3.4.23 and on the coordinator. The first three also passed on 0.1.0's coordinator.

@@ -39,6 +39,7 @@ The patience does start afresh once the worker has been heard. But its links hav
 
 A worker that got no word out was silent for all that time, as far as anyone can know, so that stays. To keep silent links open would lower the threshold, and not remove it.
 What was wrong is that the worker blamed the others if it could not read their verdict. It now adds such pauses up, and names itself.
+At first that sum also stopped the ring. A worker that ran for 0.25 s between pauses of 0.7 s then ended a job that was stepping, if the store was away. The sum now decides only the name, and a commit clears it.
 
 ## A death before the first ring, and a restart after the last
 

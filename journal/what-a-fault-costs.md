@@ -69,3 +69,4 @@ A comparison that comes after the verdict is now kept, so the return usually nee
 - A fault in the step after a view change is found half as fast.
 - A rack's only member cannot be told from its uplink, and is evicted if that is slow.
 - **97% needs more than this.** By these figures the rehearsal's 20 freezes, 4 deaths, slow link and partition cost about 22 s of the 36 that it allows. Each 10 ms of a healthy step costs 7 s more.
+- **A flush behind narrow uplinks can still evict healthy workers.** Eight in racks of two, with uplinks of half a link, had one evicted as partitioned and then both of its rack as slow. That was one run of seven on busy cores. 1314e3e6 had none in seven, though many more probes. A flat ring had none in four runs, which no test repeats.

@@ -9,6 +9,7 @@ With `join`, three workers ran two like jobs, and one was killed in the second. 
 
 Each worker now counts the runs with its coordinator, job and settings that its script has entered, and finished. One that has entered fewer than another has finished is refused, by a member or at the rendezvous.
 Under `ringsum run` the commands of one shell share the count, in the launcher's folder.
+Each process's own count is compared too. With the shared one alone, a shell that repeated a failed script passed the dead process's count on, and its restart was admitted.
 
 | other options | why not |
 |---|---|

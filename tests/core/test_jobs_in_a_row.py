@@ -76,9 +76,10 @@ for fold in sys.argv[1:]:
             if (fold, ring.name) == ("second", "w1"):
                 os._exit(9)
 """
+RETRYING = "{0} first second || RINGSUM_RESTART_COUNT=1 {0} first second || true"
 
 
-@pytest.mark.parametrize("shell", ["{0} first second", "{0} first && {0} second"])
+@pytest.mark.parametrize("shell", ["{0} first second", "{0} first && {0} second", RETRYING])
 def test_a_launchers_restart_does_not_enter_the_second_job_of_a_script_or_shell(tmp_path, shell):
     script = shell.format(shlex.join([sys.executable, "-c", FOLDS]))
     command = [sys.executable, "-m", "ringsum", "run", "-n2", "--restarts=1", "sh", "-c", script]

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use parking_lot::Mutex;
 use ringsum_protocol::encoding::digest;
-use ringsum_protocol::rendezvous::Turn;
+use ringsum_protocol::rendezvous::{Runs, Turn};
 
 use crate::config::Config;
 use crate::job_config::JobConfig;
@@ -42,12 +42,20 @@ pub fn note(config: &Config, run: u64, is_finished: bool) {
 pub fn count(config: &Config, current: Option<u64>) -> Turn {
     let Some(kind) = kind(config).map(|kind| format!("{kind} ")) else { return Turn::default() };
     let shared = shared_file().and_then(|path| fs::read_to_string(path).ok());
-    let lines = shared.unwrap_or_default() + &LINES.lock();
+    let own = LINES.lock();
+    Turn {
+        of_shell: runs_in(&(shared.unwrap_or_default() + &own), &kind, current),
+        of_process: runs_in(&own, &kind, current),
+        has_launcher: config.has_launcher,
+    }
+}
+
+fn runs_in(lines: &str, kind: &str, current: Option<u64>) -> Runs {
     let read = |line: &str| {
-        let (run, is_finished) = line.strip_prefix(&kind)?.split_once(' ')?;
+        let (run, is_finished) = line.strip_prefix(kind)?.split_once(' ')?;
         Some((run.parse().ok().filter(|&run| Some(run) != current)?, is_finished == "true"))
     };
     let runs = BTreeMap::from_iter(lines.lines().filter_map(read));
     let finished = runs.values().map(|&is_finished| u64::from(is_finished)).sum();
-    Turn { entered: runs.len() as u64, finished, has_launcher: config.has_launcher }
+    Runs { entered: runs.len() as u64, finished }
 }

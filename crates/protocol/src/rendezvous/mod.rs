@@ -20,7 +20,7 @@ use self::last_run::{Heard, LastRun};
 pub use self::last_run::{LastCommit, Orders, Predecessor, REFUSED_FOR, RunNote, SILENT_FOR};
 pub use self::messages::{Action, Closed, Doubt, Event, JobConfig, Query, Refusal, Reply};
 use self::roster::Roster;
-pub use self::turn::Turn;
+pub use self::turn::{Runs, Turn};
 use crate::consensus::Stored;
 use crate::decide::{Founder, bootstrap};
 use crate::names::some_of;

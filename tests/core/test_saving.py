@@ -235,13 +235,16 @@ def write(to, step):
     file.parent.mkdir(exist_ok=True)
     file.write_text(step * 1000 * int(kilobytes))
 
-Writer("w0").save(lambda to: write(to, "1"), earlier, merge=merge)
+if earlier in ("touch", "mkdir"):
+    getattr(Path(later), earlier)()
+else:
+    Writer("w0").save(lambda to: write(to, "1"), earlier, merge=merge)
 (left := Draft(Path(later), merge=merge)).open()
 write(left.new, "2")
 left.seal()
 
 def show():
-    print(*sorted({each.read_text()[0] for each in Path().rglob("*") if each.is_file()}), sep="")
+    print(*sorted({each.read_text()[:1] for each in Path().rglob("*") if each.is_file()}), sep="")
 
 with suppress(SaveFailed):
     Writer("w0").save(lambda to: show() or write(to, "3"), later, merge=merge)
@@ -268,6 +271,12 @@ def test_a_whole_draft_stays_during_a_save_that_has_room_beside_it(out):
 @needs_root
 def test_a_whole_draft_is_not_removed_for_room_if_its_name_holds_no_save(out):
     assert steps_on_a_small_disk(out, "first", "second", "file", "50")[0] == "12"
+
+
+@needs_root
+@pytest.mark.parametrize("made_by", ["touch", "mkdir"])
+def test_the_only_checkpoint_is_not_removed_for_room_if_its_name_is_empty(out, made_by):
+    assert steps_on_a_small_disk(out, made_by, "last", "file", "100")[0] == "2"
 
 
 @needs_root

@@ -54,7 +54,8 @@ class Draft:
     def is_blocked_by(self, rival: Path) -> bool:
         """Whether a save of that draft's size lacks room, and our name holds an earlier one."""
         sizes = {name: size for name, size, _ in files.stamp(rival / "whole" / self.whole.name)}
-        holds_a_save = all((self.path / name).exists() for name in sizes)
+        earlier = (self.path / name for name, size in sizes.items() if size)
+        holds_a_save = all(each.is_file() and each.stat().st_size for each in earlier)
         return holds_a_save and files.lacks_room(self.folder, sum(sizes.values()))
 
     def seal(self) -> None:

@@ -260,3 +260,20 @@ def test_reentrant_checkpointing_a_bar_and_a_metric_of_the_scripts_own_are_let_b
             return loss
 
     check_against_plain_pytorch(launch(Measuring, 2).ends())
+
+
+def test_update_finds_none_of_a_workers_own_gradient_in_a_module_of_the_state(launch):
+    class Taught(Script):
+        steps = 3
+
+        def make_state(self):
+            return super().make_state() | {"teacher": nn.Linear(8, 4)}
+
+        def loss(self, items):
+            return (self.model(self.x[items]) - self.state["teacher"](self.x[items])).square().sum()
+
+        def update(self):
+            assert self.state["teacher"].weight.grad is None
+            super().update()
+
+    launch(Taught, 2).ends()

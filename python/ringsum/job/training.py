@@ -108,6 +108,7 @@ class Training:
         self.update: Update | None = None
         """While the script's update runs."""
         self._all_parameters = [p for each in recipe.modules.values() for p in each.parameters()]
+        self._not_summed = {*self._all_parameters} - {*recipe.parameters.values()}
         self._graph: Tensor | None = None
         """A loss. Its graph is slow to free, so it outlives the update, as in a plain loop."""
         self._modes, self._pace = modes, Pace(recipe.micro_batches)
@@ -430,6 +431,8 @@ class Training:
         moved = self._buffers.average(step, len(counted))
         if (averages := exchange.averages(step)) is not exchange.foreseen:
             self._clear_gradients()
+        for parameter in self._not_summed:
+            parameter.grad = None
         carriers, is_spike = counted[:0, 0], False
         if self._recipe.carry:
             is_spike = self._stand_in(step, averages, weight)

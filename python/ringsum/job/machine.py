@@ -208,6 +208,11 @@ class Machine:
         fits = len(fresh) == len(self._codec["codec"])  # Other widths or tensors need another.
         fits &= self._codec.get("order") == _ORDER_OF_TENSORS
         ring.load_state_dict(self._codec if fits else self._codec | {"codec": fresh})
+        if not fits and not self.recipe.rank:
+            logger.warning(
+                "the codec's statistics start afresh, since the checkpoint's are of other tensors "
+                "or widths, or of an earlier ringsum. All else resumes"
+            )
         self._hyperparameters.put_in_changes()
         self._sample.resume()
         if has_new_data := bool(changed & {"data", "seed"}):

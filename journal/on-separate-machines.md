@@ -66,3 +66,18 @@ In a second job, 26 of 255 workers were cut off at once, silently. That step too
 
 The rules for [slow trainers](one-rule.md) and [sick links](what-a-fault-costs.md) have changed since, and were tried with at most 48 workers on one kernel. 256 workers overload one machine, and the simulator has no TCP.
 So one question is left for separate machines: at 256, do the same five settle sooner, and is still no healthy worker evicted?
+
+It ran once, at 1e68c4bb, with the same set-up. Again 1,000 machines could not be had. All workers had the same weights after every step.
+
+| while | steps | median s | slowest 1% | worst | goodput, against compute alone | against healthy steps |
+|---|--:|--:|--:|--:|--:|--:|
+| all are well | 141 | 1.69 | 2.30 | 2.62 | 86.7% | |
+| five fall ill at once, and a sixth is killed | 76 | 1.81 | 5.74 | 7.52 | 73.2% | 84% |
+| the last 30 of those steps | 30 | 1.74 | 3.65 | 4.09 | 80.5% | 93% |
+
+- They settle sooner. Both slow links were evicted in the first step, and both slow trainers were left out from the fourth.
+- **Two healthy workers were evicted as slow links**, for four steps each, where the first run had none. Both shared a rack with the slowest link. One had measured its own at 22 Mbit/s, and another's at 46.
+  The cause is not known, and this case has no test. One run of each cannot show a regression, but [a narrow uplink](what-a-fault-costs.md) also still evicts healthy workers.
+- The lossy link stayed in for 68 steps, and once held a step for 5.2 s.
+- Later, 26 workers were cut off at once, silently, for 20 s. That step took 7.7 s, partly in waiting for a slow trainer. All 26 counted again within 16 s of the cut's end.
+- The three with sick links were outside the ring when the job ended. They raised an error, and their restarts waited in `join`.

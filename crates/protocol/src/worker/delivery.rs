@@ -34,7 +34,7 @@ pub(super) struct Submission<B: Backend> {
     /// How many of them there are, and whether that has grown since the consensus was told.
     pub supplied: usize,
     pub has_grown: bool,
-    /// By tensor: the caller has said that it is absent.
+    /// By tensor: the caller has said that it is absent. Empty until it has said so of one.
     pub omitted: Vec<bool>,
     pub refusal: Option<Refusal>,
     pub note: Option<Bytes>,
@@ -113,7 +113,7 @@ impl<B: Backend> Delivery<B> {
             gradients: vec![None; tensors],
             supplied: 0,
             has_grown: false,
-            omitted: vec![false; tensors],
+            omitted: Vec::new(),
             refusal,
             note: None,
             finished: None,
@@ -125,7 +125,8 @@ impl<B: Backend> Delivery<B> {
     /// Returns whether the tensor is new to a submission.
     pub fn supply(&mut self, tensor: usize, gradient: B::Gradient) -> bool {
         let Some(submission) = &mut self.submission else { return false };
-        assert!(!submission.omitted[tensor], "its chunks may have left without it");
+        let is_omitted = submission.omitted.get(tensor) == Some(&true);
+        assert!(!is_omitted, "its chunks may have left without it");
         // A caller that was interrupted cannot know whether it has added the tensor already.
         let slot @ None = &mut submission.gradients[tensor] else { return false };
         *slot = Some(gradient);
@@ -136,6 +137,7 @@ impl<B: Backend> Delivery<B> {
     /// Returns whether no chunk need wait for the tensor.
     pub fn omit(&mut self, tensor: usize) -> bool {
         let Some(submission) = &mut self.submission else { return false };
+        submission.omitted.resize(submission.gradients.len(), false);
         submission.omitted[tensor] = submission.gradients[tensor].is_none();
         true
     }

@@ -177,7 +177,8 @@ impl<B: Backend> Reduction<B> {
             submission.attempts += 1;
             is_finished = submission.finished.is_some();
             let Submission { gradients, omitted, .. } = submission;
-            let known = (0..gradients.len()).filter(|&at| gradients[at].is_some() || omitted[at]);
+            let known = (0..gradients.len())
+                .filter(|&at| gradients[at].is_some() || omitted.get(at) == Some(&true));
             known.for_each(|tensor| run.supply(tensor, now));
         }
         if is_finished {

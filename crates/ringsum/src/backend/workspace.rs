@@ -168,7 +168,7 @@ impl Workspace {
             spare_tensors: config.spare_tensors,
             narrow_first_hops: config.codec.narrow_first_hops,
             delivers: false,
-            delivered: Mutex::default(),
+            delivered: Mutex::new(HashSet::with_capacity(1024)), // So that no step grows it.
             overflows: 0,
             discard: Mutex::default(),
             last_fates: None,

@@ -1,6 +1,7 @@
 # A faster simulator
 
 `make simulate` cost about 45 core-hours. The aim was a fifth of that, with the same schedules and checks. **We reached about half.**
+The boxes and the heap of events were later reverted, since a steady step allocated more than its test allows. Every figure here is from before that.
 
 ## Where the time went
 

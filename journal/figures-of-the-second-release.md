@@ -47,6 +47,43 @@ Rows ran side by side, each on cores of its own, and with fewer trials than befo
 | ... 57e6 parameters, beside the rows on stalls | alike | 227, 248, 235 and 242, 214, 356 |
 | `make agents`, a healthy job's reads a second | about 600 | 599 |
 
+## Measured again, at 9f12033f
+
+The manual has these figures for a healthy step and for sick machines, and those above for ace43432. Later commits were not timed, among them 3616676d, which changes a step's allocations.
+
+One machine ran ace43432 in turn with 1e68c4bb, whose code is that of 9f12033f. We had built the latter without the `torch` extra, so its rows with PyTorch did not start.
+A second machine ran those, in turn with one row of 1314e3e6. **So only the last two rows have ace43432 and the new build from one machine.** For want of time ace43432 ran some rows less often. No answer was wrong.
+
+| exposed ms | ace43432 | 1314e3e6 | now |
+|---|--:|--:|--:|
+| `-n 2 --values 1.2e9 --backend torch`, the passes | 114, 108, 109 | | 69, 61, 63 |
+| ... its core-seconds | 6.68, 6.33, 6.53 | | 5.39, 5.13, 5.19 |
+| the same with `--threads 2` | 1,209, 1,091, 1,010 | 1,072, 706, 997 | **1,010, 796, 1,155** |
+| ... its core-seconds | 4.68, 4.53, 4.30 | 4.31, 3.71, 4.20 | 4.00, 3.77, 4.23 |
+| `-n 64 --rate 100mbit --values 12e6 --backend torch`, the passes | 128, 126 | | 77, 73, 74 |
+| `-n 16 --rate 1gbit --values 120e6 --forward 1.25 --backward 0.25` | 394 | | 294, 300, 297 |
+| `-n 256 --rate 100mbit --values 12e6` | 1,326, 1,250 | | **1,198, 1,178, 1,236** |
+
+Every aim is still missed. The last row's median is 6% worse than before, within the earlier range.
+On two threads no build repeated the single run of 654 ms. Runs of one build differ by 360 ms, so these show neither a gain nor a loss against 1314e3e6.
+
+`python -m benchmarks.sick --seeds SEED` ran its eight rows side by side, on four cores each. No promise was broken, conservation was checked in every run, and no healthy worker was evicted.
+
+| goodput, % | 301 | 302 | 303 | goal |
+|---|--:|--:|--:|--:|
+| `four-slow-links` | 97.2 | 98.2 | 95.2 | 95 |
+| `lossy-link` | 96.8 | 98.7 | 97.2 | 95 |
+| `middling-link` | 99.4 | 99.3 | 99.6 | 95 |
+| `flapping-link` | 99.2 | **92.7** | 97.6 | 95 |
+| `slow-rank-0` | 100.9 | 99.4 | 100.2 | 95 |
+| `two-slow-workers` | 99.7 | 97.7 | 97.9 | 95 |
+| `middling-worker` | 96.1 | 97.7 | 96.1 | 95 |
+| `kills` | **88.3** | **86.5** | **86.8** | 90 |
+
+**Four of the 24 runs missed their goal**, so the command failed with each seed. In their second minute the kills kept only 84% to 86%.
+The manual had 91% for kills, and 100% to 101% for four slow links, a flapping link and a middling worker, all from seed 1. No earlier build ran the new seeds, so we do not know whether the seeds or the code made the difference.
+In the five minutes that included seed 302, the virtual cores waited 49 s for the host, against 4 s with the other seeds.
+
 ## Taken out of the manual
 
 These were not measured again. The commit is the one that put each into the manual.

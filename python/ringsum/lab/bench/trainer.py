@@ -135,7 +135,7 @@ class Torch(TorchAlone):
 
     def residuals(self) -> Tensors:
         residuals = self._ring.residuals()
-        of_weights = [residuals[name] for name in sorted(residuals) if not name.startswith("(")]
+        of_weights = [residuals[name] for name in sorted(residuals) if not name.endswith(")")]
         return dict(zip(self.gradients.tensors, of_weights, strict=True))
 
     def timeline(self) -> AbstractContextManager[list[Event]]:

@@ -8,7 +8,7 @@ from numpy.typing import ArrayLike
 from torch.utils.data import IterableDataset, default_collate
 
 from ringsum.job.contents import Contents
-from ringsum.job.data import Computed, Data, Source, digest_of, versioned
+from ringsum.job.data import Computed, Data, Listing, Source, digest_of, versioned
 from ringsum.job.errors import JobError, exiting_if_broken, whole
 from ringsum.job.seeds import Permutation
 
@@ -65,7 +65,10 @@ class Batches(Data):
         sample = (
             [] if not is_sized or (contents and contents.is_whole) else places[:, None].tolist()
         )
-        self.sources = [Source(self._list, self._read, facts, sample=sample, contents=contents)]
+        counted = None if callable(size) else dataset
+        self.sources = [
+            Source(self._list, self._read, facts, sample=sample, contents=contents, dataset=counted)
+        ]
 
     @classmethod
     @exiting_if_broken()
@@ -92,10 +95,11 @@ class Batches(Data):
         order = _Buckets(seconds, max_duration, min(whole("buckets", buckets), 255))
         return cls(dataset, order, collate, num_workers=num_workers, version=version)
 
-    def _list(self, seed: int, epoch: int, is_training: bool) -> Iterable[Any]:
+    def _list(self, listing: Listing) -> Iterable[Any]:
+        seed, epoch, is_training, length = listing
         if callable(size := self._size):
             return size(seed, epoch)
-        items = range(len(self._dataset))
+        items = range(len(self._dataset) if length is None else length)
         count = -(-len(items) // size)
         if not (is_training if self._shuffle is None else self._shuffle):
             return Computed(count, lambda at: list(items[at * size : (at + 1) * size]))

@@ -1,7 +1,8 @@
 """What `Batches` and `Stream` have in common: sources, which list units, which yield batches."""
 
+import math
 import os
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -35,10 +36,19 @@ class BatchFailed(Exception):
         """A good batch has failed in its place."""
 
 
+class Listing(NamedTuple):
+    """All that an epoch's units follow from."""
+
+    seed: int
+    epoch: int
+    is_training: bool
+    items: int | None
+    """The length that a dataset had when the epoch began. None stands for its present one."""
+
+
 @dataclass(frozen=True)
 class Source:
-    units: Callable[[int, int, bool], Iterable[Any]]
-    """From the seed, the epoch, and whether it is for training."""
+    units: Callable[[Listing], Iterable[Any]]
     read: Callable[[Any], Iterable[Any]]
     facts: dict[str, Any]
     """For the data's fingerprint."""
@@ -50,6 +60,8 @@ class Source:
     """Units to read at a launch, where `facts` do not tell other data from this."""
     contents: Contents | None = None
     """Of a dataset that has no version."""
+    dataset: Sized | None = None
+    """If the units follow from its length, which the script may change."""
 
     @property
     def is_known(self) -> bool:
@@ -78,7 +90,7 @@ class Computed(Sequence[Any]):
 
 
 class Catalogue:
-    """The units of some data, for one job and one use. It lists each epoch once."""
+    """The units of some data, for one job and one use. It keeps a list until `forget`."""
 
     def __init__(self, data: Data, seed: int, name: str, *, is_training: bool) -> None:
         if not isinstance(data, Data):
@@ -88,6 +100,8 @@ class Catalogue:
             )
         self.data, self.seed, self.name = data, seed, name
         self._is_training = is_training
+        self.items: int | None = None
+        """See `Listing`."""
         self._listed: dict[tuple[int, int], Any] = {}
         self._digests: dict[tuple[int, int], str] = {}
 
@@ -120,9 +134,11 @@ class Catalogue:
             {**source.facts, "order": self.digest(index, 0), "weight": source.weight}
             for index, source in enumerate(self.data.sources)
         ]
+        if not self._is_training:
+            self.forget(0)  # An evaluation lists its data as that is when it begins.
         return each[0] if len(each) == 1 else {str(at): facts for at, facts in enumerate(each)}
 
-    def forget(self, source: int, before_epoch: int) -> None:
+    def forget(self, source: int, before_epoch: float = math.inf) -> None:
         for key in [key for key in self._listed if key[0] == source and key[1] < before_epoch]:
             del self._listed[key]
             self._digests.pop(key, None)
@@ -130,8 +146,9 @@ class Catalogue:
     def _units(self, source: int, epoch: int) -> Any:
         if (source, epoch) not in self._listed:
             seed_everything(self.seed, self.name, epoch)
+            listing = Listing(self.seed, epoch, self._is_training, self.items)
             with alone(), blaming(f"the function that lists the data of {self.name}"):
-                units = self.data.sources[source].units(self.seed, epoch, self._is_training)
+                units = self.data.sources[source].units(listing)
                 listed = units if isinstance(units, Sequence | np.ndarray) else list(units)
             if not len(listed):
                 raise JobError(f"epoch {epoch} of {self.name} is empty. Is the data's path right?")

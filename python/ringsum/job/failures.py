@@ -158,11 +158,11 @@ class Failures:
         if not has_good_ones:
             self._check_streak(0)
         self._in_a_row = max(0, self._in_a_row - sum(key[0] == data for key in self._dropped))
-        self.forget(data, before_epoch=1)
+        self.forget(data)
 
-    def forget(self, data: str, before_epoch: int) -> None:
+    def forget(self, data: str, is_over: Callable[[BatchId], bool] = lambda _: True) -> None:
         for table in self._suspects, self._victims, self._dropped:
-            for key in [key for key in table if key[0] == data and key[1] < before_epoch]:
+            for key in [key for key in table if key[0] == data and is_over(BatchId(*key[1:]))]:
                 del table[key]
 
     def _drop(self, catalogue: Catalogue, batch: BatchId, why: str, *, is_unreadable: bool) -> None:
@@ -172,9 +172,10 @@ class Failures:
         self._dropped[key], self._last = is_unreadable, f"{what}:\n{why}"
         self._in_a_row, self._failed_alone = self._in_a_row + 1, 0
         self._log.add(dropped=batch, warning=f"dropped {self._last}")
-        if len(self._dropped) > self._budget:
+        alike = 1 if len(catalogue.data.sources) > 1 else 2  # A mix keeps only this epoch's.
+        if (lost := sum(each[:alike] == key[:alike] for each in self._dropped)) > self._budget:
             raise JobError(
-                f"{len(self._dropped)} batches have failed in one epoch, and max_dropped is "
+                f"{lost} batches have failed in one epoch, and max_dropped is "
                 f"{self._budget}. Mend the data or the script, or raise that. The last was "
                 f"{self._last}"
             )

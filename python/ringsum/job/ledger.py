@@ -15,8 +15,8 @@ from numpy.typing import NDArray
 
 from ringsum import _core
 from ringsum.core.names import by_number
-from ringsum.job.data import BatchId, Catalogue
-from ringsum.job.errors import JobError
+from ringsum.job.data import BatchId, Catalogue, alone
+from ringsum.job.errors import JobError, blaming
 from ringsum.job.order import Checksums
 from ringsum.job.seeds import Integers, Permutation, number_of
 
@@ -82,10 +82,12 @@ class Ledger:
         self._looked_up: tuple[list[str], Integers] = [], np.zeros(0, np.int64)
 
     def state_dict(self) -> dict[str, Any]:
-        return {key: getattr(self, key) for key in (*_SAVED, "_seats_each", "_unread")}
+        own = {key: getattr(self, key) for key in (*_SAVED, "_seats_each", "_unread")}
+        return own | {"items": self._catalogue.items}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        vars(self).update(state)
+        vars(self).update({key: each for key, each in state.items() if key != "items"})
+        self._catalogue.items = state.get("items")
         self.hands = np.require(self.hands, np.int64, ["C", "ALIGNED", "WRITEABLE"])
         self._set_seats(self.seats)
 
@@ -207,8 +209,30 @@ class Ledger:
         if len(seats) and not self._is_indexed:
             self._note_unread(seats)
         self.to_skip = max(0, self.to_skip - len(drawn))
-        self.epoch = min(map(self._oldest_epoch, self._finite), default=0)
+        self.end_epoch()
         return drawn
+
+    def end_epoch(self) -> bool:
+        """Moves on by one if the epoch has counted in full. A round may complete several."""
+        has_ended = min(map(self._oldest_epoch, self._finite), default=0) > self.epoch
+        self.epoch += has_ended
+        return has_ended
+
+    def list_again(self) -> None:
+        """After an epoch's tasks. A stream's later epochs have begun, and must not have changed."""
+        for source in range(self._shape[0]):
+            self._catalogue.forget(source)
+        for source, epoch in self.orders:
+            if epoch >= self._oldest_epoch(source):
+                self._check_order(source, epoch)
+
+    def is_over(self, batch: BatchId) -> bool:
+        """At an epoch's end. A mix's batch has its own source's epoch, and not the job's."""
+        if self._shape[0] == 1:
+            return batch.epoch < self.epoch
+        cards = np.concatenate([self.hands.reshape(-1, self._shape[-1]), self.pool])
+        is_its = (cards[:, _EPOCH] == batch.epoch) & (cards[:, _UNIT] == batch.unit)
+        return not (cards[is_its, -1] <= batch.position).any()
 
     def seat(self, crew: Iterable[str], present: Iterable[str]) -> None:
         """Takes back the cards of those who have left the ring, and seats those who have come."""
@@ -233,10 +257,11 @@ class Ledger:
         seats = np.concatenate([seats, others])
         self.hands[seats] = self.hands[np.roll(seats, max(1, len(others)))]
 
-    def deal(self, *, is_shuffled: bool = False) -> None:
+    def deal(self, *, is_shuffled: bool = False, may_list: bool = True) -> None:
         """Fills every hand, slot by slot, so that a healthy step takes an epoch's next batches.
 
         Shuffle after a loss, or workers that are lost in order would all be holding the same card.
+        Unless it `may_list`, it begins no epoch: a task that is due may yet change the data.
         """
         if stuck := [name for name, count in self._unread.items() if count >= _MOST_ROUNDS_UNREAD]:
             self._unread = {k: v for k, v in self._unread.items() if k not in stuck}
@@ -245,7 +270,7 @@ class Ledger:
         for source in range(self._shape[0]):
             if empty := _core.survey_hands(self.hands, source)[1]:
                 self._tidy(self.hands, source)
-                cards = self._take(source, empty)
+                cards = self._take(source, empty, may_list=may_list)
                 if is_shuffled:
                     order = Permutation(len(cards), self.cursors.tolist())
                     cards = cards[order.between(0, len(cards))]
@@ -321,12 +346,12 @@ class Ledger:
         cards, self.pool = self.pool[rows], np.delete(self.pool, rows, axis=0)
         return cards
 
-    def _take(self, source: int, most: int) -> Integers:
+    def _take(self, source: int, most: int, *, may_list: bool) -> Integers:
         """Cards that came back, and then new ones."""
-        last_epoch = min(self._last_epoch, self._playable_epoch + 1)
+        last_epoch = min(self._last_epoch, self._playable_epoch)
         taken, sources = [self._from_pool(source, most, last_epoch)], self._shape[0]
         epoch, place = self.cursors[source].tolist()
-        while (most := most - len(taken[-1])) and epoch <= last_epoch:
+        while (most := most - len(taken[-1])) and epoch <= last_epoch and (place or may_list):
             if not place:
                 self._open(source, epoch)
             self._check_order(source, epoch)
@@ -345,6 +370,9 @@ class Ledger:
         return cards
 
     def _open(self, source: int, epoch: int) -> None:
+        if (dataset := self._catalogue.data.sources[source].dataset) is not None:
+            with alone(), blaming("the dataset's len()"):
+                self._catalogue.items = len(dataset)
         self.orders[source, epoch] = digest = self._catalogue.digest(source, epoch)
         self.lineage = number_of(self.lineage, digest)
 
@@ -353,11 +381,14 @@ class Ledger:
         self._catalogue.forget(source, before)
 
     def _check_order(self, source: int, epoch: int) -> None:
+        if self.orders[source, epoch] == self._catalogue.digest(source, epoch):
+            return
+        self._catalogue.forget(source)  # Our list may be older than the state that we have loaded.
         if self.orders[source, epoch] != self._catalogue.digest(source, epoch):
             raise JobError(
                 f"this worker lists other batches or shards for epoch {epoch} than the job did. "
                 "The function that lists them must depend only on its seed and epoch, and not on "
-                "a rank, the model or a generator of its own"
+                "a rank, the model, what a task changes or a generator of its own"
             )
 
     def _share_the_last(self, hands: Integers) -> None:

@@ -76,6 +76,8 @@ class Machine:
         self._checked: set[int | str] = set()
         """The turns and evaluations whose work has been checked against all weights."""
         self._changed_ahead: str | None = None
+        self._listed_in: int | None = None
+        """The epoch in which this worker last listed the data afresh."""
         self._optimized = self._count_optimized()
         summed = set(recipe.parameters.values())
         self._named = dict(recipe.objects["model"].named_parameters())
@@ -169,7 +171,10 @@ class Machine:
         ledger.seat(crew, notes.names)
         if restarted:
             ledger.pass_on(restarted)
-        ledger.deal(is_shuffled=counts and bool(lost))
+        if not course.agenda and self._listed_in != ledger.epoch:
+            self._listed_in = ledger.epoch
+            ledger.list_again()
+        ledger.deal(is_shuffled=counts and bool(lost), may_list=not course.agenda)
 
     def _count(self, exchange: Exchange, outcome: Outcome, notes: Notes) -> None:
         course, ledger = self.course, self.ledger
@@ -190,11 +195,22 @@ class Machine:
                     "loss() gives every batch the weight 0"
                 )
             if ledger.epoch > epoch:
-                self._failures.forget(self.recipe.catalogue.name, ledger.epoch)
-        self.tasks.run_those_ready()
+                self._failures.forget(self.recipe.catalogue.name, ledger.is_over)
+        self._run_tasks()
         self._check_parameters()
         if self.is_done:
             self._failures.check_end(has_good_ones=course.step > 0)
+
+    def _run_tasks(self) -> None:
+        """Each epoch has its own, though a stream may complete several epochs in one round."""
+        course, ledger, catalogue = self.course, self.ledger, self.recipe.catalogue
+        self.tasks.run_those_ready()
+        while not (catalogue.data.is_indexed or course.agenda):
+            if ledger.epoch == self.recipe.epochs or not ledger.end_epoch():
+                return
+            self._failures.forget(catalogue.name, ledger.is_over)
+            self.tasks.schedule(course.step, ledger.epoch - 1, ledger.epoch)
+            self.tasks.run_those_ready()
 
     def start(self, start: Start, ring: Ring) -> None:
         """The state has been loaded from a checkpoint, if there was one."""
@@ -216,7 +232,7 @@ class Machine:
         self._hyperparameters.put_in_changes()
         self._sample.resume()
         if has_new_data := bool(changed & {"data", "seed"}):
-            self._failures.forget(self.recipe.catalogue.name, 1 << 62)
+            self._failures.forget(self.recipe.catalogue.name)
         self.ledger.resume(has_new_data=has_new_data)
         if SHARD_ORDER in start.accepted and (repeated := self.ledger.rewind_shards()):
             why = (
@@ -226,6 +242,8 @@ class Machine:
         self.ledger.to_skip += start.skip_batches
         self.tasks.resume()
         course.pause_at = None
+        if course.stopped_under != [self.recipe.steps, self.recipe.epochs]:
+            course.stopped_under = None
         if not self.recipe.loss_scale or (course.loss_scale == 1 and not course.scaled_at):
             course.loss_scale = self.recipe.loss_scale or 1.0
         is_known = all(source.is_known for source in self.recipe.catalogue.data.sources)
@@ -235,7 +253,7 @@ class Machine:
                 "the job resumes on its data as that is now, and cannot tell whether the files "
                 "have changed. To have a change refused, give Batches or Stream a version="
             )
-        self.tasks.run_those_ready()
+        self._run_tasks()
 
     def before_save(self, ring: Ring) -> dict[str, Any]:
         """Returns what the folder's log is to say of the checkpoint."""

@@ -56,6 +56,8 @@ class Rounds:
         self._machine, self._checkpoints, self._requests = machine, checkpoints, requests
         self._recipe = recipe = machine.recipe
         self._course = machine.course
+        self._terms = recipe.terms
+        """As the script began, before a task or a load could change an evaluation's data."""
         draws = 0 if recipe.catalogue.data.is_indexed else recipe.micro_batches
         self._format = Format(draws, recipe.processes)
         self._watchdog = Watchdog(checkpoints, recipe, requests)
@@ -253,7 +255,7 @@ class Rounds:
         self._requests.hear_orders(notes, course.step)
         if notes.having(Flag.SAVE):
             self._checkpoints.want()
-        if notes.having(Flag.STOP) and not course.stopped_under:
+        if notes.having(Flag.STOP):
             course.stopped_under = [self._recipe.steps, self._recipe.epochs]
 
         signalled = len(notes.having(Flag.SIGNALLED))
@@ -289,13 +291,13 @@ class Rounds:
 
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
         header, buffers = self._checkpoints.describe()
-        terms = json.dumps(self._recipe.terms).encode()
+        terms = json.dumps(self._terms).encode()
         return b"\n".join([terms, self._machine.log.owed(), header]), buffers
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
         terms, self._owed, header = header.split(b"\n", 2)
         for key, theirs in json.loads(terms).items():
-            if (ours := self._recipe.terms[key]) != theirs:
+            if (ours := self._terms[key]) != theirs:
                 raise JobError(
                     f"the running job has {key}={theirs}, and this worker has {ours}. Give every "
                     "worker the same script and data. To change it, pause the job and launch it "

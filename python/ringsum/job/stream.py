@@ -7,7 +7,7 @@ from dataclasses import replace
 from itertools import islice
 from typing import Any
 
-from ringsum.job.data import Computed, Data, Source, digest_of, versioned
+from ringsum.job.data import Computed, Data, Listing, Source, digest_of, versioned
 from ringsum.job.errors import JobError, exiting_if_broken, whole
 from ringsum.job.seeds import Permutation, number_of
 
@@ -58,7 +58,8 @@ class Stream(Data):
             raise JobError("a function that lists the shards also orders them; drop shuffle=")
         listed = [] if callable(shards) else list(shards)
 
-        def units(seed: int, epoch: int, is_training: bool) -> Iterable[Any]:
+        def units(listing: Listing) -> Iterable[Any]:
+            seed, epoch, is_training, _ = listing
             if callable(shards):
                 return shards(seed, epoch)
             if not (is_training if shuffle is None else shuffle):
@@ -87,8 +88,8 @@ class Stream(Data):
         """
         most = whole("batches", batches)
 
-        def seeds(seed: int, _epoch: int, _is_training: bool) -> range:
-            return range(first := number_of(seed, "endless") % _SEEDS, first + _SEEDS)
+        def seeds(listing: Listing) -> range:
+            return range(first := number_of(listing.seed, "endless") % _SEEDS, first + _SEEDS)
 
         def read_some(seed: int) -> Iterable[Any]:
             return islice(read(seed), most)

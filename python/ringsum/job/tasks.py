@@ -59,6 +59,9 @@ class Tasks:
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._results = dict(json.loads(state["results"]))
         self._occasion = None  # What this worker has scored may be of a state that was wrong.
+        for task in self._tasks.values():
+            if task.catalogue:
+                task.catalogue.forget(0)
 
     def resume(self) -> None:
         """This launch may have other tasks, or other data, so an evaluation starts again."""
@@ -178,6 +181,7 @@ class Tasks:
                 if len(self._results) < task.catalogue.count(0, 0):
                     return
                 arguments.append(totals := self._totals())
+                task.catalogue.forget(0)
                 self._failures.end_evaluation(name, has_good_ones=bool(totals))
                 self._log.add(**{name: totals})
             del agenda[0]

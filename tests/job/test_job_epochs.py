@@ -1,0 +1,127 @@
+"""An epoch is one event: its tasks run, and then the next epoch is listed."""
+
+import pytest
+import torch
+from crews import launch  # noqa: F401
+from job_scripts import Script, counts, variant
+from ringsum.core.errors import BROKEN
+from ringsum.torch import Batches, Stream
+
+
+class Growing(Script):
+    """It is its own dataset, whose length is in its state."""
+
+    def make_state(self):
+        return super().make_state() | {"curriculum": {"items": 32}}
+
+    def __len__(self):
+        return self.state["curriculum"]["items"]
+
+    def __getitem__(self, index):
+        return index
+
+    def data(self):
+        return Batches(self, 4)
+
+    def grow(self, *_):
+        self.state["curriculum"]["items"] += 16
+
+
+def growing_in_a_task(script):
+    script.job.every(script.grow, epochs=1)
+
+
+def growing_after_a_score(script):
+    valid = Batches(script, 4)
+    script.job.evaluate("valid", lambda x: {"items": len(x)}, valid, then=script.grow, epochs=1)
+
+
+def listed_by_a_function(script):
+    return Batches(script, lambda *_: torch.randperm(len(script)).split(4))
+
+
+def once_each(*sizes):
+    return {(epoch, item): 1 for epoch, size in enumerate(sizes) for item in range(size)}
+
+
+@pytest.mark.parametrize("data", [Growing.data, listed_by_a_function])
+@pytest.mark.parametrize("add_tasks", [growing_in_a_task, growing_after_a_score])
+def test_an_epoch_has_the_items_that_the_last_ones_tasks_left_and_resumes(launch, add_tasks, data):
+    script = variant(Growing, add_tasks=add_tasks, data=data)
+    launch(variant(script, steps=3), 2).ends()
+    assert counts(launch(script, 2).ends()) == once_each(32, 48, 64)
+
+
+def test_a_dataset_that_grows_within_an_epoch_resumes_with_the_length_that_it_began_with(launch):
+    def add_tasks(self):
+        self.job.every(lambda: self.job.step in (1, 5) and self.grow(), steps=1)
+
+    script = variant(Growing, add_tasks=add_tasks)
+    for steps in 2, 7:
+        launch(variant(script, steps=steps), 1).ends()
+    assert counts(launch(script, 2).ends()) == once_each(32, 48, 64)
+
+
+def test_an_evaluation_scores_its_dataset_as_that_is_now(launch):
+    crew = launch(variant(Growing, add_tasks=growing_after_a_score), 2).ends()
+    assert [e["valid"]["items"] for e in crew.events("log") if "valid" in e] == [32, 48, 64]
+
+
+def in_pairs(first):
+    return torch.arange(first, first + 8).split(2)
+
+
+@pytest.mark.parametrize("kind", ["task", "evaluation"])
+def test_each_epoch_has_its_tasks_though_a_stream_ends_several_in_one_step(launch, kind):
+    class FewShards(Script):
+        epochs = 7
+
+        def make_state(self):
+            return super().make_state() | {"ends": []}
+
+        def data(self):
+            return Stream([0], in_pairs, key=list)
+
+        def add_tasks(self):
+            def note(*_):
+                self.state["ends"].append(self.job.epoch)
+
+            if kind == "task":
+                self.job.every(note, epochs=1)
+            else:
+                self.job.evaluate("valid", lambda _: {"n": 1}, self.data(), then=note, epochs=1)
+
+    assert launch(FewShards).ends().result()["ends"] == [*range(1, 8)]
+
+
+def test_shards_that_follow_a_task_are_refused_since_their_epoch_has_begun(launch):
+    def data(self):
+        return Stream(lambda *_: range(0, len(self), 8), in_pairs, key=list)
+
+    crew = launch(variant(Growing, add_tasks=growing_in_a_task, data=data), 2)
+    assert "what a task changes" in crew.ends(BROKEN, BROKEN).output()
+
+
+@pytest.mark.parametrize(("most", "code"), [(8, 0), (2, BROKEN)])
+def test_a_mix_may_lose_max_dropped_in_each_of_the_jobs_epochs(launch, most, code):
+    class Mixed(Script):
+        epochs, options = 5, {"max_dropped": most}
+
+        def data(self):
+            large, small = (Stream(each, in_pairs, key=list) for each in (range(0, 32, 8), [100]))
+            return Stream.mix({large: 1, small: 1})
+
+        def loss(self, items):
+            assert 102 not in items
+            return super().loss(items)
+
+    crew = launch(Mixed, 1).ends(code)
+    assert sum("dropped" in event for event in crew.events("log")) > most
+
+
+def test_a_job_that_has_stopped_and_is_given_a_later_end_stops_again_when_asked(launch):
+    def asking_from(step):
+        return lambda self, _: self.job.step >= step and self.job.request("stop")
+
+    assert launch(variant(Script, steps=20, at=asking_from(3)), 1).ends().result()["step"] == 4
+    assert launch(variant(Script, steps=40, at=asking_from(8)), 1).ends().result()["step"] == 9

@@ -5,33 +5,39 @@ therefore refuses such a change, and once it has been accepted, this puts the ne
 """
 
 import json
-import warnings
-from collections.abc import Mapping
-from copy import deepcopy
+from collections.abc import Iterator, Mapping
 from typing import Any
 
-import numpy as np
-from torch import Tensor
+from torch import nn
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.optim.lr_scheduler import LRScheduler
 
 from ringsum.checkpoints.layout import digest_of
-from ringsum.job.errors import JobError, blaming
+from ringsum.job.errors import JobError
 from ringsum.job.modes import Modes
+from ringsum.job.schedules import Schedule, base_rate, chosen_of, merged, refusal, settings_of
 from ringsum.torch.optimizers import parameters_of
+from ringsum.torch.states import state_of
 
-_DERIVED = {"params", "param_names", "initial_lr", "base_lrs", "_last_lr"}
+_LONGEST_SETTING = 1024
+"""A longer list or dict is data."""
 
 
 class Hyperparameters:
     def __init__(self, objects: Mapping[str, Any], modes: Modes) -> None:
         kinds = Optimizer, LRScheduler
         self._objects = {name: each for name, each in objects.items() if isinstance(each, kinds)}
+        self._others = {k: v for k, v in objects.items() if not isinstance(v, (*kinds, nn.Module))}
+        self._numbers = {k: dict(_numbers(state_of(v), k)) for k, v in self._others.items()}
         self._modes = modes
-        self._first = {name: _settings(each) for name, each in self._objects.items()}
-        self._first_modes = modes.state_dict()
-        self._saved = {"first": self._first, "modes": self._first_modes}
-        """Those of the launch that wrote the state."""
+        self._ours: dict[str, Any] = {
+            "first": {name: settings_of(each) for name, each in self._objects.items()},
+            "own": {k: v for k, v in self._numbers.items() if _is_scheduler(self._others[k])},
+            "modes": modes.state_dict(),
+            "names": modes.names,
+        }
+        self._saved = self._launch = self._ours
+        """Those of the launch that wrote the state, and those of this launch's first worker."""
         names = {each: name for name, each in objects["model"].named_parameters()}
         optimizers = (each for each in objects.values() if isinstance(each, Optimizer))
         self._order = _digest([names.get(each) for each in parameters_of(*optimizers)])
@@ -45,109 +51,67 @@ class Hyperparameters:
                 "this script's optimizer lists its parameters in another order than the job's, so "
                 "they would get each other's moments. Keep their order, and sort any set of names"
             )
-        self._saved = state
+        self._launch, self._saved = self._saved, state
 
     def identity(self) -> dict[str, Any]:
-        frozen = _digest(self._first_modes["model.requires_grad"].hex())
-        training = _digest(self._first_modes["model.training"].hex())
-        return {**_chosen(self._first), "model": {"requires_grad": frozen, "training": training}}
+        modes = self._ours["modes"]
+        flags = {key: _digest(modes[f"model.{key}"].hex()) for key in ("requires_grad", "training")}
+        return {**chosen_of(self._ours["first"]), "model": flags}
 
-    def put_in_changes(self) -> None:
-        """After a resume."""
-        firsts = self._saved["first"], self._first
-        for name, each in self._objects.items() if firsts[0] != firsts[1] else ():
-            if name not in firsts[0]:
-                continue
-            old, new = (first[name] for first in firsts)
-            if isinstance(each, LRScheduler):
-                each.load_state_dict(_merged(old, new, each.state_dict()))
-                continue
-            before, after = (self._scheduled(each, first[name], first) for first in firsts)
-            for index, group in enumerate(each.param_groups):
-                rate = _rescaled(float(group.get("lr") or 0), before[index], after[index])
-                changed = _merged(old[index], new[index], group)
-                group.update({key: value for key, value in changed.items() if key != "lr"})
-                if isinstance(group.get("lr"), Tensor):
-                    group["lr"].fill_(rate)
-                elif group.get("lr") is not None:
-                    group["lr"] = rate
-        modes = _merged(self._saved["modes"], self._first_modes, self._modes.state_dict())
-        self._modes.load_state_dict(modes)
-        self._saved = {"first": self._first, "modes": self._first_modes}
-
-    def _scheduled(self, optimizer: Optimizer, groups: Any, first: Mapping[str, Any]) -> list[Any]:
-        """The rates that those first settings would have led to by now.
-
-        Most schedulers compute each rate from the last, so a cosine that had reached 0 and is then
-        made longer would stay at 0. They are therefore stepped again from their start.
-        """
-        real, optimizer.param_groups = optimizer.param_groups, deepcopy([*groups.values()])
-        rates = [group.get("initial_lr", group.get("lr")) for group in optimizer.param_groups]
+    def put_in_changes(self, *, is_accepted: bool) -> None:
+        """After a resume. `is_accepted` says that something in the job's identity has changed."""
+        old, new = self._saved["first"], self._ours["first"]
+        rest = old.keys() & new.keys()
         for name, each in self._objects.items():
-            is_stepped = isinstance(each, LRScheduler) and not isinstance(each, ReduceLROnPlateau)
-            if is_stepped and name in first and getattr(each, "optimizer", None) is optimizer:
-                now = deepcopy(each.state_dict())
-                with blaming(f"stepping {name} to the job's place"), warnings.catch_warnings():
-                    warnings.simplefilter("ignore")  # That the optimizer has not been stepped.
-                    each.load_state_dict(deepcopy(first[name]))
-                    for _ in range(_place(now) - _place(first[name])):
-                        each.step()
-                    rates = [group["lr"] for group in optimizer.param_groups]
-                    each.load_state_dict(now)
-        optimizer.param_groups = real
-        return rates
+            if isinstance(each, Optimizer) and name in old:
+                if is_accepted:
+                    self._check_own_schedulers(name)
+                (schedule := Schedule(name, self._objects, old, new)).put_in_changes()
+                rest -= schedule.names
+        for name in rest:
+            if old[name] != new[name]:
+                scheduler = self._objects[name]
+                scheduler.load_state_dict(merged(old[name], new[name], scheduler.state_dict()))
+        self._modes.put_in_changes(
+            self._saved["modes"], self._ours["modes"], self._saved.get("names")
+        )
+        self._saved = self._ours | {"own": self._launch.get("own", {})}
+
+    def _check_own_schedulers(self, optimizer: str) -> None:
+        """The load has given them their old settings back, and we cannot step them again."""
+        old, new = (each["first"][optimizer].values() for each in (self._saved, self._ours))
+        rates = {b for a, b in zip(map(base_rate, old), map(base_rate, new), strict=True) if a != b}
+        for name, each in self._others.items():
+            is_its = self._objects[optimizer] in optimizers_in(each)
+            if rates and is_its:
+                raise refusal(optimizer, f"{name} holds it, and is no LRScheduler of PyTorch's")
+            now, first = dict(_numbers(state_of(each), name)), self._saved.get("own", {}).get(name)
+            for path, value in self._numbers[name].items():
+                is_new = value in rates or (is_its and (first or {}).get(path, value) != value)
+                if is_new and now.get(path, value) != value:
+                    raise refusal(optimizer, f"the checkpoint sets {path} back to {now[path]}")
+
+
+def optimizers_in(declared: Any) -> list[Optimizer]:
+    """The object itself, or those among its attributes."""
+    held = declared, *getattr(declared, "__dict__", {}).values()
+    return [each for each in held if isinstance(each, Optimizer)]
+
+
+def _is_scheduler(declared: Any) -> bool:
+    """Of the script's own class. Some have `step_batch` or the like in place of `step`."""
+    steps = (getattr(type(declared), key) for key in dir(type(declared)) if key.startswith("step"))
+    return bool(optimizers_in(declared)) and any(map(callable, steps))
+
+
+def _numbers(value: Any, path: str) -> Iterator[tuple[str, float]]:
+    if isinstance(value, int | float) and abs(value) > 0:
+        yield path, value
+    elif isinstance(value, dict | list | tuple) and len(value) <= _LONGEST_SETTING:
+        for key, each in value.items() if isinstance(value, dict) else enumerate(value):
+            yield from _numbers(each, f"{path}.{key}")
 
 
 def _digest(value: object) -> str:
     """Checkpoints hold it, so it must never change."""
     return digest_of([json.dumps(value).encode()])
-
-
-def _place(scheduler: Mapping[str, Any]) -> int:
-    """How often it has been stepped. A `ChainedScheduler` leaves that to its parts."""
-    counters = scheduler, *scheduler.get("_schedulers", ())
-    return next((int(each["last_epoch"]) for each in counters if "last_epoch" in each), 0)
-
-
-def _settings(each: Optimizer | LRScheduler) -> Any:
-    def plain(value: Any) -> Any:
-        if isinstance(value, Tensor | np.ndarray):
-            return value.tolist()
-        if type(value) is dict:
-            return {key: plain(item) for key, item in value.items() if key != "params"}
-        return type(value)(map(plain, value)) if type(value) in (list, tuple) else deepcopy(value)
-
-    if isinstance(each, Optimizer):
-        return plain(dict(enumerate(each.param_groups)))
-    return plain(each.state_dict())
-
-
-def _chosen(value: Any) -> Any:
-    """Without what follows from the rest, so that one change has one name."""
-    if isinstance(value, dict):
-        kept = {str(key): _chosen(each) for key, each in value.items() if key not in _DERIVED}
-        return kept | ({"lr": value["initial_lr"]} if "initial_lr" in value else {})
-    return list(map(_chosen, value)) if isinstance(value, list | tuple) else value
-
-
-def _merged(old: Any, new: Any, current: Any) -> Any:
-    """`current`, with the new value wherever the script's has changed."""
-    if old == new:
-        return current
-    if type(old) is type(new) is type(current) is dict:
-        changed = (key for key in new if key not in old or old[key] != new[key])
-        return current | {k: _merged(old.get(k), new[k], current.get(k)) for k in changed}
-    if type(old) is type(new) is type(current) is list and len(old) == len(new) == len(current):
-        return list(map(_merged, old, new, current))
-    return deepcopy(new)
-
-
-def _rescaled(rate: float, before: float | None, after: float | None) -> float:
-    """A rate that something else had halved, such as a plateau, is half of the new one."""
-    if before == after:
-        return rate
-    if before is None or after is None:
-        raise JobError(
-            "an optimizer cannot resume with lr=None in place of a number, or the reverse"
-        )
-    return float(after * (rate / before) if before else after)

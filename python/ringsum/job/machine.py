@@ -229,7 +229,7 @@ class Machine:
                 "the codec's statistics start afresh, since the checkpoint's are of other tensors "
                 "or widths, or of an earlier ringsum. All else resumes"
             )
-        self._hyperparameters.put_in_changes()
+        self._hyperparameters.put_in_changes(is_accepted=bool(changed))
         self._sample.resume()
         if has_new_data := bool(changed & {"data", "seed"}):
             self._failures.forget(self.recipe.catalogue.name)

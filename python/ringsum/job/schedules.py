@@ -1,0 +1,202 @@
+"""Gives a resumed optimizer the rates that a new run would have by now, or refuses.
+
+Most schedulers compute each rate from the last, so a cosine that had reached 0 and is then made
+longer would stay at 0. Each is therefore stepped again from its start, with the old settings and
+with the new. That shows what the change does, but not how a script combines several schedulers.
+"""
+
+import math
+import warnings
+from collections.abc import Iterator, Mapping
+from copy import deepcopy
+from typing import Any, NamedTuple
+
+import numpy as np
+from torch import Tensor
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+
+from ringsum.job.errors import JobError, blaming
+
+Settings = Mapping[str, Any]
+"""The first states of a launch's optimizers and schedulers, by name."""
+
+_DERIVED = {"params", "param_names", "initial_lr", "base_lrs", "_last_lr"}
+
+
+class _Replay(NamedTuple):
+    groups: Any
+    state: dict[str, Any]
+
+
+class Schedule:
+    """One optimizer and its schedulers, which hold the state that `old` has led to."""
+
+    def __init__(self, name: str, objects: Mapping[str, Any], old: Settings, new: Settings) -> None:
+        self._name, self._optimizer, self._old, self._new = name, objects[name], old, new
+        ours = {
+            key: each
+            for key, each in objects.items()
+            if isinstance(each, LRScheduler) and getattr(each, "optimizer", None) is self._optimizer
+        }
+        self.names = {name, *ours}
+        parts = [part for each in ours.values() for part in _parts(each)]
+        self._schedulers = {key: each for key, each in ours.items() if each not in parts}
+        self._replays: dict[str, tuple[_Replay, _Replay]] = {}
+
+    def put_in_changes(self) -> None:
+        old, new = self._old, self._new
+        if all(old.get(name) == new[name] for name in self.names):
+            return
+        for name, each in self._schedulers.items():
+            if name in old and not isinstance(each, ReduceLROnPlateau):
+                self._replays[name] = self._replay(name, old), self._replay(name, new)
+        groups = self._optimizer.param_groups
+        rates = [self._rate(at, group) for at, group in settings_of(self._optimizer).items()]
+        before, after = old[self._name], new[self._name]
+        if len(self._replays) == 1:  # It may also move the momentum.
+            before, after = (each.groups for each in next(iter(self._replays.values())))
+        for at, group in enumerate(groups):
+            changed = merged(before[at], after[at], group)
+            group.update({key: value for key, value in changed.items() if key != "lr"})
+            if isinstance(group.get("lr"), Tensor):
+                group["lr"].fill_(rates[at])
+            elif group.get("lr") is not None:
+                group["lr"] = rates[at]
+        for name in self._schedulers.keys() & old.keys():
+            scheduler, replays = self._schedulers[name], self._replays.get(name)
+            before, after = (each.state for each in replays) if replays else (old[name], new[name])
+            state = merged(before, after, scheduler.state_dict())
+            if "_last_lr" in state:
+                state["_last_lr"] = [deepcopy(group["lr"]) for group in groups]
+            scheduler.load_state_dict(state)
+
+    def _rate(self, at: int, group: Mapping[str, Any]) -> float | None:
+        old, new, rate = self._old[self._name][at], self._new[self._name][at], group.get("lr")
+        if (base_rate(old) is None) != (base_rate(new) is None):
+            raise JobError(
+                "an optimizer cannot resume with lr=None in place of a number, or the reverse"
+            )
+        if rate is None or base_rate(new) is None:
+            return rate
+        if not self._schedulers and "initial_lr" in old and "initial_lr" not in new:
+            return float(new["lr"])
+        added = self._schedulers.keys() - self._old.keys()
+        if added and not _is_close(new["lr"] * base_rate(old), old["lr"] * base_rate(new)):
+            raise refusal(self._name, f"{min(added)} is new, and has no place in its schedule")
+        is_scaled = bool(base_rate(old)) or not base_rate(new)
+        for name, (before, after) in self._replays.items():
+            was, should = before.groups[at]["lr"], after.groups[at]["lr"]
+            chosen = _public(self._old[name]), _public(self._new[name])
+            if chosen[0].keys() != chosen[1].keys() and len(self._schedulers) == 1:
+                return float(should)  # It is of another class.
+            is_scaled &= _is_close(should * (base_rate(old) or 1), was * (base_rate(new) or 1))
+            now = _public(settings_of(self._schedulers[name]))
+            if (chosen[0] != chosen[1] or not is_scaled) and _public(before.state) != now:
+                raise refusal(self._name, f"{name} has been moved by more than its plain step()")
+        if is_scaled:
+            is_same = base_rate(old) == base_rate(new)
+            factor = (
+                1.0 if is_same else base_rate(new) / (group.get("initial_lr") or base_rate(old))
+            )
+            return self._above_floors(at, rate, rate * factor)
+        if len(self._schedulers) > 1:
+            names = " and ".join(self._schedulers)
+            raise refusal(self._name, f"only the script knows when it has stepped {names}")
+        if not self._replays:
+            was, should = base_rate(old), base_rate(new)
+        if rate and not was:
+            raise refusal(self._name, "the script itself has set its rate")
+        return float(should * (rate / was) if was else should)
+
+    def _above_floors(self, at: int, rate: float, scaled: float) -> float:
+        for name, each in self._schedulers.items():
+            if not isinstance(each, ReduceLROnPlateau) or scaled == rate:
+                continue
+            if rate <= each.min_lrs[at] or scaled < self._new[name]["min_lrs"][at]:
+                raise refusal(self._name, f"the min_lr of {name} hides how often it cut the rate")
+        return scaled
+
+    def _replay(self, name: str, first: Settings) -> _Replay:
+        optimizer, scheduler = self._optimizer, self._schedulers[name]
+        real, now = optimizer.param_groups, deepcopy(scheduler.state_dict())
+        places = _place(first[name]), _place(now)
+        if places[0] is None or places[1] is None:
+            raise refusal(self._name, f"the state of {name} has no last_epoch")
+        optimizer.param_groups = deepcopy([*first[self._name].values()])
+        with blaming(f"stepping {name} to the job's place"), warnings.catch_warnings():
+            warnings.simplefilter("ignore")  # That the optimizer has not been stepped.
+            scheduler.load_state_dict(deepcopy(first[name]))
+            for _ in range(places[1] - places[0]):
+                scheduler.step()
+            replay = _Replay(settings_of(optimizer), settings_of(scheduler))
+            scheduler.load_state_dict(now)
+        optimizer.param_groups = real
+        return replay
+
+
+def refusal(optimizer: str, why: str) -> JobError:
+    return JobError(
+        f"the job cannot tell what rate the accepted change gives {optimizer}, since {why}. Undo "
+        "the change. Or set the rate from job.step in update(), and take the schedulers out of "
+        "state="
+    )
+
+
+def base_rate(group: Mapping[str, Any]) -> Any:
+    return group.get("initial_lr", group.get("lr"))
+
+
+def settings_of(each: Optimizer | LRScheduler) -> Any:
+    def plain(value: Any) -> Any:
+        if isinstance(value, Tensor | np.ndarray):
+            return value.tolist()
+        if type(value) is dict:
+            return {key: plain(item) for key, item in value.items() if key != "params"}
+        return type(value)(map(plain, value)) if type(value) in (list, tuple) else deepcopy(value)
+
+    if isinstance(each, Optimizer):
+        return plain(dict(enumerate(each.param_groups)))
+    return plain(each.state_dict())
+
+
+def chosen_of(value: Any) -> Any:
+    """Without what follows from the rest, so that one change has one name."""
+    if isinstance(value, dict):
+        kept = {str(key): chosen_of(each) for key, each in value.items() if key not in _DERIVED}
+        return kept | ({"lr": value["initial_lr"]} if "initial_lr" in value else {})
+    return list(map(chosen_of, value)) if isinstance(value, list | tuple) else value
+
+
+def merged(old: Any, new: Any, current: Any) -> Any:
+    """`current`, with the new value wherever the script's has changed."""
+    if old == new:
+        return current
+    if type(old) is type(new) is type(current):
+        if type(old) is dict:
+            changed = (key for key in new if key not in old or old[key] != new[key])
+            return current | {k: merged(old.get(k), new[k], current.get(k)) for k in changed}
+        if type(old) in (list, tuple) and len(old) == len(new) == len(current):
+            return type(old)(map(merged, old, new, current))
+    return deepcopy(new)
+
+
+def _public(scheduler: Mapping[str, Any]) -> dict[str, Any]:
+    own = {k: v for k, v in scheduler.items() if k not in _DERIVED and not str(k).startswith("_")}
+    return own | {"parts": [*map(_public, scheduler.get("_schedulers", ()))]}
+
+
+def _parts(scheduler: LRScheduler) -> Iterator[LRScheduler]:
+    for part in getattr(scheduler, "_schedulers", ()):
+        yield from (part, *_parts(part))
+
+
+def _place(scheduler: Mapping[str, Any]) -> int | None:
+    """How often it has been stepped. A `ChainedScheduler` leaves that to its parts."""
+    if "last_epoch" in scheduler:
+        return int(scheduler["last_epoch"])
+    return next(map(_place, scheduler.get("_schedulers", ())), None)
+
+
+def _is_close(one: float, other: float) -> bool:
+    return math.isclose(one, other, rel_tol=1e-6)

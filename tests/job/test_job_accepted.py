@@ -1,0 +1,165 @@
+"""A change that is accepted does what a new run would do from there, or is refused."""
+
+from functools import partial
+
+import pytest
+import torch
+from crews import launch  # noqa: F401
+from job_scripts import Script, variant
+from ringsum.core.errors import BROKEN
+from torch import nn
+from torch.optim.lr_scheduler import (
+    CosineAnnealingLR,
+    CosineAnnealingWarmRestarts,
+    ExponentialLR,
+    LambdaLR,
+    LinearLR,
+    OneCycleLR,
+)
+
+RESUMED, STEPS = 8, 16
+
+
+class Scheduled(Script):
+    rate, decay, steps = 0.1, 0.0, STEPS
+
+    def make_optimizer(self):
+        return torch.optim.AdamW(self.model.parameters(), self.rate, weight_decay=self.decay)
+
+    def make_state(self):
+        return {name: make(self.optimizer) for name, make in self.schedulers.items()}
+
+    def settings(self):
+        group = self.optimizer.param_groups[0]
+        return [group["lr"], *group["betas"], group["weight_decay"]]
+
+    def move(self, step):
+        for each in self.state.values():
+            each.step()
+
+    def update(self):
+        self.record("settings", values=self.settings())
+        self.optimizer.step()
+        self.move(self.job.step)
+
+
+def one(kind, rate=0.1, **settings):
+    return variant(Scheduled, rate=rate, schedulers={"scheduler": partial(kind, **settings)})
+
+
+def warming(length, **attributes):
+    def move(self, step):
+        self.state["warmup" if step < 3 else "cosine"].step()
+
+    cosine = partial(CosineAnnealingLR, T_max=length)
+    warmup = partial(LambdaLR, lr_lambda=lambda step: min(1.0, (step + 1) / 4))
+    return variant(
+        Scheduled, schedulers=dict(cosine=cosine, warmup=warmup), move=move, **attributes
+    )
+
+
+def in_fractions(period):
+    def move(self, step):
+        self.state["scheduler"].step((step + 1) / 3)
+
+    return variant(one(CosineAnnealingWarmRestarts, T_0=period), move=move)
+
+
+class Own:
+    def __init__(self, optimizer, half_life=4):
+        self.optimizer = optimizer
+        self.saved = {"base": optimizer.param_groups[0]["lr"], "half_life": half_life, "count": 0}
+
+    def step(self):
+        self.saved["count"] += 1
+        halvings = self.saved["count"] / self.saved["half_life"]
+        self.optimizer.param_groups[0]["lr"] = self.saved["base"] * 0.5**halvings
+
+    def state_dict(self):
+        return self.saved
+
+    def load_state_dict(self, state):
+        self.saved = state
+
+
+def in_a_dict(rate):
+    def move(self, step):
+        self.optimizer.param_groups[0]["lr"] = self.state["rates"]["peak"] / (step + 2)
+
+    return variant(Scheduled, rate=rate, schedulers={"rates": lambda _: {"peak": rate}}, move=move)
+
+
+NONE = variant(Scheduled, schedulers={})
+FOLLOWED = {
+    "a period": [one(CosineAnnealingWarmRestarts, T_0=each) for each in (6, 14)],
+    "its growth": [one(CosineAnnealingWarmRestarts, T_0=3, T_mult=each) for each in (1, 2)],
+    "a cycle of momentum": [one(OneCycleLR, max_lr=0.1, total_steps=each) for each in (9, 20)],
+    "another class": [one(ExponentialLR, gamma=0.5), one(CosineAnnealingLR, T_max=20)],
+    "no scheduler": [one(CosineAnnealingLR, T_max=RESUMED), NONE],
+    "the rate of two schedulers": [warming(20), warming(20, rate=0.03)],
+    "a decay beside its own class": [one(Own), variant(one(Own), decay=0.1)],
+}
+REFUSED = {
+    "the length of one of two schedulers": [warming(5), warming(13)],
+    "a period that is stepped in fractions": [in_fractions(2), in_fractions(5)],
+    "the rate of its own class": [one(Own), one(Own, 0.01)],
+    "a setting of its own class": [
+        variant(one(Own, half_life=each), options={"config": {"life": each}}) for each in (4, 9)
+    ],
+    "a rate that a dict holds too": [in_a_dict(0.1), in_a_dict(0.01)],
+    "a new warm-up": [NONE, one(LinearLR, start_factor=0.1)],
+}
+
+
+def resumed(launch, old, new):
+    launch(variant(old, steps=RESUMED), 1).ends()
+    return launch(new, 1, RINGSUM_ACCEPT="hyperparameters,state,config")
+
+
+@pytest.mark.parametrize("change", FOLLOWED)
+def test_an_accepted_schedule_has_the_rates_of_a_new_run(launch, change):
+    crew = resumed(launch, *FOLLOWED[change]).ends()
+    plain, expected = crew.script(), []
+    for step in range(STEPS):
+        expected.append(pytest.approx(plain.settings()))
+        plain.optimizer.step()
+        plain.move(step)
+    assert [event["values"] for event in crew.events("settings")][RESUMED:] == expected[RESUMED:]
+
+
+@pytest.mark.parametrize("change", REFUSED)
+def test_a_change_whose_rates_cannot_be_told_is_refused_before_any_step(launch, change):
+    crew = resumed(launch, *REFUSED[change]).ends(BROKEN)
+    assert "cannot tell what rate" in crew.output()
+    assert len(crew.events("settings")) == RESUMED
+
+
+class Staged(Script):
+    """A task thaws its `encoder`, and switches that one's dropout on."""
+
+    steps, frozen, has_noise = STEPS, ["encoder"], False
+
+    def make_model(self):
+        layers = {"noise": nn.Dropout(0.1)} if self.has_noise else {}
+        layers |= {"front": nn.Linear(8, 8), "encoder": nn.Linear(8, 8), "head": nn.Linear(8, 4)}
+        model = nn.Sequential()
+        for name, layer in layers.items():
+            is_trained = name not in self.frozen
+            model.add_module(name, layer.requires_grad_(is_trained).train(is_trained))
+        return model
+
+    def update(self):
+        layers = self.model.front, self.model.encoder, self.model.head
+        self.record("flags", flags=[[x.weight.grad is not None, x.training] for x in layers])
+        super().update()
+        if self.job.step == 3:
+            self.model.encoder.requires_grad_(True).train()
+
+
+@pytest.mark.parametrize("has_noise", [False, True], ids=["the same layers", "one more layer"])
+def test_an_accepted_freeze_leaves_thawed_what_a_task_has_thawed(launch, has_noise):
+    crew = resumed(
+        launch, Staged, variant(Staged, frozen=["front", "encoder"], has_noise=has_noise)
+    )
+    flags = [event["flags"] for event in crew.ends().events("flags")][RESUMED:]
+    assert flags == [[[False, False], [True, True], [True, True]]] * (STEPS - RESUMED)

@@ -10,11 +10,10 @@ from torch.utils.data import IterableDataset, default_collate
 from ringsum.job.contents import Contents
 from ringsum.job.data import Computed, Data, Listing, Source, digest_of, versioned
 from ringsum.job.errors import JobError, exiting_if_broken, whole
+from ringsum.job.sample import places_to_read
 from ringsum.job.seeds import Permutation
 
 Order = Callable[[int, int], Iterable[Any]]
-
-_ITEMS_READ = 6
 
 
 class Batches(Data):
@@ -61,9 +60,11 @@ class Batches(Data):
             facts["values"] = contents.digest
         if isinstance(size, _Buckets):
             facts["durations"] = size.digest
-        places = np.linspace(0, len(dataset) if is_sized else 0, _ITEMS_READ + 2, dtype=int)[1:-1]
+        # Items with no array of floats may only be names, of files that `collate` reads.
+        is_all = contents and (contents.first_floats or collate is default_collate)
+        is_compared = is_all and contents and contents.is_whole
         sample = (
-            [] if not is_sized or (contents and contents.is_whole) else places[:, None].tolist()
+            [[at] for at in places_to_read(len(dataset))] if is_sized and not is_compared else []
         )
         counted = None if callable(size) else dataset
         self.sources = [

@@ -13,6 +13,8 @@ class Course:
     turn: int = 0
     has_updated: bool = False
     """In an earlier turn of this step."""
+    lacks_weight: bool = False
+    """There have been updates, and each had the weight 0."""
     loss_scale: float = 1.0
     scaled_at: int = 0
     refusals: int = 0

@@ -21,7 +21,7 @@ from ringsum.job.modes import Modes
 from ringsum.job.notes import Flag, Note, Notes
 from ringsum.job.order import SHARD_ORDER, Reordered
 from ringsum.job.recipe import Recipe
-from ringsum.job.sample import Sample
+from ringsum.job.sample import Sample, ScoredSamples
 from ringsum.job.sinks import ProgressBar, Sink
 from ringsum.job.state import State
 from ringsum.job.tasks import Tasks
@@ -59,6 +59,10 @@ class Machine:
         self.checks = Checks(recipe.objects, modes)
         self._hyperparameters = Hyperparameters(recipe.objects, modes)
         self._sample = Sample(recipe.catalogue.data, recipe.accept)
+        scored = {
+            name: task.catalogue.data for name, task in recipe.tasks.items() if task.catalogue
+        }
+        self._scored_samples = ScoredSamples(scored, recipe.accept)
         self._codec: dict[str, Any] = {}
         """The ring's own state, as of the last save."""
         own = {
@@ -70,6 +74,7 @@ class Machine:
             "evaluation": self.tasks,
             "hyperparameters": self._hyperparameters,
             "sample": self._sample,
+            "scored samples": self._scored_samples,
             "codec": self._codec,
         }
         self.state = parts.state(recipe.objects | {f"({k})": each for k, each in own.items()})
@@ -143,9 +148,10 @@ class Machine:
         self.training.work_ahead(loaders[self.recipe.catalogue.name])
         self._changed_ahead = self.checks.changed_by_work()
 
-    def forget_work(self) -> None:
+    def adopt_copy(self) -> None:
         """A copy has replaced the state."""
         self.training.carried = self._changed_ahead = None
+        self._scored_samples.adopt_copy()
 
     def apply(
         self,
@@ -188,10 +194,10 @@ class Machine:
             self.tasks.schedule(step, epoch, ledger.epoch)
             if (step, course.step) == (0, 1):
                 self.state.check()
-            if ledger.epoch > epoch and not course.step:
+            if ledger.epoch > epoch and (course.lacks_weight or not course.step):
                 self._failures.check_end(has_good_ones=False)
                 raise JobError(
-                    "a whole epoch has passed without a step. Either the data yields no batch, or "
+                    "a whole epoch has passed with no weight. Either the data yields no batch, or "
                     "loss() gives every batch the weight 0"
                 )
             if ledger.epoch > epoch:
@@ -212,9 +218,12 @@ class Machine:
             self.tasks.schedule(course.step, ledger.epoch - 1, ledger.epoch)
             self.tasks.run_those_ready()
 
-    def start(self, start: Start, ring: Ring) -> None:
+    def start(self, start: Start, ring: Ring, workers: int) -> None:
         """The state has been loaded from a checkpoint, if there was one."""
         if not start.checkpoint:
+            if workers * self.recipe.processes > 1:
+                self._sample.begin()
+                self._scored_samples.begin()
             if self.recipe.start_from:
                 self._go_to(start_from.load(self.recipe), ring)
             self.tasks.schedule_start()

@@ -217,7 +217,7 @@ class Rounds:
         self.is_applying = True
         try:
             if news.started:
-                machine.start(news.started, ring)
+                machine.start(news.started, ring, len(crew))
             step = course.step
             with self._watchdog.working():
                 machine.apply(exchange, outcome, notes, crew, counts=not is_held and not is_spoilt)
@@ -311,7 +311,7 @@ class Rounds:
 
     def loaded(self) -> None:
         self._checkpoints.loaded()
-        self._machine.forget_work()
+        self._machine.adopt_copy()
         self._machine.log.take_over(self._owed)
 
 

@@ -4,11 +4,13 @@ That is its floats, which machines may round differently, and a few items of dat
 memory. An item may be unreadable on one machine, or augmented by a generator that is not seeded.
 """
 
+import json
 import logging
 import os
-from collections.abc import Sequence
+import time
+from collections.abc import Mapping, Sequence
 from concurrent import futures
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any
 
 import numpy as np
@@ -20,6 +22,7 @@ from ringsum.job.data import BatchId, Catalogue, Data, digest_of
 from ringsum.job.errors import JobError
 from ringsum.job.loaders import Loaders, Read
 from ringsum.job.order import SHARD_ORDER
+from ringsum.job.parts import Parts, differ, parts_of, steady_columns, total_of, varies
 from ringsum.torch.contents import tensors_in
 
 logger = logging.getLogger("ringsum")
@@ -27,16 +30,28 @@ logger = logging.getLogger("ringsum")
 _NAME = "data.sample"
 _READS = 3
 """Of each item. Random augmentation is most unlikely to give every item so often alike."""
+_FIRST_ITEMS, _LEAST_ITEMS, _MOST_ITEMS = 6, 12, 32
 _SECONDS_FOR_A_READ = 20.0
+_SECONDS_FOR_MORE = 3.0
+"""After so long, no items but the first are read."""
+_GOLDEN = (5**0.5 - 1) / 2
+
+_Found = Mapping[str, Any]
+
+
+def places_to_read(items: int) -> list[int]:
+    """Checkpoints know items by their order here. However few are read, they are spread evenly."""
+    first: list[int] = np.linspace(0, items, _FIRST_ITEMS + 2, dtype=int)[1:-1].tolist()
+    more = min(max(items // 16, _LEAST_ITEMS), _MOST_ITEMS, items) - _FIRST_ITEMS
+    return first + [int(turn * _GOLDEN % 1 * items) for turn in range(1, more + 1)]
 
 
 class Sample:
     """A part of the state. A copy or a checkpoint whose items are not this worker's is refused."""
 
     def __init__(self, data: Data, accept: Sequence[str]) -> None:
-        self._is_accepted = any(name.partition(".")[0] in ("data", SHARD_ORDER) for name in accept)
-        self._data = data
-        self._ours: dict[str, Any] = {"items": _read(data)}
+        self._data, self._is_accepted = data, _is_accepted(accept)
+        self._ours = _read(data)
         if (contents := data.sources[0].contents) and contents.first_floats:
             self._ours |= {"bits": contents.bits, "sums": contents.sums.tobytes()}
         self._jobs = self._launch = self._ours
@@ -45,24 +60,26 @@ class Sample:
         return self._jobs
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        """The script's objects have been loaded. Items that follow those cannot be compared."""
-        ours = self._ours["items"]
-        differing = [a != b for a, b in zip(ours, state["items"], strict=False)]
-        is_other = 2 * sum(differing) > len(differing)
         if not self._is_accepted and (
-            self._has_other_floats(state) or (is_other and _read(self._data) == ours)
+            self._has_other_floats(state) or _is_other(self._data, self._ours, state)
         ):
             raise JobError(
                 "this worker's data gives other items than the job's did, at the same places. "
-                "Give every worker all of the same data, and no part for its rank. If it is meant "
-                f"to differ, set RINGSUM_ACCEPT={_NAME}. To start again, give the job a new folder"
+                "Give every worker all of the same data, and no part for its rank. If it is a new "
+                f"version, set RINGSUM_ACCEPT={_NAME}. To start again, give the job a new folder"
             )
         self._launch, self._jobs = self._jobs, state
 
+    def begin(self) -> None:
+        """When a new job starts on several workers."""
+        if not self._is_accepted:
+            _check_comparable("train", self._jobs)
+
     def resume(self) -> None:
         """From now on the job's items are those that this launch's first workers agreed on."""
-        is_read = self._launch["items"] or self._is_accepted
-        self._jobs = self._launch if is_read else self._launch | {"items": self._jobs["items"]}
+        keys = () if self._is_accepted else ("items", "columns")
+        unread = [key for key in keys if key in self._jobs and not self._launch[key]]
+        self._jobs = self._launch | {key: self._jobs[key] for key in unread}
 
     def _has_other_floats(self, state: dict[str, Any]) -> bool:
         if "bits" not in state or self._ours.get("bits") in (None, state["bits"]):
@@ -74,33 +91,102 @@ class Sample:
         return False
 
 
-def _read(data: Data) -> list[str]:
-    """A digest of each item, or nothing unless all can be read again and again alike."""
-    digests, catalogue = [], Catalogue(data, 0, "train", is_training=True)
+class ScoredSamples:
+    """The same for evaluations, among the workers of one run. A later launch may change those."""
+
+    def __init__(self, data: Mapping[str, Data], accept: Sequence[str]) -> None:
+        self._data = {} if _is_accepted(accept) else data
+        self._ours = {name: _read(each) for name, each in self._data.items()}
+        self._runs = self._loaded = self._ours
+
+    def state_dict(self) -> dict[str, Any]:
+        return self._runs
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        self._loaded = state
+
+    def begin(self) -> None:
+        for name, found in self._runs.items():
+            _check_comparable(name, found)
+
+    def adopt_copy(self) -> None:
+        """What was last loaded came from another worker, and not from a checkpoint."""
+        for name in self._data.keys() & self._loaded.keys():
+            if _is_other(self._data[name], self._ours[name], self._loaded[name]):
+                raise JobError(
+                    f"on this worker the data of {name} gives other items than on the others, at "
+                    "the same places. Give every worker all of it, and no part for its rank. If "
+                    f'its items change as the job runs, give Job accept=["{_NAME}"]'
+                )
+        self._runs = self._loaded
+
+
+def _is_accepted(accept: Sequence[str]) -> bool:
+    return any(name.partition(".")[0] in ("data", SHARD_ORDER) for name in accept)
+
+
+def _check_comparable(name: str, found: _Found) -> None:
+    if found["is_blind"]:
+        raise JobError(
+            f"the items of {name} differ from read to read in all that tells them apart, so the "
+            "job cannot see whether each worker has all of them, or only a part for its rank. "
+            "Augment with the global generators, which the job seeds, or give each item its "
+            f'index. If every worker does have all, give Job accept=["{_NAME}"]'
+        )
+
+
+def _is_other(data: Data, ours: _Found, theirs: _Found) -> bool:
+    """The script's objects have been loaded. Items that follow those cannot be compared."""
+    return _differ(ours, theirs) and _differ(now := _read(data), theirs) and not _differ(now, ours)
+
+
+def _differ(one: _Found, other: _Found) -> bool:
+    differing = [a != b for a, b in zip(one["items"], other["items"], strict=False)]
+    columns = (json.loads(each.get("columns") or "{}") for each in (one, other))
+    return 2 * sum(differing) > len(differing) or differ(*columns)
+
+
+def _read(data: Data) -> dict[str, Any]:
+    """Its `items` are digests of the first, if all of those can be read again and again alike."""
+    catalogue = Catalogue(data, 0, "train", is_training=True)
     places = [(BatchId(0, 0, 0), unit) for unit in data.sources[0].sample]
     # A shard's first batch may take many seconds, to fill a shuffle's buffer. So our launcher's
     # restarts are spared it. Another's are not, since torchrun restarts a worker that was refused.
     if not (is_restart() and os.getenv("RINGSUM_RESTART_COUNT")):
         firsts = [BatchId(0, at, 0) for at, source in enumerate(data.sources) if source.key]
         places += zip(firsts, map(catalogue.unit, firsts), strict=True)
-    with closing(Loaders(catalogue)) as loaders:
+    first = _FIRST_ITEMS if data.is_indexed else len(places)
+    digests, items = list[set[str]](), list[list[Parts]]()
+    deadline = time.monotonic() + _SECONDS_FOR_MORE
+    with closing(Loaders(catalogue)) as loaders, suppress(futures.TimeoutError):
         loaders.renew(_NAME, keeps_shards=False)
         for place in places:
-            reads = (loaders.read(*place) for _ in range(_READS))
-            try:
-                found = {_digest(each.result(_SECONDS_FOR_A_READ)) for each in reads}
-            except futures.TimeoutError:
-                return []
-            if len(found) > 1 or not (digest := found.pop()):
-                return []
-            digests.append(digest)
-    return digests
+            if time.monotonic() > deadline and (len(items) >= first or not all(items)):
+                break
+            reads = _read_again(loaders, *place)
+            digests.append({_digest(each) for each in reads})
+            items.append([parts_of(each.checksums or each.batch()) for each in reads])
+    columns, contents = steady_columns(items), data.sources[0].contents
+    is_steady = all(len(each) == 1 for each in digests[:first])
+    is_blind = any(len(each) > 1 for each in digests) and not any(map(varies, columns.values()))
+    return {
+        "items": [min(each) for each in digests[:first]] if is_steady else [],
+        "columns": json.dumps(columns) if columns else "",
+        "is_blind": is_blind and data.is_indexed and not (contents and contents.is_whole),
+    }
 
 
-def _digest(read: Read) -> str | None:
+def _read_again(loaders: Loaders, batch: BatchId, unit: Any) -> list[Read]:
+    reads = []
+    for _ in range(_READS):
+        reads.append(read := loaders.read(batch, unit).result(_SECONDS_FOR_A_READ))
+        if read.pickled is None:
+            return []
+    return reads
+
+
+def _digest(read: Read) -> str:
     """Two machines may compute a value's last bits differently, and name a file differently."""
-    if read.pickled is None:
-        return None
     if read.checksums:
         return str(read.checksums)
     if tensors := tensors_in(batch := read.batch()):
@@ -109,7 +195,5 @@ def _digest(read: Read) -> str | None:
 
 
 def _roughly(tensor: torch.Tensor) -> str:
-    """Each value has its own weight, since normalized items have the same mean and variance."""
-    values = (tensor.abs() if tensor.is_complex() else tensor).cpu().reshape(-1).double().abs()
-    total = float(values @ torch.arange(1, len(values) + 1, device="cpu").double().sin().abs())
+    total = total_of(tensor)
     return f"{total:.3e}" if tensor.is_floating_point() or tensor.is_complex() else f"{total:.9e}"

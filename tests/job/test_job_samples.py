@@ -1,0 +1,104 @@
+"""A few items tell changed data, or a rank's part of it, from the job's own."""
+
+import os
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from crews import launch  # noqa: F401
+from job_scripts import ITEMS, Script, variant
+from ringsum.core.errors import BROKEN
+from ringsum.job.sample import Sample
+from ringsum.torch import Batches, JobError
+from test_job_changes import Items
+
+
+def noise():
+    return np.random.default_rng().random(5)
+
+
+def check(theirs, ours):
+    saved = Sample(Batches(Items(theirs), 4), []).state_dict()
+    Sample(Batches(Items(ours), 4), []).load_state_dict(saved)
+
+
+@pytest.mark.parametrize("kind", ["dataset", "paths"])
+@pytest.mark.parametrize("first", [0, 50, 100, 160])
+def test_files_of_which_a_sixth_have_changed_are_refused(tmp_path, kind, first):
+    def read(path):
+        return torch.tensor(int(Path(path).read_text()))
+
+    def sample(values):
+        for path, value in zip(paths, values, strict=True):
+            Path(path).write_text(str(value))
+        if kind == "paths":
+            return Sample(Batches(paths, 4, lambda some: [*map(read, some)]), [])
+        return Sample(Batches(Items(lambda index: read(paths[index])), 4), [])
+
+    paths = [str(tmp_path / str(index)) for index in range(ITEMS)]
+    saved = sample(range(ITEMS)).state_dict()
+    sample(range(ITEMS)).load_state_dict(saved)
+    with pytest.raises(JobError, match="other items"):
+        sample([at + (first <= at < first + 30) for at in range(ITEMS)]).load_state_dict(saved)
+
+
+@pytest.mark.parametrize(
+    "item",
+    [
+        lambda index: (index, noise()),
+        lambda index: {"audio": noise(), "text": f"sentence {index}"},
+        lambda index: np.random.default_rng().random(index + 1),
+    ],
+    ids=["a label", "text", "a length"],
+)
+def test_a_ranks_part_is_known_by_what_its_unseeded_augmentation_leaves(item):
+    check(item, item)
+    with pytest.raises(JobError, match="no part for its rank"):
+        check(lambda index: item(2 * index), lambda index: item(2 * index + 1))
+
+
+def test_augmented_items_may_name_their_machine():
+    def on(machine):
+        return lambda at: {"audio": noise(), "path": f"/{machine}/{at}.wav", "host": machine}
+
+    check(on("a"), on("b"))
+
+
+def test_a_checkpoint_that_has_only_digests_of_its_items_is_still_compared():
+    saved = {"items": Sample(Batches(Items(), 4), []).state_dict()["items"]}
+    (same := Sample(Batches(Items(), 4), [])).load_state_dict(saved)
+    same.resume()
+    with pytest.raises(JobError, match="other items"):
+        Sample(Batches(Items(lambda index: index + 1), 4), []).load_state_dict(saved)
+
+
+def test_items_with_no_steady_part_need_the_scripts_word_at_the_first_launch_only(launch):
+    def data(_):
+        return Batches(Items(lambda _: int.from_bytes(os.urandom(4), "big") % ITEMS), 4)
+
+    script = variant(Script, data=data, steps=2)
+    crew = launch(script, 2).ends(BROKEN, BROKEN)
+    assert 'accept=["data.sample"]' in crew.output() and not crew.events("update")
+    launch(script, 2, RINGSUM_ACCEPT="data.sample").ends()
+    launch(variant(script, steps=4), 2).ends()
+
+
+def scoring(item, **attributes):
+    def add_tasks(self):
+        valid = Batches(Items(lambda index: item(index, int(self.name[1:]))), 4)
+        self.job.evaluate("valid", lambda items: {"sum": items.sum()}, valid, steps=2)
+
+    return variant(Script, add_tasks=add_tasks, **attributes)
+
+
+def test_an_evaluations_dataset_that_keeps_its_ranks_part_is_refused_before_any_step(launch):
+    crew = launch(scoring(lambda index, rank: 2 * index + rank), 2)
+    crew.wait_for(lambda: "the data of valid gives other items" in crew.output())
+    assert not crew.events("update")
+
+
+def test_a_later_launch_may_score_other_items(launch):
+    launch(scoring(lambda *_: 1, steps=2), 2).ends()
+    crew = launch(scoring(lambda *_: 2, steps=4), 2).ends()
+    assert [e["valid"]["sum"] for e in crew.events("log") if "valid" in e] == [ITEMS, 2 * ITEMS]

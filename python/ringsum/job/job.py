@@ -19,6 +19,7 @@ from ringsum.job.carry import LEAST_BATCHES
 from ringsum.job.data import BatchId, Catalogue, Data
 from ringsum.job.drill import Drill
 from ringsum.job.errors import JobError, exiting_if_broken, number, whole, whole_or_none
+from ringsum.job.hyperparameters import optimizers_in
 from ringsum.job.machine import Machine, Parts
 from ringsum.job.recipe import Recipe, StartFrom, Task, Turn
 from ringsum.job.requests import Requests
@@ -415,6 +416,13 @@ class Job:
             if isinstance(each, LRScheduler) and not isinstance(each, ReduceLROnPlateau):
                 logger.warning("nothing steps %s; give job.run() an update= that does", name)
         summed, turns = list(self._parameters.values()), []
+        idle = {*summed} - {*parameters_of(*self._optimizers)} if len(teams) > 1 else set()
+        for name, each in self._objects.items():
+            if not idle.isdisjoint(parameters_of(*optimizers_in(each))):
+                raise JobError(
+                    f"no loss would give {name} a gradient, since each is for one of the "
+                    "optimizers in Job's list. Give its parameters to one of those"
+                )
         for loss, each, team in zip(losses, updates, teams, strict=True):
             ours = set(parameters_of(*team)) if len(teams) > 1 else set(summed)
             others = [parameter for parameter in summed if parameter not in ours]

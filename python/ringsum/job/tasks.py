@@ -2,7 +2,7 @@
 
 import json
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from itertools import compress, count
 from typing import Any
@@ -186,9 +186,12 @@ class Tasks:
                 self._log.add(**{name: totals})
             del agenda[0]
             if task.then:
-                seed_everything(self._seed, "task", name, self._course.step)
-                with blaming(f"the task {name}, at step {self._course.step},"):
-                    task.then(*arguments)
+                self._run(name, partial(task.then, *arguments))
+
+    def _run(self, name: str, then: Callable[[], object]) -> None:
+        seed_everything(self._seed, "task", name, self._course.step)
+        with blaming(f"the task {name}, at step {self._course.step},"):
+            then()
 
     def _totals(self) -> dict[str, Any]:
         """In the data's order, so that they do not depend on who scored what."""

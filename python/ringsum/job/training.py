@@ -30,6 +30,7 @@ from ringsum.job.course import Course
 from ringsum.job.data import BatchFailed, BatchId
 from ringsum.job.errors import JobError, blaming
 from ringsum.job.failures import Failures, trying
+from ringsum.job.hyperparameters import optimizers_in
 from ringsum.job.ledger import Ledger, seat_of
 from ringsum.job.loaders import Loaders, Read
 from ringsum.job.log import Log
@@ -42,6 +43,7 @@ from ringsum.job.seeds import Integers, seed_everything
 from ringsum.job.sums import Sums
 from ringsum.torch import private
 from ringsum.torch.exchange import Exchange
+from ringsum.torch.optimizers import parameters_of
 
 logger = logging.getLogger("ringsum")
 
@@ -107,8 +109,17 @@ class Training:
         """The one that the script's loss is working on."""
         self.update: Update | None = None
         """While the script's update runs."""
-        self._all_parameters = [p for each in recipe.modules.values() for p in each.parameters()]
-        self._not_summed = {*self._all_parameters} - {*recipe.parameters.values()}
+        summed = {*recipe.parameters.values()}
+        self._unsummed = {
+            parameter: name
+            for name, each in recipe.objects.items()
+            for parameter in parameters_of(*optimizers_in(each))
+            if parameter not in summed
+        }
+        """What the optimizers in `state=` have besides. Only an update or a task may train it."""
+        self._all_parameters: list[Tensor] = [*self._unsummed]
+        self._all_parameters += [p for each in recipe.modules.values() for p in each.parameters()]
+        self._not_summed = {*self._all_parameters} - summed
         self._graph: Tensor | None = None
         """A loss. Its graph is slow to free, so it outlives the update, as in a plain loop."""
         self._modes, self._pace = modes, Pace(recipe.micro_batches)
@@ -297,11 +308,20 @@ class Training:
                         raise
                     _total({batch: loss})
                     raise _NotFinite(batch, str(error) or repr(error)) from None
+                self._check_unsummed()
                 self._graph = loss if exchange else None
                 return loss.detach(), weight
         finally:
             self.batch = None
             self._buffers.put_back()
+
+    def _check_unsummed(self) -> None:
+        if name := next((k for each, k in self._unsummed.items() if each.grad is not None), None):
+            raise JobError(
+                f"the loss uses a parameter of {name} that the model lacks, so its gradient would "
+                "not be summed. Put all that the loss trains in one nn.ModuleDict, and give Job "
+                "that, with a list of the optimizers"
+            )
 
     def _may_sit_out(self, exchange: Exchange) -> bool:
         """Whether the ring finds a NaN in time is a race, so a job that must repeat itself waits
@@ -361,7 +381,7 @@ class Training:
         course, ledger, epoch = self._course, self.ledger, self.ledger.epoch
         counted = self._count(outcome, notes) if isinstance(outcome, Step) else None
         has_counted = counted is not None and len(counted) > 0
-        if counted is not None and isinstance(outcome, Step) and outcome.sums["(weight)"][0]:
+        if counted is not None and isinstance(outcome, Step) and has_counted:
             self._update(exchange, outcome, epoch, counted, notes)
         self._clear_gradients()
         self._follow_paces(exchange, notes)
@@ -435,12 +455,13 @@ class Training:
             parameter.grad = None
         carriers, is_spike = counted[:0, 0], False
         if self._recipe.carry:
-            is_spike = self._stand_in(step, averages, weight)
+            is_spike = bool(weight) and self._stand_in(step, averages, weight)
             carriers = self.ledger.all_seats_of(notes.having(Flag.PLAYED))[notes.paces() >= CARRIED]
         exchange.set_gradients(averages)
         seed_everything(self._recipe.seed, "update", course.step, course.turn)
         sums = self.sums.read(step.sums)
-        update = Update(epoch, self.ledger.seats, counted, carriers, sums, total / weight, weight)
+        loss = total / (weight or 1.0)  # As the ring has divided the gradients.
+        update = Update(epoch, self.ledger.seats, counted, carriers, sums, loss, weight)
         self.update, update.is_spike = update, is_spike
         try:
             with blaming(f"update(), at step {course.step},"):
@@ -450,9 +471,13 @@ class Training:
         if update.is_discarded:
             exchange.ring.discard(step)
             self._buffers.restore(moved)
+        is_first = not (course.step or course.has_updated)
+        course.lacks_weight = not weight and (is_first or course.lacks_weight)
         course.has_updated = True
         has_new_epoch = self._catalogue.data.is_indexed and self.ledger.epoch > epoch
-        course.carries = self._recipe.carry and not (update.is_discarded or has_new_epoch)
+        course.carries = self._recipe.carry and not (
+            update.is_discarded or has_new_epoch or not weight
+        )
         figures = {"workers": len(step.members), "batches": len(counted)}
         figures |= {"late": len(step.members) + len(step.skipped) - len(step.notes)}
         values = {f"loss{course.turn or ''}": update.loss, "epoch": epoch}
@@ -502,5 +527,5 @@ def _loss_and_weight(result: Any) -> tuple[Tensor, float]:
 
 def are_finite(tensors: Iterable[Tensor | None]) -> bool:
     """So must their squares be, for the codec."""
-    dense = (each.to_dense() for each in tensors if each is not None)
+    dense = (private.local(each).to_dense() for each in tensors if each is not None)
     return all(each.float().square().sum().isfinite() for each in dense)

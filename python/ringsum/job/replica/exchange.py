@@ -80,7 +80,7 @@ class ReplicaExchange:
             # FSDP has divided by the number of processes.
             scale = scale / self._processes.size if self._sharded else scale
             self._real.begin(sum(given) if given else None, scale, **how)
-            return self._gradients.open() if sum(given) else None
+            return self._gradients.open() if given else None
 
         how |= {"is_sum": True, "unscaled": True}
         if not self._has_begun:

@@ -7,12 +7,12 @@ borrows one, and its gradient counts as zero. In an evaluation it only hands out
 
 import copy
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from typing import Any
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from ringsum.core.errors import Error
 from ringsum.core.step import Array
@@ -95,9 +95,29 @@ class Passes:
                 "state=, and score with that"
             )
 
-    def applying(self) -> AbstractContextManager[object]:
-        """Around `update`, and around tasks."""
-        return drawing_whole(self._sharded)
+    @contextmanager
+    def applying(self) -> Iterator[None]:
+        """Around `update`, and around each task.
+
+        A forward pass leaves gathered copies in `parameters()`, and a change to those is lost.
+        """
+        calls: list[list[int]] = []
+
+        def before(module: nn.Module, _: object) -> None:
+            calls.append([*map(id, module.parameters())])
+
+        def after(module: nn.Module, *_: object) -> None:
+            if calls.pop() != [*map(id, module.parameters())] and not calls:
+                for each in fsdp.units([module]):
+                    fsdp.reshard(each)
+
+        before, after = torch.compiler.disable(before), torch.compiler.disable(after)
+        with drawing_whole(self._sharded), ExitStack() as hooks:
+            for each in self._sharded:
+                hooks.enter_context(each.register_forward_pre_hook(before, prepend=True))
+                hooks.enter_context(each.register_forward_hook(after, always_call=True))
+            yield
+        self._reshard()
 
     def meet(self, *step: object) -> list[tuple[Any, ...]]:
         """Returns what each process has come to."""
@@ -279,7 +299,9 @@ class ShardedTraining(Training):
             super()._update(*arguments)
 
     def _has_finite_gradients(self) -> bool:
-        return self._is_finite
+        """FSDP reduces nothing for one process, and so shows `_on_gradients` nothing."""
+        is_alone = self._passes.processes.size == 1
+        return super()._has_finite_gradients() if is_alone else self._is_finite
 
     @property
     def _is_careful(self) -> bool:
@@ -305,9 +327,9 @@ class ShardedTasks(Tasks):
             raise
         self._passes.rest(is_done=True)
 
-    def run_those_ready(self) -> None:
+    def _run(self, *arguments: Any) -> None:
         with self._passes.applying():
-            super().run_those_ready()
+            super()._run(*arguments)
 
     def _score_one(self, name: str, loaders: Loaders, batch: BatchId) -> dict[str, Any]:
         try:

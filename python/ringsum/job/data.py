@@ -109,9 +109,11 @@ class Catalogue:
         return len(self._units(source, epoch))
 
     def unit(self, batch: BatchId) -> Any:
-        """The batch's indices, or its shard."""
+        """The batch's indices, or its shard. One that is repeated as a control may be of an epoch
+        that was longer than it would now be, and another then stands for it."""
         place, source = divmod(batch.unit, len(self.data.sources))
-        return self._units(source, batch.epoch)[place]
+        units = self._units(source, batch.epoch)
+        return units[place % len(units)]
 
     def describe(self, batch: BatchId) -> str:
         if self.data.is_indexed:

@@ -6,12 +6,14 @@ and dropped. A worker that keeps failing where others succeed leaves. If all fai
 fault.
 
 A worker that a batch kills or hangs can report nothing. Such a batch is dropped once several
-workers have been lost just as they came to it. journal/job-bad-batches.md has the reasons.
+workers have died just as they came to it, the last with no other batch. journal/job-bad-batches.md
+has the reasons.
 """
 
 import logging
 import time
 import traceback
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
@@ -25,10 +27,10 @@ from ringsum.job.log import Log
 logger = logging.getLogger("ringsum")
 
 _MOST_IN_A_ROW = 16
-_MOST_AT_THE_END = 2
-"""Batches that are dropped with no good one after them. More may as well be the script's fault."""
 _MOST_ALONE = 6
 _MOST_VICTIMS = 4
+_VICTIMS_IN_COMPANY = 2
+"""After so many, a batch is tried alone."""
 _MOST_SUSPECTS = 4096
 _TRACEBACK_CHARACTERS = 2000
 _SECONDS_OF_OUTAGE = 600.0
@@ -49,8 +51,9 @@ def trying(batch: BatchId) -> Iterator[None]:
 
 
 class Failures:
-    def __init__(self, budget: int, log: Log) -> None:
-        self._budget, self._log = budget, log
+    def __init__(self, budget: int, log: Log, was_readable: Callable[[str, int], bool]) -> None:
+        """`was_readable` says of some data's source whether the job has ever read from it."""
+        self._budget, self._log, self._was_readable = budget, log, was_readable
         self._suspects: dict[_Key, str] = {}
         """The worker on which each has failed."""
         self._victims: dict[_Key, list[str]] = {}
@@ -76,9 +79,13 @@ class Failures:
         """A batch that has been dropped reads as missing."""
         if self._dropped.get(key := (data, *batch)):
             return Read(None)
-        if key in self._suspects and data in self._repeat_a_good_one:
+        if key in self._suspects:
             try:
-                self._repeat_a_good_one[data]()
+                if repeat := self._repeat_a_good_one.get(data):
+                    repeat()
+                source = batch.unit % loaders.sources
+                if (not repeat or loaders.sources > 1) and self._was_readable(data, source):
+                    loaders.check_source(batch)
             except BatchFailed as failed:
                 failed.batch, failed.is_blameless = batch, True
                 raise
@@ -97,6 +104,11 @@ class Failures:
         """Whether any of them has failed, or was next when a worker was lost."""
         keys = [(catalogue.name, *batch) for batch in batches]
         return any(key in self._suspects or key in self._victims for key in keys)
+
+    def feared(self) -> set[BatchId]:
+        """The training batches that may be what kills workers."""
+        often = (key for key, names in self._victims.items() if len(names) >= _VICTIMS_IN_COMPANY)
+        return {BatchId(*key[1:]) for key in often}
 
     def report(self, worker: str, catalogue: Catalogue, failed: BatchFailed) -> list[Any]:
         """What this worker's note says of a failure."""
@@ -143,16 +155,33 @@ class Failures:
             victims = self._victims.setdefault((catalogue.name, *batch), [])
             if victims[-1:] != [worker]:
                 victims.append(worker)
-            if len(victims) >= _MOST_VICTIMS:
+            is_alone = len(batches) == 1 if catalogue.data.is_indexed else batch == batches[-1]
+            if len(victims) >= _MOST_VICTIMS and is_alone:
                 why = f"{', '.join(victims)} have each died or hung as they came to it"
                 # The rest of a shard is given up only if reading past the batch kills one more.
                 is_unreadable = catalogue.data.is_indexed or len(victims) > _MOST_VICTIMS
                 self._drop(catalogue, batch, why, is_unreadable=is_unreadable)
         _keep_the_newest(self._victims)
 
-    def check_end(self, *, has_good_ones: bool) -> None:
-        """At the end of the training."""
-        self._check_streak(_MOST_AT_THE_END if has_good_ones else 0)
+    def acquit(self, catalogue: Catalogue, batches: Iterable[BatchId]) -> None:
+        """A worker has outlived them."""
+        for batch in batches:
+            self._victims.pop((catalogue.name, *batch), None)
+
+    def nearly_condemned(
+        self, catalogue: Catalogue, away: Mapping[str, list[tuple[int, ...]]]
+    ) -> list[BatchId]:
+        """If the absent workers are dead, these have had enough victims, so no more must try."""
+        absent = Counter(BatchId(*batch) for batches in away.values() for batch in batches)
+        return [
+            batch
+            for batch, count in absent.items()
+            if count + len(self._victims.get((catalogue.name, *batch), ())) >= _MOST_VICTIMS
+        ]
+
+    def check_end(self) -> None:
+        """At the end of an epoch or a job that has had no good batch."""
+        self._check_streak(0)
 
     def end_evaluation(self, data: str, *, has_good_ones: bool) -> None:
         if not has_good_ones:

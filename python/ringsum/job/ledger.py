@@ -74,6 +74,8 @@ class Ledger:
         """For the progress bar."""
         self.fewer: Mapping[str, int] = {}
         """How many batches slow seats have drawn, in the round that is being applied."""
+        self.withheld: Sequence[BatchId] = ()
+        """Their cards stay in the pool in this round's deal."""
 
     def _set_seats(self, seats: list[str]) -> None:
         self.seats, self._seat_of = seats, {name: seat for seat, name in enumerate(seats)}
@@ -226,13 +228,17 @@ class Ledger:
             if epoch >= self._oldest_epoch(source):
                 self._check_order(source, epoch)
 
+    def is_due(self, batch: BatchId) -> bool:
+        """It has been dealt, and has yet to count."""
+        for cards in self.hands.reshape(-1, self._shape[-1]), self.pool:
+            is_its = (cards[:, _EPOCH] == batch.epoch) & (cards[:, _UNIT] == batch.unit)
+            if (cards[is_its, -1] <= batch.position).any():
+                return True
+        return False
+
     def is_over(self, batch: BatchId) -> bool:
         """At an epoch's end. A mix's batch has its own source's epoch, and not the job's."""
-        if self._shape[0] == 1:
-            return batch.epoch < self.epoch
-        cards = np.concatenate([self.hands.reshape(-1, self._shape[-1]), self.pool])
-        is_its = (cards[:, _EPOCH] == batch.epoch) & (cards[:, _UNIT] == batch.unit)
-        return not (cards[is_its, -1] <= batch.position).any()
+        return batch.epoch < self.epoch if self._shape[0] == 1 else not self.is_due(batch)
 
     def seat(self, crew: Iterable[str], present: Iterable[str]) -> None:
         """Takes back the cards of those who have left the ring, and seats those who have come."""
@@ -342,6 +348,8 @@ class Ledger:
         if not len(self.pool):
             return self.pool
         is_ours = self.pool[:, _UNIT] % self._shape[0] == source
+        for epoch, unit, _ in self.withheld:
+            is_ours &= (self.pool[:, _EPOCH] != epoch) | (self.pool[:, _UNIT] != unit)
         rows = np.flatnonzero(is_ours & (self.pool[:, _EPOCH] <= last_epoch))[:most]
         cards, self.pool = self.pool[rows], np.delete(self.pool, rows, axis=0)
         return cards

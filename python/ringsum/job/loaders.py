@@ -28,6 +28,7 @@ from ringsum.torch.tensor_bytes import bytes_of
 _Unit = tuple[int, int]
 _END = object()
 _SECONDS_BEFORE_REREADING = 0.5
+_UNITS_TRIED = 4
 
 
 class Read(NamedTuple):
@@ -45,7 +46,7 @@ class Read(NamedTuple):
 
 class Loaders:
     def __init__(self, catalogue: Catalogue) -> None:
-        self._catalogue = catalogue
+        self._catalogue, self.sources = catalogue, len(catalogue.data.sources)
         self._reader = _Reader(catalogue)
         self._processes: list[_Process] = []
         self._retired: list[_Process] = []
@@ -91,6 +92,18 @@ class Loaders:
                 self._reads.pop(other).cancel()
         why = read.error or "the shard is shorter than when it was last read"
         raise BatchFailed(batch, why, is_unreadable=True)
+
+    def check_source(self, batch: BatchId) -> None:
+        """Raises if none of a few units from all over that batch's source can be read now."""
+        catalogue, source = self._catalogue, batch.unit % self.sources
+        count = catalogue.count(source, batch.epoch)
+        places = sorted({at * count // _UNITS_TRIED for at in range(_UNITS_TRIED)})
+        others = (batch._replace(unit=place * self.sources + source) for place in places)
+        for unit in *catalogue.data.sources[source].sample, *map(catalogue.unit, others):
+            if (read := self.read(BatchId(-1, source, 0), unit).result()).error is None:
+                return
+        time.sleep(_SECONDS_BEFORE_REREADING)
+        raise BatchFailed(batch, read.error or "", is_unreadable=True)
 
     def read(self, batch: BatchId, unit: Any) -> "Future[Read]":
         """Once, and keeps nothing."""

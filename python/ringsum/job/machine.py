@@ -1,13 +1,15 @@
 """The replicated state machine: what a worker does for a round, and what a committed round does."""
 
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from itertools import compress
 from typing import Any, NamedTuple
 
 from ringsum.checkpoints import Start
 from ringsum.core.ring import Ring
 from ringsum.core.step import Array, Step
 from ringsum.job import start_from
+from ringsum.job.absences import Absences
 from ringsum.job.buffers import Buffers
 from ringsum.job.checks import Checks
 from ringsum.job.course import Course
@@ -52,7 +54,8 @@ class Machine:
         self.log = Log(course, [*sinks, *bars])
         modes = Modes(recipe.modules)
         self._buffers = Buffers(recipe.modules)
-        self._failures = Failures(recipe.max_dropped, self.log)
+        self._failures = Failures(recipe.max_dropped, self.log, self._was_readable)
+        self.absences = Absences()
         shared = recipe, course, modes, self._buffers, self._failures, self.log
         self.training, self.tasks = parts.training(*shared), parts.tasks(*shared)
         self.ledger = self.training.ledger
@@ -71,6 +74,7 @@ class Machine:
             "modes": modes,
             "sums": self.training.sums,
             "failures": self._failures,
+            "absences": self.absences,
             "evaluation": self.tasks,
             "hyperparameters": self._hyperparameters,
             "sample": self._sample,
@@ -103,6 +107,18 @@ class Machine:
             "state": dict.fromkeys(self.recipe.objects, "declared"),
         }
 
+    def seconds_to_wait(self, worker: str) -> float:
+        """Before this round's work, so that another worker's slow batch is not late."""
+        if not (awaited := self.absences.awaited()):
+            return 0.0
+
+        def longest(seats: Iterable[str]) -> float:
+            batches = (batch for seat in seats for batch in self.training.next_batches(seat))
+            return max((awaited.get(batch, 0.0) for batch in batches), default=0.0)
+
+        ledger = self.ledger
+        return longest(compress(ledger.seats, ledger.present)) - longest(ledger.names_of([worker]))
+
     def work(
         self, exchange: Exchange, loaders: Mapping[str, Loaders], note: Note, *, is_held: bool
     ) -> dict[str, Array]:
@@ -116,6 +132,7 @@ class Machine:
             is_thorough=not is_held and kind not in self._checked,
         )
         self.log.report(note)
+        self.absences.report(note)
         if self._changed_ahead:
             note.details["changed"] = self._changed_ahead
         if is_held or course.agenda:
@@ -167,9 +184,9 @@ class Machine:
         course.carries, ledger.fewer = False, notes.by_seat("draws")
         restarted = ledger.names_of(name for name in notes.details("new") if name in ledger.seats)
         lost = ledger.names_of(ledger.lacking_in(crew)) + restarted
-        for name in lost if counts and not course.agenda else ():
-            batches, _ = ledger.draw(name, course.step, course.turn, lambda _: False)
-            self._failures.judge_lost(self.recipe.catalogue, name, batches)
+        is_launch = len(notes.details("new")) == len(crew)
+        has_worked = counts and not course.agenda and not is_launch
+        self._judge_absences(notes, lost if has_worked else [])
         if isinstance(outcome, Step) and outcome.flushed and not outcome.members:
             exchange.averages(outcome)  # It writes off aloud what no update will take.
         if counts:
@@ -180,7 +197,25 @@ class Machine:
         if not course.agenda and self._listed_in != ledger.epoch:
             self._listed_in = ledger.epoch
             ledger.list_again()
+        self.absences.forget(ledger.is_due)
+        ledger.withheld = self._failures.nearly_condemned(self.recipe.catalogue, self.absences.away)
         ledger.deal(is_shuffled=counts and bool(lost), may_list=not course.agenda)
+
+    def _judge_absences(self, notes: Notes, lost: list[str]) -> None:
+        ledger, absences, catalogue = self.ledger, self.absences, self.recipe.catalogue
+        self._failures.acquit(catalogue, absences.hear_slow(notes))
+        if not lost and not absences.away:
+            return
+        new = ledger.names_of(notes.details("new"))
+        for seat, batches in absences.verdicts(notes, {*ledger.names_of(notes.names)}, new):
+            if any(map(ledger.is_due, batches)):
+                self._failures.judge_lost(catalogue, seat, batches)
+        for seat, was_present in zip(lost, ledger.present[ledger.seats_of(lost)], strict=True):
+            batches = self.training.next_batches(seat)
+            if was_present or seat in new:
+                self._failures.judge_lost(catalogue, seat, batches)
+            elif batches:
+                absences.away[seat] = [*map(tuple, batches)]
 
     def _count(self, exchange: Exchange, outcome: Outcome, notes: Notes) -> None:
         course, ledger = self.course, self.ledger
@@ -195,7 +230,7 @@ class Machine:
             if (step, course.step) == (0, 1):
                 self.state.check()
             if ledger.epoch > epoch and (course.lacks_weight or not course.step):
-                self._failures.check_end(has_good_ones=False)
+                self._failures.check_end()
                 raise JobError(
                     "a whole epoch has passed with no weight. Either the data yields no batch, or "
                     "loss() gives every batch the weight 0"
@@ -204,8 +239,8 @@ class Machine:
                 self._failures.forget(self.recipe.catalogue.name, ledger.is_over)
         self._run_tasks()
         self._check_parameters()
-        if self.is_done:
-            self._failures.check_end(has_good_ones=course.step > 0)
+        if self.is_done and not course.step:
+            self._failures.check_end()
 
     def _run_tasks(self) -> None:
         """Each epoch has its own, though a stream may complete several epochs in one round."""
@@ -250,6 +285,7 @@ class Machine:
             self.log.add(repeated=repeated, warning=why)
         self.ledger.to_skip += start.skip_batches
         self.tasks.resume()
+        self.absences.resume()
         course.pause_at = None
         if course.stopped_under != [self.recipe.steps, self.recipe.epochs]:
             course.stopped_under = None
@@ -285,6 +321,12 @@ class Machine:
         self.ledger.resume(has_new_data=True)
         self.tasks.schedule(place.step, place.epoch - place.owes_an_epochs_end, place.epoch)
         self.tasks.run_those_ready()
+
+    def _was_readable(self, data: str, source: int) -> bool:
+        if data != self.recipe.catalogue.name:
+            return self._scored_samples.was_readable(data)
+        has_counted = len(self.recipe.catalogue.data.sources) == 1 and self.course.step > 0
+        return has_counted or source in self._sample.state_dict()["readable"]
 
     def _share_done(self) -> float | None:
         return self.ledger.epochs_dealt / self.recipe.epochs if self.recipe.epochs else None

@@ -24,11 +24,12 @@ from typing import Any
 import numpy as np
 
 from ringsum import _core
+from ringsum.job.data import BatchId
 from ringsum.job.ledger import Flags, seat_of
 from ringsum.job.seeds import Integers, number_of
 
 CARRIED = 128
-_BY_SEAT = "failed", "draws"
+_BY_SEAT = "failed", "draws", "slow"
 
 
 class Flag(enum.IntFlag):
@@ -58,6 +59,8 @@ class Note:
     details: dict[str, Any] = field(default_factory=dict)
     is_idle: bool = False
     """No batch was due from this process, so the rest of its replica may play without it."""
+    finished: Sequence[BatchId] = ()
+    """The training batches that this process has computed. They are not sent."""
     paces: list[int] = field(default_factory=lambda: [0])
 
 

@@ -38,6 +38,12 @@ class Requests:
     def seconds_since_signal(self) -> float:
         return 0.0 if self._signalled_at is None else time.monotonic() - self._signalled_at
 
+    def sleep(self, seconds: float) -> None:
+        """A signal ends it."""
+        until = time.monotonic() + seconds
+        while self._signalled_at is None and (left := until - time.monotonic()) > 0:
+            time.sleep(min(left, 0.1))
+
     def flags(self) -> int:
         """For the next note. A request is repeated until a round has acted on it."""
         self._sent = len(self._asked)

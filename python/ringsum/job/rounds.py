@@ -16,6 +16,7 @@ from ringsum.core.errors import LOST, Cancelled, Error
 from ringsum.core.launchers import place
 from ringsum.core.reporting import report_finished, report_paused
 from ringsum.core.ring import Purpose
+from ringsum.core.settings import resolve
 from ringsum.core.step import Step
 from ringsum.job.errors import JobError, Paused
 from ringsum.job.ledger import seat_of
@@ -122,6 +123,8 @@ class Rounds:
                 else Exchange(recipe.objects["model"], recipe.parameters, *joining)
             )
             stack.enter_context(exchange.ring)
+            settings = replica or resolve(shares_model=True, **{**options, **own})
+            self._machine.absences.step_timeout = settings.step_timeout
             stack.push(self._answer_orders)
             stack.callback(lambda: self._checkpoints.close(is_over=self._ends_for_all))
             stack.enter_context(self._requests.hearing_sigterm())
@@ -153,7 +156,7 @@ class Rounds:
         return "saving" if self._is_held else "evaluating" if self._course.agenda else "training"
 
     def _work(self, exchange: Exchange) -> Outcome:
-        note, exact, may_carry = Note(), {}, False
+        note, exact, may_carry, seconds = Note(), {}, False, 0.0
         # A slow worker's signals and slices would go unheard, so every other note comes alone.
         is_slow = self._unheard >= _MOST_TRIES and self._purpose == "training"
         only_reports = is_slow and (self._unheard - _MOST_TRIES) % 2 == 0
@@ -163,7 +166,11 @@ class Rounds:
             is_held = self._is_held or self._is_new or only_reports
             may_carry = self._recipe.carry and not (is_held or self._course.agenda)
             with self._watchdog.working():
+                if not (is_held or self._course.agenda):
+                    self._requests.sleep(self._machine.seconds_to_wait(exchange.ring.name))
+                began = time.monotonic()
                 exact = self._machine.work(exchange, self._loaders, note, is_held=is_held)
+                seconds = time.monotonic() - began
             if not (exact or note.details or is_held):
                 time.sleep(_SECONDS_IDLE)  # Or rounds would spin while a late worker has the work.
         else:
@@ -172,6 +179,7 @@ class Rounds:
         self._requests.add_orders(note)
         if note.flags & Flag.SIGNALLED and "failed" in note.details:
             del note.details["failed"]  # The signal may have killed a process that was reading.
+        finished = note.finished
         if self._replica:
             note, exact = self._replica.exchange.settle(note, exact, self._checkpoints.is_ready)
         self._note = self._format.write(note, self._checkpoints.note())
@@ -183,8 +191,9 @@ class Rounds:
             exchange.submit(lambda: exact, lambda: self._note)
             exchange.foresee()
         outcome = exchange.finish(lambda: exact, lambda: self._note)
-        is_heard = exchange.ring.name in outcome.notes and not only_reports
-        self._unheard = 0 if is_heard else self._unheard + 1
+        is_heard = exchange.ring.name in outcome.notes
+        self._machine.absences.note_work(finished, seconds, is_heard=is_heard)
+        self._unheard = 0 if is_heard and not only_reports else self._unheard + 1
         return outcome
 
     # ---- Apply: the same on every worker, whether it took part in the round or replays it

@@ -11,6 +11,7 @@ import time
 from collections.abc import Mapping, Sequence
 from concurrent import futures
 from contextlib import closing, suppress
+from itertools import compress
 from typing import Any
 
 import numpy as np
@@ -95,7 +96,7 @@ class ScoredSamples:
     """The same for evaluations, among the workers of one run. A later launch may change those."""
 
     def __init__(self, data: Mapping[str, Data], accept: Sequence[str]) -> None:
-        self._data = {} if _is_accepted(accept) else data
+        self._data, self._is_accepted = data, _is_accepted(accept)
         self._ours = {name: _read(each) for name, each in self._data.items()}
         self._runs = self._loaded = self._ours
 
@@ -106,12 +107,15 @@ class ScoredSamples:
         self._loaded = state
 
     def begin(self) -> None:
-        for name, found in self._runs.items():
+        for name, found in () if self._is_accepted else self._runs.items():
             _check_comparable(name, found)
+
+    def was_readable(self, name: str) -> bool:
+        return bool(self._runs[name]["readable"] or self._ours[name]["readable"])
 
     def adopt_copy(self) -> None:
         """What was last loaded came from another worker, and not from a checkpoint."""
-        for name in self._data.keys() & self._loaded.keys():
+        for name in () if self._is_accepted else self._data:
             if _is_other(self._data[name], self._ours[name], self._loaded[name]):
                 raise JobError(
                     f"on this worker the data of {name} gives other items than on the others, at "
@@ -172,6 +176,7 @@ def _read(data: Data) -> dict[str, Any]:
     return {
         "items": [min(each) for each in digests[:first]] if is_steady else [],
         "columns": json.dumps(columns) if columns else "",
+        "readable": sorted({batch.unit for batch, _ in compress(places, items)}),
         "is_blind": is_blind and data.is_indexed and not (contents and contents.is_whole),
     }
 

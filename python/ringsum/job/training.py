@@ -147,8 +147,9 @@ class Training:
             if self._draws > 1 and self._may_sit_out(exchange):
                 # A stream's last draw cannot be put off, since no other may come to its shard.
                 most = self._draws - (not self._catalogue.data.is_indexed)
-                draw = partial(self.ledger.draw, name, course.step, 0, lambda _: False, most)
-                self._draws -= self._failures.repeats(self._catalogue.name, lambda: draw()[0])
+                peek = partial(self._peek, name, most)
+                self._draws -= self._failures.repeats(self._catalogue.name, peek)
+        self._draws = self._draws_apart(name, self._draws)
         if self._draws < self._recipe.micro_batches:
             note.details["draws"] = self._draws
         carried, self.carried, self._to_carry = self.carried, None, list
@@ -163,7 +164,7 @@ class Training:
                 ):
                     carried = None
                 exact = self._compute(exchange, batches, carried)
-                self._is_wary = False
+                self._is_wary, note.finished = False, [*batches]
                 if batches:
                     seconds = (time.monotonic() - began) / (len(batches) - bool(carried))
                     note.paces = [self._pace.mark(seconds) | CARRIED * bool(carried)]
@@ -190,6 +191,25 @@ class Training:
             pass
         exchange.begin(None)
         return {}
+
+    def next_batches(self, seat: str) -> list[BatchId]:
+        """What a seat has in this round, as far as the state tells."""
+        return self._peek(seat, self._draws_apart(seat, self._recipe.micro_batches))
+
+    def _peek(self, seat: str, draws: int) -> list[BatchId]:
+        course = self._course
+        return self.ledger.draw(seat, course.step, course.turn, lambda _: False, draws)[0]
+
+    def _draws_apart(self, seat: str, most: int) -> int:
+        """A batch that may be deadly has its worker's step to itself, so that no other is blamed.
+
+        A stream's cannot be put off until it is first, since no other draw may come to its shard.
+        """
+        if most > 1 and (feared := self._failures.feared()):
+            for draws in range(1, most + 1):
+                if feared.intersection(batches := self._peek(seat, draws)):
+                    return draws - (len(batches) > 1 and self._catalogue.data.is_indexed)
+        return most
 
     def work_ahead(self, loaders: Loaders) -> None:
         """While the sum travels. A batch that fails here does so again when it is due."""

@@ -86,6 +86,7 @@ class Replica:
     def together(self, options: Mapping[str, Any]) -> Iterator[Parts]:
         """Around the whole run. A process that is stopped is as silent as a worker can be."""
         given = resolve(shares_model=True, **{**options, **(_NOBODY if self.is_alone else {})})
+        self.step_timeout = given.step_timeout
         try:
             self.processes = Processes(
                 given.name, self._place, given.heartbeat_timeout, given.step_timeout, _FAILED

@@ -1,0 +1,134 @@
+"""A batch is dropped only after it has failed alone, on workers that could just then do another."""
+
+import os
+import threading
+import time
+from pathlib import Path
+from signal import SIGKILL
+
+import pytest
+import torch
+from crews import launch  # noqa: F401
+from job_scripts import ITEMS, Script, check_each_item_once, variant
+from ringsum.checkpoints import Folder
+from ringsum.torch import Batches, Stream
+from test_job_changes import Items
+from test_job_survival import in_pairs, restarting
+from torch import nn
+
+
+def dropped(crew):
+    return {tuple(event["dropped"]) for event in crew.events("log") if "dropped" in event}
+
+
+def through_an_outage(crew):
+    """It lasts until batches have failed often enough for several verdicts."""
+    crew.wait_for(lambda: crew.output().count("has failed") >= 6)
+    (crew.folder / "away").unlink()
+    return crew.ends()
+
+
+def stored(value):
+    if Path("away").exists():
+        raise OSError("stale file handle")
+    return value
+
+
+class Unmounting(Script):
+    def add_tasks(self):
+        self.job.every(lambda: self.once("outage") and Path("away").touch(), steps=2)
+
+
+def test_an_outage_in_a_launchs_first_evaluation_costs_none_of_its_batches(launch):
+    class Scoring(Unmounting):
+        steps = 2
+
+        def add_tasks(self):
+            super().add_tasks()
+            valid = Batches(Items(stored), 4)
+            self.job.evaluate("valid", lambda items: {"items": len(items)}, valid, steps=2)
+
+    records = through_an_outage(launch(Scoring, 2)).events("log")
+    assert [each["valid"]["items"] for each in records if "valid" in each] == [ITEMS]
+
+
+def test_an_outage_of_one_source_of_a_mix_costs_none_of_its_shards(launch):
+    def data(_):
+        shards = [(first, first + 4) for first in range(0, 40, 4)]
+        remote = Stream(shards, lambda shard: stored(in_pairs(shard)), key=list)
+        return Stream.mix({remote: 1, Stream([(100, 104)], in_pairs, key=list): 3})
+
+    assert not dropped(through_an_outage(launch(variant(Unmounting, data=data, epochs=1), 1)))
+
+
+def test_a_job_whose_last_three_batches_are_bad_finishes_and_saves(launch):
+    def loss(self, items):
+        assert items[0] < 28
+        return Script.loss(self, items)
+
+    data = Batches(range(40), 4, shuffle=False)
+    script = variant(Script, data=lambda _: data, loss=loss, epochs=1, micro_batches=1)
+    check_each_item_once(crew := launch(script, 1).ends(), 1, range(28))
+    assert Folder(crew.folder / "exp").newest("final").step == 7
+
+
+@pytest.mark.parametrize("kind", ["batches", "stream"])
+def test_a_deadly_batch_takes_none_of_its_workers_other_batches_with_it(launch, kind):
+    class Poisoned(Script):
+        epochs, micro_batches = 1, 4
+
+        def data(self):
+            if kind == "batches":
+                return Batches(range(ITEMS), 2, shuffle=False)
+            return Stream([(0, 60), (60, 120), (120, ITEMS)], in_pairs, key=list)
+
+        def loss(self, items):
+            if 42 in items:
+                os.kill(os.getpid(), SIGKILL)
+            return super().loss(items)
+
+    check_each_item_once(restarting(launch(Poisoned, 2)), 1, {*range(ITEMS)} - {42, 43})
+
+
+class Large(Script):
+    """Its steps are so large that a worker is evicted once it has missed eight."""
+
+    epochs, micro_batches = 1, 1
+    options = {"min_workers": 1, "straggler_wait": 0.2, "save_every": None}
+
+    def make_model(self):
+        (model := nn.Linear(8, 4)).ballast = nn.Parameter(torch.zeros(1 << 23))
+        return model
+
+    def make_optimizer(self):
+        return torch.optim.SGD(self.model.parameters())
+
+    def make_state(self):
+        return {}
+
+    def data(self):
+        return Batches(range(200), 1, shuffle=False)
+
+    def loss(self, items):
+        if 20 in items:
+            self.linger()
+        return super().loss(items)[0] + self.model.ballast[0]
+
+    def update(self):
+        pass
+
+    def outcome(self):
+        return {}
+
+
+def test_a_batch_that_outlasts_the_eviction_of_one_worker_after_another_still_counts(launch):
+    crew = launch(variant(Large, linger=lambda _: time.sleep(8)), 5).ends()
+    assert "evicted" in crew.output() and not dropped(crew)
+    check_each_item_once(crew, 1, range(200))
+
+
+def test_a_batch_that_hangs_its_workers_is_dropped_after_four_have_outstayed_the_timeout(launch):
+    options = Large.options | {"step_timeout": 20}
+    crew = launch(variant(Large, linger=lambda _: threading.Event().wait(), options=options), 5)
+    crew.wait_for(lambda: any("final" in each.get("tags", ()) for each in crew.events("log")))
+    check_each_item_once(crew, 1, {*range(200)} - {20})

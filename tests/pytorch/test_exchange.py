@@ -105,3 +105,17 @@ def test_a_step_with_no_member_gives_zeros(found):
     averages = backward(model, gradients(model, 0), weight=None)
     assert [bool(each.any()) for each in averages] == [False] * 4
     assert model.ring.last_outcome.members == ()
+
+
+@pytest.mark.parametrize(("weights", "divisor"), [((4.0, 0.0), 4), ((0.0, 0.0), 1)])
+def test_a_sum_counts_though_its_weight_is_zero(job, found, weights, divisor):
+    models = found(lambda: torch.nn.Linear(2, 1), 2, bits=32)
+
+    def step(rank):
+        exchange = models[rank].exchange
+        exchange.begin(weights[rank], is_sum=True)
+        with exchange.handing_in():
+            models[rank](torch.full((2,), 1.0 + rank)).backward()
+        return exchange.averages(exchange.finish())[models[rank].weight].tolist()
+
+    assert job.each(range(2), step) == [[[3 / divisor] * 2]] * 2

@@ -90,6 +90,7 @@ class Exchange:
         self._weight: float | None = None
         """None while this worker abstains."""
         self._factor = 0.0
+        """By which gradients are multiplied on their way in."""
         self._omitted: Sequence[str] = ()
         self.foreseen: dict[Tensor, Tensor] = {}
         """What each `.grad` has been set to, before the commit."""
@@ -165,6 +166,11 @@ class Exchange:
         """The ring's, for each parameter."""
         return [*self._shapes]
 
+    @property
+    def _has_gradients(self) -> bool:
+        """A mean over nothing does not count, but a sum does, whatever its weight."""
+        return self._weight is not None and self._factor > 0
+
     def begin(
         self,
         weight: float | None,
@@ -234,7 +240,7 @@ class Exchange:
 
     def bucket(self, running: Callable[[], object]) -> _core.Bucket:
         """For `GradientHooks.collect`. It does what `add` does, until `running` gives None."""
-        self._expects_all = bool(self._weight) and self.bridge.expect_all(self._by_name)
+        self._expects_all = self._has_gradients and self.bridge.expect_all(self._by_name)
         if not isinstance(self.bridge, HostBridge):
             return _core.Bucket(running, self._mark, self._add_collected)
         if self._pending and self._expects_all and not self._row_counts:
@@ -251,7 +257,7 @@ class Exchange:
         """The average will go `into` that tensor, if one is given."""
         if into is not None:
             self._into[self._names[parameter]] = into
-        if gradient is not None and self._weight:
+        if gradient is not None and self._has_gradients:
             self._add([parameter], [gradient], [self.bridge.mark()])
 
     def add_all(
@@ -278,7 +284,7 @@ class Exchange:
 
         If `averages` then returns `foreseen`, nothing is left to do between commit and update.
         """
-        if self._weight and not self._row_counts:
+        if self._has_gradients and not self._row_counts:
             targets = self.bridge.targets()
             parameters = [self._by_name[name] for name in targets]
             if all(map(Tensor.is_contiguous, parameters)):
@@ -334,7 +340,7 @@ class Exchange:
         used = {name: p for name, p in self._by_name.items() if name not in step.absent}
         if step.flushed:
             self._write_off(step, [name for name in self._shapes if name not in used])
-        if not step.sums["(weight)"][0]:
+        if not (used or step.sums["(weight)"][0]):
             # Nobody who counted had any data. A GradScaler fails on a step with no gradient at all.
             self.abandon()
             return {p: self._filled(p, 0.0) for p in self._names if p.requires_grad}
@@ -408,7 +414,7 @@ class Exchange:
         computed: Sequence[Event],
     ) -> int:
         """Returns how many more values would fill a bucket."""
-        if not self._weight:
+        if not self._has_gradients:
             return self._values
         self._computed += computed
         for parameter, gradient in zip(parameters, gradients, strict=True):
@@ -444,7 +450,7 @@ class Exchange:
     def _send_the_rest(self) -> None:
         self._send_bucket()
         # In a round with no gradient, room for the averages would only be filled with zeros.
-        for parameter, name, *_ in self._lacking.values() if self._weight else ():
+        for parameter, name, *_ in self._lacking.values() if self._has_gradients else ():
             if not parameter.requires_grad:
                 self._outputs.ignore(name)
             elif not self._expects_all:

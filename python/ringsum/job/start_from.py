@@ -10,7 +10,7 @@ from torch.nn.modules.utils import consume_prefix_in_state_dict_if_present
 
 from ringsum.job.errors import JobError, blaming, whole
 from ringsum.job.recipe import Recipe
-from ringsum.torch.states import Keys, load_into, mutable_parts
+from ringsum.torch.states import former_types, load_into
 
 logger = logging.getLogger("ringsum")
 
@@ -43,6 +43,7 @@ def load(recipe: Recipe) -> Place:
             'start_from has an optimizer, and does not say its step. Add "step", or the saved '
             'ringsum_state as "ringsum"'
         )
+    former: dict[torch.Tensor, torch.dtype] = {}
     for name, each in recipe.objects.items():
         if name not in saved:
             logger.warning("start_from has no %s, which starts as the script has made it", name)
@@ -50,20 +51,14 @@ def load(recipe: Recipe) -> Place:
         with blaming(f"loading start_from's {name}"):
             if name == "model" and saved[name].keys() != each.state_dict().keys():
                 consume_prefix_in_state_dict_if_present(saved[name], "module.")
-            load_into(each, saved[name], _homes(each, saved[name]))
+            former |= former_types([(each, saved[name])])
+            load_into(each, saved[name], None, former)
     rates = [group.get("lr") for each in recipe.optimizers for group in each.param_groups]
     logger.warning(
         "the job goes on from start_from, at step %d and the start of epoch %d, with the rates %s",
         *(place.step, place.epoch, rates),
     )
     return place
-
-
-def _homes(declared: Any, saved: Any) -> dict[Keys, Any]:
-    """One object under two keys, as from `dict.fromkeys`, cannot take two different parts."""
-    parts, held = dict(mutable_parts(saved)), dict[int, Any]()
-    homes = ((at, home) for at, home in mutable_parts(declared) if at in parts)
-    return {at: home for at, home in homes if held.setdefault(id(home), parts[at]) is parts[at]}
 
 
 def _read(source: Any) -> Mapping[str, Any]:

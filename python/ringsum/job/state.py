@@ -14,10 +14,21 @@ from ringsum import checkpoints
 from ringsum.core.buffers import Buffer
 from ringsum.job.errors import JobError, blaming
 from ringsum.torch.packing import Packer, Unpacking, dtype_name
-from ringsum.torch.states import Keys, form_of, load_into, mutable_parts, state_of
+from ringsum.torch.states import (
+    Keys,
+    form_of,
+    former_types,
+    in_order,
+    load_into,
+    mutable_parts,
+    rooms_of,
+    state_of,
+)
 from ringsum.torch.tensor_bytes import buffer_of
 
 _ORIGINS = "(origins)"
+_IS_ORDERED = "(is ordered)"
+"""A checkpoint without it has the keys of each object's state sorted, as 0.2.0 saved them."""
 
 
 class Origins:
@@ -65,16 +76,20 @@ class State:
         self.loads = 0
         self._theirs: dict[str, dict[Keys, Keys]] = {}
         self._homes: dict[str, dict[Keys, Any]] = {}
+        self._orders: dict[str, list[Any]] = {}
+        """The job's order of keys, for each object that kept another in the last load, as one
+        does that gives its attributes. All workers must save the same bytes."""
         self._incoming: Unpacking | None = None
 
     def tensors(self) -> tuple[bytes, Sequence[checkpoints.Tensor]]:
         codes, listed = {}, []
         for name, each in self._objects.items():
-            codes[name], packer = encoded(name, each, self.packer)
+            codes[name], packer = encoded(name, each, self.packer, self._orders.get(name, ()))
             is_moment = isinstance(each, Optimizer)
             listed += [self.listed(path, packer, is_moment=is_moment) for path in packer.tensors]
         origins = {name: each.now() for name, each in self._origins.items()}
-        return json.dumps(codes | {_ORIGINS: Packer().encode(origins)}).encode(), listed
+        codes |= {_ORIGINS: Packer().encode(origins), _IS_ORDERED: True}
+        return json.dumps(codes).encode(), listed
 
     def listed(self, path: str, packer: Packer, *, is_moment: bool) -> checkpoints.Tensor:
         is_exposed = isinstance(tensor := packer.tensors[path], nn.Parameter)
@@ -90,7 +105,7 @@ class State:
         origins = Unpacking(json.dumps(json.loads(header)[_ORIGINS]).encode()).state()
         self._theirs = origins
         self._homes = {k: each.homes(origins.get(k, {})) for k, each in self._origins.items()}
-        ours = {k: state_of(each) for k, each in self._objects.items() if k not in self._homes}
+        ours = {k: rooms_of(each) for k, each in self._objects.items() if k not in self._homes}
         for name, homes in self._homes.items():
             rooms = (item for item in homes.items() if isinstance(item[1], Tensor | np.ndarray))
             ours[name] = {"/".join(map(str, keys)): room for keys, room in rooms}
@@ -105,10 +120,14 @@ class State:
         assert self._incoming
         incoming, self._incoming = self._incoming.state(), None
         self.loads += 1
-        for name, each in self._objects.items():
-            if name in incoming:
-                with blaming(f"loading the job's {name} into this script's"):
-                    load_into(each, incoming[name], self._homes.get(name))
+        loads = {k: (each, incoming[k]) for k, each in self._objects.items() if k in incoming}
+        former = former_types(loads.values())
+        for name, (each, saved) in loads.items():
+            with blaming(f"loading the job's {name} into this script's"):
+                value = saved if _IS_ORDERED in incoming else in_order(saved, _keys_of(each))
+                keys = [*value] if type(value) is dict else []
+                load_into(each, value, self._homes.get(name), former)
+                self._orders[name] = [] if _keys_of(each) in ([], keys) else keys
         for name, each in self._origins.items():
             each.adopt(self._theirs.get(name, {}))
 
@@ -151,8 +170,16 @@ def check_declared(name: object, each: object) -> None:
     encoded(name, each)
 
 
-def encoded(name: str, each: Any, kind: type[Packer] = Packer) -> tuple[Any, Packer]:
+def _keys_of(each: Any) -> list[Any]:
+    """Those of an object's own `state_dict`, if that is a plain dict."""
+    state = state_of(each) if hasattr(each, "state_dict") else None
+    return [*state] if type(state) is dict else []
+
+
+def encoded(
+    name: str, each: Any, kind: type[Packer] = Packer, order: Sequence[Any] = ()
+) -> tuple[Any, Packer]:
     """One object's state. Other kinds may untie tensors as they load, so their ties are ignored."""
     packer = kind(is_strict=True, keeps_ties=isinstance(each, nn.Module | dict | list))
     with blaming(f"{name}.state_dict()"):
-        return packer.encode(state_of(each), name), packer
+        return packer.encode(in_order(state_of(each), order), name), packer

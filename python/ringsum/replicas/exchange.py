@@ -59,7 +59,7 @@ class ReplicaExchange:
         try:
             self._gradients = gradients_of(processes, self._by_name)
             state = settings.get("state")
-            shares = state and Shares(processes, state, self._layout.common_bytes)
+            shares = state and Shares(processes, state, self._layout.common_bytes(state))
             self.ring = SharedRing(processes, shares, join)
         except BaseException:
             processes.close()

@@ -11,6 +11,7 @@ from ringsum.torch import private
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.optimizers import is_zero_redundancy
 from ringsum.torch.packing import pack
+from ringsum.torch.replica import Replica
 from ringsum.torch.support import check_parameters
 
 
@@ -21,17 +22,20 @@ class Layout:
         self.zero = [each for each in optimizers if is_zero_redundancy(each)]
         self.marks: list[str] = []
         """Tensors to add to the job's, whose names tell `join` how the state is split."""
-        self.common_bytes: int | None = None
-        """Those at the start of the state that are alike in all processes. None stands for all."""
         if self.sharded:
-            self.marks, self.common_bytes = _marks_of_shards(module, ranks), 0
+            self.marks = _marks_of_shards(module, ranks)
         elif self.zero:
             self.marks = [f"(ZeroRedundancyOptimizer over {len(ranks)} processes)"]
-            self.common_bytes = sum(each.nbytes for each in pack(module.state_dict())[1])
         for optimizer in self.zero:
             _check_zero(optimizer, ranks, bool(self.sharded))
         self.check_options()
         check_layers(module)
+
+    def common_bytes(self, replica: Replica) -> int | None:
+        """Those at the start of its state that are alike in all processes. None stands for all."""
+        if self.zero:
+            return sum(each.nbytes for each in pack(replica.state()["module"])[1])
+        return 0 if self.sharded else None
 
     def check_options(self) -> None:
         """Also at the first step, since a script may set FSDP's after wrapping."""

@@ -59,7 +59,8 @@ class DataParallel(parallel.DataParallel):
         self._check_scaler(settings.get("scaler"))
         self._reshard()
         first = dist.get_global_rank(place.group, 0)
-        for tensor in [*module.parameters(), *module.buffers()]:  # As DDP does.
+        buffers = module.buffers() if settings.get("broadcast_buffers", True) else ()
+        for tensor in [*module.parameters(), *buffers]:  # As DDP does.
             if private.is_plain(tensor):
                 dist.broadcast(shared := tensor.detach().contiguous(), first, place.group)
                 tensor.detach().copy_(shared)

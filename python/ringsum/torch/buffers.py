@@ -162,10 +162,13 @@ def _write(tensors: Mapping[str, Tensor], sizes: Mapping[str, int], joined: Byte
     raw = torch.from_numpy(joined).to(next(iter(tensors.values())).device)
     for name, part in zip(sizes, raw.split([*sizes.values()]) if sizes else (), strict=True):
         if (buffer := tensors.get(name)) is not None:
-            values = part.clone().view(buffer.dtype).reshape(buffer.shape)
-            # Through `data`, so that a graph that is kept for a second pass stays valid.
-            with torch.inference_mode(buffer.is_inference()):
-                if 0 in buffer.stride():  # It was expanded, and cannot be written in place.
-                    buffer.data = values
-                else:
-                    buffer.data.copy_(values)
+            overwrite(buffer, part.clone().view(buffer.dtype).reshape(buffer.shape))
+
+
+def overwrite(buffer: Tensor, values: Tensor) -> None:
+    """Through `data`, so that a graph that is kept for a second pass stays valid."""
+    with torch.inference_mode(buffer.is_inference()):
+        if 0 in buffer.stride():  # It was expanded, and cannot be written in place.
+            buffer.data = values
+        else:
+            buffer.data.copy_(values)

@@ -23,6 +23,15 @@ def parameters_of(*optimizers: Optimizer) -> Iterator[Tensor]:
     return (p for each in optimizers for group in each.param_groups for p in group["params"])
 
 
+def with_inner(each: object) -> list[Optimizer]:
+    """An optimizer and those that it holds, as ZeRO does, or those that another object holds."""
+    found = [each]
+    for outer in found:
+        held = getattr(outer, "__dict__", {}).values()
+        found += {x: x for x in held if isinstance(x, Optimizer) and x not in found}
+    return [x for x in found if isinstance(x, Optimizer)]
+
+
 def is_zero_redundancy(optimizer: Optimizer) -> bool:
     """Such an optimizer has another part of its state in each process."""
     return hasattr(optimizer, "consolidate_state_dict")

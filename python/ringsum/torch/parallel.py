@@ -109,7 +109,9 @@ class DataParallel(nn.Module):
 
         self.progress, self.follower = Progress(self._optimizers), Follower()
         schedulers = scheduler if isinstance(scheduler, Sequence) else [scheduler]
-        self._replica = Replica(module, self._optimizers, schedulers, check_replicas)
+        self._replica = Replica(
+            module, self._optimizers, schedulers, check_replicas, broadcast_buffers
+        )
         self._scaling = Scaling(scaler, _NAME_THE_SCALER)
         for part in also:
             self.track(part)

@@ -20,6 +20,8 @@ from ringsum.torch.errors import Unsupported
 
 ASKED_BY_SCALERS = "_step_supports_amp_scaling"
 """`GradScaler.step` asks an optimizer for this attribute before anything else."""
+EXTRA_STATE = "_extra_state"
+"""How the key of a layer's `get_extra_state()` ends."""
 HOOKS_AFTER_ACCUMULATING = "_post_accumulate_grad_hooks"
 lazy_clone = torch._lazy_clone
 """Keeps a tensor's present memory alive, even if it moves out. It raises if nothing can."""
@@ -267,6 +269,11 @@ def leaves_by_name(state: Any) -> list[Any]:
 def before_loading(module: torch.nn.Module, hook: Callable[..., None]) -> Any:
     """The public form of this needs PyTorch 2.5."""
     return module._register_load_state_dict_pre_hook(hook)
+
+
+def takes_hooks(optimizer: torch.optim.Optimizer) -> bool:
+    """One that only wraps another may not have called its base's `__init__`."""
+    return "_optimizer_load_state_dict_post_hooks" in vars(optimizer)
 
 
 def weight_in_join(model: DistributedDataParallel | None) -> float:

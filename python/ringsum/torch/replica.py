@@ -1,6 +1,7 @@
 """All that must be the same on every worker: it starts as rank 0's, and steps compare it."""
 
 from collections.abc import Sequence
+from copy import copy
 from typing import Any, Protocol
 
 import torch
@@ -10,11 +11,12 @@ from torch.optim import Optimizer
 from ringsum.core.buffers import Buffer
 from ringsum.core.step import Array, Step
 from ringsum.torch import fingerprint, private
+from ringsum.torch.buffers import overwrite
 from ringsum.torch.errors import Diverged, Unsupported
 from ringsum.torch.optimizers import is_zero_redundancy
 from ringsum.torch.packing import Unpacking, pack
 from ringsum.torch.progress import forget_step
-from ringsum.torch.states import load_into, state_of
+from ringsum.torch.states import form_of, former_types, load_into, rooms_of, state_of
 
 _PARTS = (
     "model.step",
@@ -46,10 +48,12 @@ class Replica:
         optimizers: Sequence[Optimizer],
         schedulers: Sequence[Stateful],
         is_checked: bool,
+        shares_buffers: bool,
     ) -> None:
-        self.is_checked = is_checked
+        self.is_checked, self._shares_buffers = is_checked, shares_buffers
         self._module, self._optimizers, self._schedulers = module, optimizers, schedulers
         self._whole = [each for each in optimizers if not is_zero_redundancy(each)]
+        self._split = [each for each in optimizers if is_zero_redundancy(each)]
         self._tracked: list[Any] = []
         self._parameters = [*module.parameters()]
         self._weights = [p for p in self._parameters if p.requires_grad]
@@ -64,23 +68,64 @@ class Replica:
         self._whole.append(optimizer)
 
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
-        return pack(self._state())
+        return pack(self.state())
 
     def prepare(self, header: bytes) -> Sequence[Buffer]:
-        self._incoming = Unpacking(header, self._state(), self._weights[0].device)
+        self._incoming = Unpacking(header, self.rooms(), self.device)
         return self._incoming.buffers
 
     def loaded(self) -> None:
-        """Most of the tensors are the very ones that they are loaded into, and are not copied."""
         assert self._incoming is not None
         state, self._incoming = self._incoming.state(), None
-        if unlike := sorted(state["module"].keys() ^ self._module.state_dict().keys()):
+        self.load(state)
+
+    @property
+    def device(self) -> torch.device:
+        return self._weights[0].device
+
+    def state(self) -> dict[str, Any]:
+        """The module's comes first."""
+        optimizers = [each.state_dict() for each in self._whole]
+        for each in optimizers:
+            forget_step(each["param_groups"][0])
+        local = self._local_buffers()
+        return {
+            "module": {k: v for k, v in state_of(self._module).items() if k not in local},
+            "unsaved": self._unsaved_buffers(),
+            "optimizers": optimizers,
+            "settings": [[{**g, "params": None} for g in x.param_groups] for x in self._split],
+            "also": [*map(state_of, self._tracked)],
+        }
+
+    def rooms(self) -> dict[str, Any]:
+        """The tensors that another worker's `state` may be written into."""
+        return {
+            "module": rooms_of(self._module),
+            "unsaved": self._unsaved_buffers(),
+            "optimizers": [*map(rooms_of, self._whole)],
+            "also": [*map(rooms_of, self._tracked)],
+        }
+
+    def load(self, state: dict[str, Any]) -> None:
+        """Most of the tensors are the very ones that they are loaded into, and are not copied."""
+        module = state["module"] | self._local_buffers()
+        if unlike := sorted(module.keys() ^ self._module.state_dict().keys()):
             raise Unsupported(f"this worker's model and rank 0's do not both have {unlike[0]}")
-        if (len(state["optimizers"]), len(state["also"])) != (len(self._whole), len(self._tracked)):
+        counts = [len(state[key]) for key in ("optimizers", "settings", "also")]
+        if counts != [len(self._whole), len(self._split), len(self._tracked)]:
             raise Unsupported("this worker and rank 0 were given other optimizers or also=")
-        values = state["module"], *state["optimizers"], *state["also"]
-        for each, value in zip((self._module, *self._whole, *self._tracked), values, strict=True):
-            load_into(each, value)
+        also = map(_with_types_of, map(state_of, self._tracked), state["also"])
+        values = module, *state["optimizers"], *also
+        loads = [*zip((self._module, *self._whole, *self._tracked), values, strict=True)]
+        former = former_types(loads)
+        for each, value in loads:
+            load_into(each, value, None, former)
+        for name, ours in self._unsaved_buffers().items():
+            if form_of(theirs := state["unsaved"].get(name)) == form_of(ours):
+                overwrite(ours, theirs)
+        for optimizer, groups in zip(self._split, state["settings"], strict=True):
+            for group, settings in zip(optimizer.param_groups, groups, strict=True):
+                group.update(settings, params=group["params"])
 
     def fingerprint(
         self, step: int, place: object, buffers: list[torch.Tensor], scaler: Stateful | None
@@ -119,12 +164,32 @@ class Replica:
             "depend on model.step, and not on a worker's own loss, counters or kind of processor"
         )
 
-    def _state(self) -> dict[str, Any]:
-        optimizers = [each.state_dict() for each in self._whole]
-        for each in optimizers:
-            forget_step(each["param_groups"][0])
-        also = list(map(state_of, self._tracked))
-        return {"module": state_of(self._module), "optimizers": optimizers, "also": also}
+    def _local_buffers(self) -> dict[str, Any]:
+        """Those of the module's `state_dict` that stay this worker's own."""
+        if self._shares_buffers:
+            return {}
+        state, buffers = state_of(self._module), {*map(id, self._module.buffers())}
+        return {key: each for key, each in state.items() if id(each) in buffers}
+
+    def _unsaved_buffers(self) -> dict[str, torch.Tensor]:
+        """Those that are not persistent. DDP gives out rank 0's all the same."""
+        saved = {*map(id, state_of(self._module).values())}
+        named = self._module.named_buffers() if self._shares_buffers else ()
+        return {k: v for k, v in named if id(v) not in saved and private.is_plain(v)}
+
+
+def _with_types_of(ours: Any, theirs: Any) -> Any:
+    """A `defaultdict` or a named tuple has travelled as a plain one."""
+    if isinstance(ours, dict) and isinstance(theirs, dict):
+        items = {key: _with_types_of(ours.get(key), each) for key, each in theirs.items()}
+        typed = copy(ours if type(theirs) is dict else theirs)
+        typed.clear()
+        typed.update(items)
+        return typed
+    if isinstance(ours, list | tuple) and type(theirs) in (list, tuple):
+        parts = [*map(_with_types_of, ours, theirs), *theirs[len(ours) :]]
+        return getattr(ours, "_make", type(theirs))(parts)
+    return theirs
 
 
 def _summary(part: Any) -> object:

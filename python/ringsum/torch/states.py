@@ -1,8 +1,17 @@
-"""Reads the state of a script's object, and loads one into it in place."""
+"""Reads the state of a script's object, and loads one into it.
+
+A resume, a joiner's copy, `start_from` and the wrapper's first copy all load by these rules:
+
+- An object is given what was saved, in its order, as `torch.load` would give it.
+- The lists and dicts that a script can name stay the same objects, `param_groups` among them.
+- Only the tensors of a module or an optimizer, and those that were declared, are written in place.
+"""
 
 from collections import OrderedDict, deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import ExitStack
 from copy import copy
+from functools import partial
 from itertools import count
 from typing import Any
 
@@ -11,7 +20,8 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from ringsum.torch.optimizers import parameters_of
+from ringsum.torch import private
+from ringsum.torch.optimizers import parameters_of, with_inner
 
 Keys = tuple[Any, ...]
 """The way to a part of a dict or a list."""
@@ -21,29 +31,65 @@ def state_of(each: Any) -> Any:
     """Of a dict, a list, a tensor, an array, or anything with a `state_dict`."""
     if isinstance(each, nn.Module):
         return each.state_dict(keep_vars=True)
-    if not hasattr(each, "state_dict"):
-        return dict(each) if isinstance(each, dict) else each
-    if type(value := each.state_dict()) is dict:
-        # Attributes come in the order in which they were first set, and a load changes that.
-        return dict(sorted(value.items(), key=lambda item: str(item[0])))
-    return value
+    if hasattr(each, "state_dict"):
+        return each.state_dict()
+    return dict(each) if isinstance(each, dict) else each
+
+
+def rooms_of(each: Any) -> Any:
+    """As much of its state as a load may write into, before `load_into` is called.
+
+    Any other tensor that a `state_dict` gives may be one of the script's constants.
+    """
+    if isinstance(each, nn.Module):
+        return {k: v for k, v in state_of(each).items() if not k.endswith(private.EXTRA_STATE)}
+    is_opaque = hasattr(each, "state_dict") and not isinstance(each, Optimizer)
+    return None if is_opaque else state_of(each)
+
+
+def in_order(state: Any, keys: Iterable[Any]) -> Any:
+    """A plain dict with those keys first. Any other state is left as it is."""
+    if type(state) is not dict:
+        return state
+    return {key: state[key] for key in keys if key in state} | state
+
+
+def former_types(loads: Iterable[tuple[Any, Any]]) -> dict[Tensor, torch.dtype]:
+    """Given objects and their saved states, the parameters that were saved in another precision."""
+    return {
+        ours: saved[key].dtype
+        for each, saved in loads
+        if isinstance(each, nn.Module)
+        for key, ours in state_of(each).items()
+        if isinstance(ours, nn.Parameter)
+        and isinstance(saved.get(key), Tensor)
+        and saved[key].dtype != ours.dtype
+    }
 
 
 @torch.no_grad()
-def load_into(each: Any, value: Any, homes: Mapping[Keys, Any] | None = None) -> None:
-    """The parts of a dict or a list go into `homes`, which by default are its present ones."""
+def load_into(
+    each: Any,
+    value: Any,
+    homes: Mapping[Keys, Any] | None = None,
+    former: Mapping[Tensor, torch.dtype] | None = None,
+) -> None:
+    """The parts of a dict or a list go into `homes`, which by default are its present ones.
+
+    An optimizer needs the `former_types` of its parameters.
+    """
     if isinstance(each, nn.Module):
         # Without the versions that its own state_dict carries, a layer takes this for an old one.
         versioned = OrderedDict(value)
         vars(versioned).update(getattr(each.state_dict(), "__dict__", {}))
         each.load_state_dict(versioned)
     elif isinstance(each, Optimizer):
-        each.load_state_dict(value)
-        _undo_casts(each, value.get("state", {}))
+        _load_keeping_groups(each, value)
+        _undo_casts(each, value.get("state", {}), former or {})
     elif hasattr(each, "load_state_dict"):
-        each.load_state_dict(value)
+        _load_keeping_groups(each, value)
     else:
-        homes = dict(mutable_parts(each)) if homes is None else homes
+        homes = _present_homes(each, value) if homes is None else homes
         _fill(each, _with_parts_at_home(value, (), homes))
 
 
@@ -69,12 +115,20 @@ def _is_writable(part: Any) -> bool:
     return isinstance(part, Tensor) and part.layout is torch.strided and 0 not in part.stride()
 
 
+def _present_homes(declared: Any, saved: Any) -> dict[Keys, Any]:
+    """One object under two keys, as from `dict.fromkeys`, cannot take two different parts."""
+    parts, held = dict(mutable_parts(saved)), dict[int, Any]()
+    homes = ((at, home) for at, home in mutable_parts(declared) if at in parts)
+    return {at: home for at, home in homes if held.setdefault(id(home), parts[at]) is parts[at]}
+
+
 def _with_parts_at_home(value: Any, keys: Keys, homes: Mapping[Keys, Any]) -> Any:
     def placed(key: Any, part: Any) -> Any:
         if not isinstance(part, dict | list | tuple | deque | set | Tensor | np.ndarray):
             return part
         part, home = _with_parts_at_home(part, (*keys, key), homes), homes.get((*keys, key))
-        return _fill(home, part) if form_of(home) == form_of(part) else part
+        fits = form_of(home) == form_of(part) or (type(part) is dict and isinstance(home, dict))
+        return _fill(home, part) if fits else part
 
     if isinstance(value, dict):
         return _fill(copy(value), {key: placed(key, part) for key, part in value.items()})
@@ -96,17 +150,57 @@ def _fill(home: Any, value: Any) -> Any:
     return home
 
 
-def _undo_casts(optimizer: Optimizer, saved: Mapping[int, Any]) -> None:
-    """A load gives each moment its parameter's type, and fused kernels want its strides instead."""
+def _load_keeping_groups(each: Any, value: Any) -> None:
+    """PyTorch's load replaces an optimizer's containers, so a hook puts the old ones back at once.
+
+    Afterwards would be too late: an optimizer around another passes the new ones on to it.
+    """
+    with ExitStack() as hooks:
+        for optimizer in filter(private.takes_hooks, with_inner(each)):
+            put_back = partial(_put_back, optimizer.param_groups, optimizer.state)
+            hook = optimizer.register_load_state_dict_post_hook(put_back, prepend=True)
+            hooks.callback(hook.remove)
+        each.load_state_dict(value)
+
+
+def _put_back(groups: list[dict[str, Any]], state: Any, optimizer: Optimizer) -> None:
+    if len(groups) != len(optimizer.param_groups):
+        return  # The script's own load has made other groups.
+    written: set[Tensor] = set()
+    for group, loaded in zip(groups, optimizer.param_groups, strict=True):
+        for key, ours in group.items():
+            # A rate may be a tensor, which several groups may share.
+            is_home = isinstance(ours, Tensor) and form_of(ours) == form_of(loaded.get(key))
+            if is_home and (ours not in written or ours.equal(loaded[key].to(ours.device))):
+                loaded[key] = _fill(ours, loaded[key])
+                written.add(ours)
+        _fill(group, loaded)
+    moments = {
+        key: _fill(state[key], each) if type(state.get(key)) is type(each) is dict else each
+        for key, each in optimizer.state.items()
+    }
+    optimizer.param_groups, optimizer.state = groups, _fill(state, moments)
+
+
+def _undo_casts(
+    optimizer: Optimizer, saved: Mapping[int, Any], former: Mapping[Tensor, torch.dtype]
+) -> None:
+    """A load gives each moment its parameter's type, and fused kernels want its strides instead.
+
+    Only a moment that had its parameter's type follows that into another precision.
+    """
     for index, parameter in enumerate(parameters_of(optimizer)):
         for key, value in saved.get(index, {}).items():
             loaded = optimizer.state.get(parameter, {}).get(key)
             if isinstance(value, deque):
                 optimizer.state[parameter][key] = value  # It would lose its `maxlen`.
-            elif not isinstance(value, Tensor) or not isinstance(loaded, Tensor) or value.is_sparse:
+            if not isinstance(value, Tensor) or not isinstance(loaded, Tensor) or value.is_sparse:
                 continue
-            elif value.shape == parameter.shape and not parameter.is_contiguous():
-                like = torch.empty_like(parameter, dtype=value.dtype)
+            is_count = key == "step" or value.dim() == 0 < parameter.dim()
+            follows = value.dtype == former.get(parameter) and not is_count
+            dtype = parameter.dtype if follows else value.dtype
+            if value.shape == parameter.shape and not parameter.is_contiguous():
+                like = torch.empty_like(parameter, dtype=dtype)
                 optimizer.state[parameter][key] = like.copy_(value)
-            elif loaded.dtype != value.dtype:
-                optimizer.state[parameter][key] = value.to(loaded.device)
+            elif loaded.dtype != dtype:
+                optimizer.state[parameter][key] = value.to(loaded.device, dtype)

@@ -1,0 +1,172 @@
+"""A load means the same in a job's resume or copy, in `start_from`, and in the first copy."""
+
+import json
+from collections import defaultdict, namedtuple
+from types import SimpleNamespace
+
+import pytest
+import torch
+from launching import assert_identical
+from ringsum.job import start_from
+from ringsum.job.state import State
+from torch import nn
+
+
+class Holder:
+    def __init__(self, held):
+        self.held = held
+
+    def state_dict(self):
+        return self.held
+
+    def load_state_dict(self, state):
+        self.held = state
+
+
+def objects(dtype=torch.float32, kind=torch.optim.AdamW, lr=0.1, **more):
+    model = nn.Linear(4, 4, dtype=dtype)
+    groups = [{"params": [model.weight]}, {"params": [model.bias]}]
+    return {"model": model, "optimizer": kind(groups, lr=lr), **more}
+
+
+def trained(parts):
+    parts["model"](torch.ones(4, dtype=parts["model"].bias.dtype)).sum().backward()
+    parts["optimizer"].step()
+    parts["model"].zero_grad()
+    return parts
+
+
+def copy_state(theirs, ours, edit=lambda header: header):
+    header, tensors = theirs.tensors()
+    for room, tensor in zip(ours.prepare(edit(header)), tensors, strict=True):
+        room[:] = tensor.buffer
+    ours.loaded()
+
+
+@pytest.fixture(params=["job", "start_from", "wrapper"])
+def load(request, job, wrap):
+    def load(theirs, ours):
+        def start(rank):
+            model, optimizer, *also = (theirs, ours)[rank].values()
+            return wrap(model, optimizer, rank, 2, also=also)
+
+        if request.param == "job":
+            copy_state(State(theirs), State(ours))
+        elif request.param == "wrapper":
+            job.each(job.each(range(2), start), lambda model: model.close())
+        else:
+            saved = {name: each.state_dict() for name, each in theirs.items()} | {"step": 1}
+            start_from.load(SimpleNamespace(start_from=lambda: saved, objects=ours, optimizers=[]))
+
+    return load
+
+
+def test_an_object_gets_its_state_in_the_order_that_was_saved(load):
+    theirs, ours = (Holder({key: torch.randn(2) for key in keys}) for keys in ("qkvo", "vk"))
+    load(objects(average=theirs), objects(average=ours))
+    assert [*ours.held] == [*"qkvo"]
+    assert_identical([theirs.held, ours.held])
+
+
+def test_a_constant_that_an_objects_state_names_is_not_overwritten(load):
+    first, second = torch.zeros(2), torch.ones(2)
+    load(
+        objects(stage=Holder({"weights": second})),
+        ours := objects(stage=Holder({"weights": first})),
+    )
+    assert ours["stage"].held["weights"].tolist() == [1, 1] and first.tolist() == [0, 0]
+
+
+def test_a_constant_in_a_layers_extra_state_is_not_overwritten(load):
+    class Staged(nn.Module):
+        get_extra_state, set_extra_state = Holder.state_dict, Holder.load_state_dict
+
+    theirs, ours, constant = Staged(), Staged(), torch.zeros(2)
+    theirs.held, ours.held = torch.ones(2), constant
+    load(objects(stage=theirs), objects(stage=ours))
+    assert ours.held.tolist() == [1, 1] and constant.tolist() == [0, 0]
+
+
+def test_what_a_script_names_of_its_optimizer_stays_the_optimizers(load):
+    ours = objects(lr=(rate := torch.tensor(0.5)))
+    optimizer = ours["optimizer"]
+    groups, head, moments = optimizer.param_groups, optimizer.param_groups[1], optimizer.state
+    load(trained(objects(lr=torch.tensor(0.25))), ours)
+    assert optimizer.param_groups is groups and groups[1] is head and optimizer.state is moments
+    assert head["lr"] is rate and rate == 0.25 and len(moments) == 2
+
+
+def test_an_optimizer_around_another_goes_on_sharing_its_groups(load):
+    class Outer(torch.optim.Optimizer):
+        def __init__(self, groups, lr):
+            super().__init__(groups, {"lr": lr})
+            self.inner = torch.optim.SGD(self.param_groups)
+            self.param_groups = self.inner.param_groups
+
+        def load_state_dict(self, state):
+            super().load_state_dict(state)
+            self.inner.param_groups = self.param_groups
+
+    ours = objects(kind=Outer)
+    groups = ours["optimizer"].param_groups
+    load(objects(kind=Outer, lr=0.5), ours)
+    assert ours["optimizer"].inner.param_groups is ours["optimizer"].param_groups is groups
+    assert groups[0]["lr"] == 0.5
+
+
+@pytest.mark.parametrize(
+    "types", [(torch.bfloat16, torch.float32), (torch.float32, torch.bfloat16)]
+)
+def test_moments_follow_their_parameters_into_another_precision(load, types):
+    load(trained(objects(types[0])), ours := objects(types[1]))
+    moments = trained(ours)["optimizer"].state[ours["model"].weight]
+    assert (moments["exp_avg"].dtype, moments["step"].dtype) == (types[1], torch.float32)
+    assert moments["step"] == 2
+
+
+def test_a_worker_whose_object_keeps_its_own_order_saves_the_same_bytes():
+    class Attributes(Holder):
+        def load_state_dict(self, state):
+            self.held.update(state)
+
+    theirs, ours = (State(objects(part=Attributes(dict.fromkeys(k, 1)))) for k in ("cab", "bc"))
+    copy_state(theirs, ours)
+    assert ours.tensors()[0] == theirs.tensors()[0]
+
+
+def test_a_state_that_was_saved_sorted_comes_back_in_the_objects_order():
+    def as_released(header):
+        codes = json.loads(header)
+        codes.pop("(is ordered)", None)
+        return json.dumps(codes).encode()
+
+    theirs, ours = (Holder({key: torch.randn(2) for key in keys}) for keys in ("koqv", "qkvo"))
+    copy_state(State(objects(average=theirs)), State(objects(average=ours)), as_released)
+    assert [*ours.held] == [*"qkvo"]
+    assert_identical([theirs.held, ours.held])
+
+
+def test_the_first_copy_keeps_the_types_of_tracked_containers(job, wrap):
+    Best = namedtuple("Best", "loss step")
+
+    def start(rank):
+        held = Holder({"seen": defaultdict(int, a=rank), "best": Best(rank, 0)})
+        plain = {"seen": (seen := defaultdict(int, a=rank))}
+        model = wrap(nn.Linear(4, 4), None, rank, 2, also=[held, plain])
+        model.collectives.barrier()
+        assert plain["seen"] is seen
+        return seen["a"], held.held["seen"]["new"], held.held["best"].loss
+
+    assert job.each(range(2), start) == [(0, 0, 0)] * 2
+
+
+@pytest.mark.parametrize("is_persistent", [False, True])
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_buffers_start_as_rank_0s_only_if_they_are_broadcast(job, wrap, is_shared, is_persistent):
+    def start(rank):
+        module = nn.Linear(4, 4)
+        module.register_buffer("mean", torch.tensor(1.0 + rank), persistent=is_persistent)
+        wrap(module, None, rank, 2, broadcast_buffers=is_shared).collectives.barrier()
+        return module.mean.item()
+
+    assert job.each(range(2), start) == [1, 1 if is_shared else 2]

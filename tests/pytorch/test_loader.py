@@ -200,6 +200,22 @@ def test_running_statistics_have_no_repeat_of_a_short_step(wrap):
     torch.testing.assert_close(model.module.state_dict(), expected.state_dict())
 
 
+@pytest.mark.parametrize("takes_ahead", [False, True])
+def test_one_pass_over_a_short_step_leaves_no_repeat_in_running_statistics(wrap, takes_ahead):
+    samples, expected = torch.arange(16.0)[:, None], nn.BatchNorm1d(1)
+    model, inner = wrap(nn.BatchNorm1d(1)), DataLoader(samples, 4, drop_last=True)
+    batches = iter(Loader(model, inner, accumulation=3, spare_batches=True))
+    sum(model(batch).sum() for batch in itertools.islice(batches, 3)).backward()
+    if takes_ahead:
+        with pytest.raises(Unsupported, match="would count too"):
+            sum(model(batch).sum() for batch in [*itertools.islice(batches, 3)]).backward()
+        return
+    sum(model(batch).sum() for batch in itertools.islice(batches, 3)).backward()
+    for batch in inner:
+        expected(batch)
+    torch.testing.assert_close(model.module.state_dict(), expected.state_dict())
+
+
 def test_a_short_step_keeps_what_the_script_has_carried_in_its_gradients(wrap):
     for index, batch in enumerate(short_last_step(model := counting(wrap)), 1):
         with model.no_sync() if index % 3 else nullcontext():

@@ -168,6 +168,86 @@ def all_start_from_the_first_replicas_state(layout):
     assert not any(run(script))
 
 
+def all_processes_start_from_rank_0s_tracked_objects_and_settings(layout):
+    def script(rank):
+        module, optimizer = build(layout)
+        optimizer.param_groups[0]["lr"] = 0.01 + rank
+        teacher, counts = nn.Linear(2, 2), {"best": rank}
+        nn.init.constant_(teacher.weight, rank)
+        average = {name: p.detach().clone() for name, p in module.named_parameters()}
+        model = DataParallel(module, optimizer, replica=replica(), also=[teacher, counts, average])
+        assert not teacher.weight.any() and counts == {"best": 0}
+        assert all(average[name].equal(p) for name, p in module.named_parameters())
+        train(model, optimizer)
+        assert optimizer.param_groups[0]["lr"] == 0.01
+
+    assert not any(run(script))
+
+
+def the_processes_of_a_replica_are_compared(layout, what):
+    def script(rank):
+        model, optimizer = wrap(layout, also=[teacher := nn.Linear(2, 2)])
+        train(model, optimizer)
+        if what == "rate":
+            optimizer.param_groups[0]["lr"] /= 1 + rank % 2
+        else:
+            teacher.weight.data += rank % 2
+        with pytest.raises(ringsum.torch.Diverged, match=what):
+            train(model, optimizer)
+
+    assert not any(run(script))
+
+
+def zero_starts_alike_with_tied_weights():
+    def script(rank):
+        torch.manual_seed(rank)
+        module = nn.Sequential(*(nn.Linear(WIDTH, WIDTH) for _ in range(3)))
+        module[2].weight = module[0].weight
+        optimizer = ZeroRedundancyOptimizer(module.parameters(), torch.optim.AdamW, replica())
+        train(model := DataParallel(module, optimizer, replica=replica()), optimizer)
+        assert len({*model.collectives.gather_objects(module[2].weight.sum().item()).values()}) == 1
+
+    assert not any(run(script))
+
+
+def a_resumed_zero_goes_on_through_several_loops():
+    def script(rank):
+        model, optimizer = wrap("zero")
+        for stop in 2, 4, 6:
+            for _ in model.steps(stop):
+                train(model, optimizer)
+            if stop == 2:
+                for to in range(2):
+                    optimizer.consolidate_state_dict(to)
+                    if to == rank:
+                        saved = optimizer.state_dict()
+                optimizer.load_state_dict(saved)
+                model.ringsum_state.load_state_dict(model.ringsum_state.state_dict())
+        assert model.ring.next_step == 6
+
+    assert not any(run(script, 1))
+
+
+def summed_passes_are_sent_once_and_flushed(layout):
+    def script(rank):
+        module, optimizer = build(layout, 4096)
+        model = DataParallel(module, optimizer, replica=replica(), bits=2)
+        model.flush_every(2)
+        for step in model.steps(2):
+            model(torch.randn(4, WIDTH)).square().mean().backward()
+            module[2].weight.grad.add_(1000)  # Compression would spoil this.
+            model(torch.randn(4, WIDTH)).square().mean().backward()
+            assert model.last_step.flushed or not step
+            assert ((module[2].weight.grad - 1000).abs() < 1).all()
+            model(torch.randn(4, WIDTH)).square().mean().backward()
+            assert ((module[2].weight.grad - 1000).abs() < 1).all()
+            optimizer.step()
+            optimizer.zero_grad()
+        assert model.ringsum_state.state_dict()["exact"]
+
+    assert not any(run(script))
+
+
 def a_closed_model_is_freed():
     def script(_):
         model, optimizer = wrap("whole")

@@ -24,6 +24,21 @@ def run():
         "a_resume_of_zero_under_another_stop_is_refused",
         "different_shardings_are_refused_with_what_differs",
         *(f"all_start_from_the_first_replicas_state {x}" for x in ("whole", "zero", "sharded")),
+        *(
+            f"{case} {layout}"
+            for case in (
+                "all_processes_start_from_rank_0s_tracked_objects_and_settings",
+                "summed_passes_are_sent_once_and_flushed",
+            )
+            for layout in ("whole", "zero", "sharded")
+        ),
+        *(
+            f"the_processes_of_a_replica_are_compared {layout} {what}"
+            for layout in ("zero", "sharded")
+            for what in ("rate", "tracked")
+        ),
+        "zero_starts_alike_with_tied_weights",
+        "a_resumed_zero_goes_on_through_several_loops",
         "a_closed_model_is_freed",
         "a_state_is_saved_right_in_any_order",
         "each_process_has_a_name_of_its_own",

@@ -18,6 +18,7 @@ from ringsum.replicas.collectives import ReplicaCollectives, process_name
 from ringsum.replicas.gpus import gradients_of
 from ringsum.replicas.processes import Processes
 from ringsum.replicas.ring import SharedRing
+from ringsum.replicas.starting import start_alike
 from ringsum.replicas.state import Shares
 from ringsum.torch import private
 from ringsum.torch.errors import Unsupported
@@ -35,7 +36,7 @@ class ReplicaExchange:
         self._real: Any = None
         self._into: dict[Tensor, Tensor] = {}
         self._slots = where.size if held.sharded or held.zero else 1
-        """Each shard has a fingerprint of its own."""
+        """If there are several, the second half of a fingerprint is of one process's shards."""
 
     def join(
         self,
@@ -47,8 +48,9 @@ class ReplicaExchange:
         settings = self._place.settings(settings, self._parameters[0].device)
         resolved = resolve(shares_model="state" in settings, **settings)
         sizes = {**metadata_sizes, _PROCESSES: 1, **dict.fromkeys(self._layout.marks, 1)}
-        if _FINGERPRINT in sizes:
-            sizes[_FINGERPRINT] *= self._slots
+        if _FINGERPRINT in sizes and self._slots > 1:
+            sizes[_FINGERPRINT] *= 1 + self._slots
+            settings["state"].has_shards = True
 
         def join() -> Ring:
             given = {**settings, "state": shares} if shares else settings
@@ -58,7 +60,8 @@ class ReplicaExchange:
         self.processes = processes = Processes(resolved.name, self._place, resolved.patience)
         try:
             self._gradients = gradients_of(processes, self._by_name)
-            state = settings.get("state")
+            if state := settings.get("state"):
+                start_alike(processes, state, module)
             shares = state and Shares(processes, state, self._layout.common_bytes(state))
             self.ring = SharedRing(processes, shares, join)
         except BaseException:
@@ -119,14 +122,18 @@ class ReplicaExchange:
         assert outcome is not None
         if isinstance(outcome, Step):
             place.check_sizes(float(outcome.sums[_PROCESSES][0]), len(outcome.members))
-            if _FINGERPRINT in outcome.sums:
-                slots = outcome.sums[_FINGERPRINT].reshape(self._slots, -1)
-                outcome.sums[_FINGERPRINT] = slots[self.processes.rank % self._slots]
+            if _FINGERPRINT in outcome.sums and self._slots > 1:
+                slots = outcome.sums[_FINGERPRINT].reshape(1 + self._slots, -1)
+                outcome.sums[_FINGERPRINT] = slots[[0, 1 + self.processes.rank]].ravel()
             notes = cast(dict[str, bytes], outcome.notes)
             for replica, packed in [*notes.items()]:
                 own = enumerate(pickle.loads(packed))
                 notes.update((process_name(replica, rank), each) for rank, each in own)
         return outcome
+
+    def abstain(self) -> None:
+        self._gradients.flush()
+        self.ring.call("a flush", lambda _: self._real.abstain())
 
     def averages(self, step: Step, loss_scale: float) -> dict[Tensor, Tensor]:
         def decode(_: object) -> list[int]:
@@ -135,7 +142,7 @@ class ReplicaExchange:
         return self._gradients.take(self.processes.call("a step's averages", decode), self._into)
 
     def overflowed(self, parameter: Tensor) -> Tensor:
-        return torch.full_like(parameter, torch.inf)
+        return torch.full_like(parameter, torch.nan)
 
     def set_gradients(self, gradients: Mapping[Tensor, Tensor]) -> None:
         private.set_gradients(self._parameters, gradients, lambda _: 0)
@@ -149,6 +156,8 @@ class ReplicaExchange:
         joined = {_PROCESSES: np.array([len(theirs)], np.float32)}
         for name in {name for each in theirs for name in each}:
             given = np.stack([each[name] for each in theirs if name in each])
-            slots = self._slots if name == _FINGERPRINT else 1
-            joined[name] = given.reshape(-1, slots * given.shape[1]).mean(0)
+            joined[name] = given.mean(0)
+            if name == _FINGERPRINT and self._slots > 1:
+                alike, own = np.hsplit(given, 2)
+                joined[name] = np.concatenate([alike.mean(0), *own])
         return joined

@@ -41,6 +41,12 @@ def holds_unreduced(sharded: Any) -> bool:
     )
 
 
+def start(sharded: Any) -> None:
+    """Makes it a root, unless it has one. Else FSDP takes whichever module runs first for that."""
+    if len((state := sharded._get_fsdp_state())._modules) == 1:
+        state._lazy_init()
+
+
 def reshard(sharded: Any) -> None:
     """FSDP's own keeps a gather that `unshard(async_op=True)` began, for the next forward pass."""
     for group in _groups_of(sharded):

@@ -54,3 +54,6 @@ class HookState(hook.HookState):
     def _result(self, buffer: Tensor) -> Tensor:
         """The ring reads the replica's sum, so a bucket can take its own averages."""
         return buffer
+
+    def _overwrites_buckets(self) -> bool:
+        return False

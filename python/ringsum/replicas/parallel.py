@@ -24,6 +24,7 @@ from ringsum.torch.exchange import Exchange
 from ringsum.torch.follower import Follower
 from ringsum.torch.optimizers import as_list
 from ringsum.torch.replica import Tracked
+from ringsum.torch.weak import WeakHook
 
 
 class DataParallel(parallel.DataParallel):
@@ -65,6 +66,8 @@ class DataParallel(parallel.DataParallel):
                 dist.broadcast(shared := tensor.detach().contiguous(), first, place.group)
                 tensor.detach().copy_(shared)
         super().__init__(module, optimizer, **settings)
+        if self._layout.sharded:
+            self._hooks.append(module.register_forward_hook(WeakHook(self._after_forward)))
 
     @property
     def leads(self) -> bool:
@@ -139,6 +142,13 @@ class DataParallel(parallel.DataParallel):
             return super().digest()
         own = [_sample(each, self._processes.rank, self._processes.size) for each in self._trained]
         return self._processes.call("ringsum_state", _digest, own)
+
+    @torch.compiler.disable
+    def _after_forward(self, _module: object, _inputs: object, output: object) -> None:
+        """FSDP adds to a shard's `.grad` without calling the hooks that come before that."""
+        for each in private.tensors_of(output):
+            if each.requires_grad:
+                each.register_hook(WeakHook(self._accumulation.look))
 
     def _reshard(self) -> None:
         """After a forward pass with no backward pass, FSDP would go on with the old weights."""

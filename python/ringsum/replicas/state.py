@@ -9,14 +9,11 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
-import torch
-import torch.distributed as dist
 
 from ringsum.core.buffers import DEVICE_BYTES, Buffer, Bytes
 from ringsum.core.state import Access, SharedState, Spread
 from ringsum.replicas.processes import Processes
-
-_PIECE_BYTES = 16 << 20
+from ringsum.replicas.starting import broadcast
 
 
 class Shares(Spread):
@@ -74,15 +71,7 @@ class Shares(Spread):
 
     def finish_own(self, common: int) -> None:
         self.release()
-        is_first, group = self._processes.rank == 0, self._processes.group
-        for start in range(0, common, _PIECE_BYTES):
-            stop = min(start + _PIECE_BYTES, common)
-            piece = np.empty(stop - start, np.uint8)
-            if is_first:
-                np.concatenate(self._access.read(start, stop), out=piece)
-            dist.broadcast(torch.from_numpy(piece), dist.get_global_rank(group, 0), group)
-            if not is_first:
-                self._access.write(start, piece)
+        broadcast(self._processes, self._access, common)
         self._access.finish()
 
     def _parts(self, described: list[tuple[str, int]]) -> list[Buffer]:

@@ -124,7 +124,7 @@ class Discards:
         """A flush has left no residual."""
         names = sorted(self._compressed[p] for p in parameters & self._compressed.keys())
         if names and self._step and not self._step.flushed:
-            self._ring.discard(self._step, names)
+            self._ring.discard(self._ring.next_step - 1, names)  # It may be an empty one.
 
     def _before_only_gradient(self, _: Tensor) -> None:
         """An optimizer with one parameter has no other `.grad` to look at afterwards."""

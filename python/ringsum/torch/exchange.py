@@ -84,6 +84,8 @@ class Exchange:
         }
         self._pending: Pending | None = None
         self._submitted: Pending | None = None
+        self.is_stuck = False
+        """The ring has given up an attempt, as for want of a quorum, and we are trying again."""
         self._last_refusal = "none"
         self._is_handing_in = self._expects_all = False
         self._written_off = -1
@@ -328,6 +330,12 @@ class Exchange:
         finally:
             self.withdraw()
 
+    def abstain(self) -> None:
+        """A whole step, to which this worker brings nothing."""
+        self.begin(None)
+        self.finish()
+        self.abandon()
+
     def next_missed(self) -> Outcome | None:
         """What the others did next, or None if this worker has caught up with them."""
         self.abandon()
@@ -384,8 +392,8 @@ class Exchange:
         )
 
     def overflowed(self, parameter: Tensor) -> Tensor:
-        """A gradient that makes a GradScaler skip its step."""
-        return self._filled(parameter, torch.inf)
+        """A gradient that makes a GradScaler skip its step. Clipping would hide an infinity."""
+        return self._filled(parameter, torch.nan)
 
     def culprit(self, refusal: BadInput) -> Tensor | None:
         return next((p for p, name in self._names.items() if name == refusal.tensor), None)
@@ -529,7 +537,7 @@ class Exchange:
 
     def _persist(self, call: Callable[[], T]) -> T:
         """A training loop has no way to try again, so we do, while workers may yet come back."""
-        began, is_stuck = time.monotonic(), False
+        began = time.monotonic()
         try:
             while True:
                 tried_at = time.monotonic()
@@ -544,10 +552,12 @@ class Exchange:
                     quiet, now = self.ring._core.seconds_since_transfer(), time.monotonic()
                     if min(now - began, quiet) > self._quorum_timeout:
                         raise
-                    report_stuck(holds=(is_stuck := quiet > now - tried_at))
+                    self.is_stuck = quiet > now - tried_at
+                    report_stuck(holds=self.is_stuck)
                     logger.warning("%s: still trying: %s", self.ring.name, error)
         finally:
-            if is_stuck:
+            if self.is_stuck:
+                self.is_stuck = False
                 report_stuck(holds=False)
 
 

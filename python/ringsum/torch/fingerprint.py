@@ -30,19 +30,21 @@ def some(items: Sequence[T], step: int) -> Sequence[T]:
     return items[step % stride :: stride]
 
 
-def take(parts: Sequence[object], step: int) -> Array:
+def take(parts: Sequence[object], step: int, *, with_shards: bool = True) -> Array:
     """Each part is like a `state_dict`. Of its tensors a sample counts, and all else in full."""
-    return bits(_hashes(parts, step))
+    return bits(_hashes(parts, step, with_shards))
 
 
-def _hashes(parts: Sequence[object], step: int) -> list[int]:
+def _hashes(parts: Sequence[object], step: int, with_shards: bool = True) -> list[int]:
     hashes, owners, samples = np.zeros(PARTS, np.int64), [], []
     for index, part in enumerate(parts):
         tensors: list[Tensor] = []
         hashes[index] = zlib.crc32(f"{step} {_describe(part, tensors)}".encode())
+        if not with_shards:
+            tensors = [each for each in tensors if private.local(each) is each]
         # A list of tensors has been chosen by the caller.
         for tensor in tensors if isinstance(part, list) else some(tensors, step):
-            values = tensor.detach().reshape(-1)
+            values = private.local(tensor).detach().reshape(-1)
             stride = 1 + len(values) // _VALUES_SAMPLED
             owners.append(index)
             samples.append(bytes_of(values[step % stride :: stride]))
@@ -74,7 +76,7 @@ def _describe(value: object, tensors: list[Tensor]) -> str:
     """The same after a copy, which may reorder a dict, or fill in an optimizer's defaults."""
     if isinstance(value, Tensor):
         if value.layout == torch.strided:
-            tensors.append(private.local(value))
+            tensors.append(value)
         return "tensor"
     if isinstance(value, np.ndarray):
         return repr(value.flat[:: 1 + value.size // _ARRAY_VALUES_SAMPLED].tolist())

@@ -1,8 +1,10 @@
 """The values of `model.step` at which the script wants the residuals to be zero."""
 
 import logging
+from collections.abc import Callable
 
 from ringsum.core.ring import Ring
+from ringsum.torch.progress import Progress
 
 logger = logging.getLogger("ringsum")
 
@@ -15,6 +17,8 @@ class Flushes:
         # journal/flushes-and-absent-gradients.md.
         self.period = 0
         self._steps: set[int] = set()
+        self._asked = -1
+        """The last of the ring's steps that has been asked to flush."""
 
     def add(self, then: int, step: int) -> bool:
         if then == step + 1 and then not in self._steps:
@@ -24,6 +28,29 @@ class Flushes:
         return then > step and then in self._steps
 
     def request(self, ring: Ring, then: int | None) -> None:
-        """Before a gradient is handed in, since the ring agrees on a flush one step ahead."""
-        if then and (then in self._steps or (self.period and then % self.period == 0)):
-            ring.request_flush(ring.next_step + 1)
+        """Before a gradient is handed in. The step will be `then` once the next has been too."""
+        if then and self._is_due(then):
+            self._ask(ring)
+
+    def before_pass(
+        self, ring: Ring, progress: Progress, make_empty_step: Callable[[], None]
+    ) -> None:
+        """Any pass may be its turn's last, so all of a due turn's flush.
+
+        The ring agrees on a flush one step ahead. If no pass has done that, an empty step does.
+        Nothing is inferred from earlier turns, so a resumed run flushes the same passes.
+        """
+        is_first = not progress.passes
+        then = progress.step + is_first
+        if self._is_due(then) and self._asked < ring.next_step:
+            self._ask(ring)
+            make_empty_step()
+        if is_first:
+            self.request(ring, then + 1)
+
+    def _ask(self, ring: Ring) -> None:
+        self._asked = ring.next_step + 1
+        ring.request_flush(self._asked)
+
+    def _is_due(self, step: int) -> bool:
+        return step in self._steps or bool(self.period and step % self.period == 0)

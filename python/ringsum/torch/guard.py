@@ -30,6 +30,11 @@ class Guard:
         if private.is_running():
             raise Unsupported("an optimizer cannot step inside backward(), before the sum is made")
         check_optimizer(optimizer, self._summed)
+        return self.check_gradients(optimizer, args, kwargs)
+
+    @torch.compiler.disable
+    def check_gradients(self, optimizer: Optimizer, args: Any, kwargs: Any) -> Any:
+        """The part of `before_update` that raises the `objection`."""
         position = next((at for at, each in enumerate(args) if callable(each)), None)
         closure: Callable[[], Any] | None = args[position] if position else kwargs.get("closure")
         if closure is None:
@@ -49,6 +54,6 @@ class Guard:
     def _check(self, optimizer: Optimizer) -> None:
         objection = self.objection
         # A scaler calls a fused optimizer even after an overflow, and tells it so.
-        is_skipping = isinstance(objection, BadInput) and hasattr(optimizer, "found_inf")
+        is_skipping = isinstance(objection, BadInput) and getattr(optimizer, "found_inf", False)
         if objection and not is_skipping and any(p.grad is not None for p in self._summed):
             raise Unsupported(objection) if isinstance(objection, str) else objection

@@ -15,14 +15,17 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
 from ringsum.core.collectives import Collectives
+from ringsum.core.errors import BadInput
 from ringsum.core.saving import PathLike, Saved
 from ringsum.core.step import Step
-from ringsum.torch import private
+from ringsum.torch import fingerprint, private
+from ringsum.torch.accumulation import Accumulation
 from ringsum.torch.autograd import GradientHooks, ignoring
 from ringsum.torch.checkpoint import RingsumState, digest
 from ringsum.torch.discards import Discards
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.exchange import Exchange, ring_names
+from ringsum.torch.guard import Guard
 from ringsum.torch.memory import allocate
 from ringsum.torch.optimizers import as_list, before_any_update, holds_any, parameters_of
 from ringsum.torch.placing import placed
@@ -79,12 +82,14 @@ class HookState:
         self._model = weakref.ref(model)
         self._allows_unused = model.find_unused_parameters or model.static_graph
         self._scaling = Scaling(scaler, "write HookState(model, scaler=scaler)")
-        self._loss_scale = 1.0
+        self._loss_scale = self._weight = 1.0
         self._widths = widths_of(parameters, settings, self.ring.bits)
         self._views: dict[int, _Views] = {}
         self._buckets: list[tuple[Tensor, Tensor, Future[Tensor]]] = []
         """Each one's first parameter, its averages, and DDP's wait for it."""
         self._discards = Discards(self.ring, ring_names(parameters))
+        self._accumulation = Accumulation(self.ring, ring_names(parameters))
+        self._guard = Guard(parameters.values())
         self.ringsum_state = RingsumState(
             self.ring,
             model.module,
@@ -94,7 +99,7 @@ class HookState:
         )
         self._gradient_hooks = GradientHooks(parameters.values(), WeakHook(self._on_gradient))
         self._hooks: list[Any] = [self._gradient_hooks, self._discards, self._scaling]
-        self._hooks.append(self.ringsum_state.hook)
+        self._hooks += [self._accumulation, self.ringsum_state.hook]
         for each in optimizers:
             self._watch(each)
         if not optimizers:
@@ -155,6 +160,8 @@ class HookState:
 
     def _watch(self, optimizer: Optimizer) -> None:
         self._discards.watch(optimizer)
+        self._accumulation.watch(optimizer)
+        self._hooks.append(optimizer.register_step_pre_hook(self._guard.check_gradients))
         if min(self._widths.values()) < 32:  # With no residual, the loss scale does not matter.
             self._scaling.guard(optimizer)
 
@@ -169,6 +176,7 @@ class HookState:
     def _on_gradient(self, parameter: Tensor) -> None:
         """Only the first after a step matters."""
         self._discards.note_gradient(parameter)
+        self._accumulation.begin_pass()
         self._gradient_hooks.collect(ignoring(tuple))
 
     def _add(self, bucket: GradBucket) -> Future[Tensor]:
@@ -176,14 +184,17 @@ class HookState:
             self._buckets, self._loss_scale = [], self._scaling.loss_scale()
             self.ringsum_state.check_weights()
             self._discards.request_flush()
-            self._exchange.begin(private.weight_in_join(self._model()), self._loss_scale)
+            self._accumulation.begin_pass()
+            self._weight, self._guard.objection = private.weight_in_join(self._model()), None
+            self._exchange.begin(self._weight, self._loss_scale)
         if (buffer := bucket.buffer()).is_sparse:  # It has the bucket to itself.
             parameters, result = bucket.parameters(), buffer
             self._exchange.add(parameters[0], buffer)
         else:
             _, parameters, gradients, result, averages = self._views_of(bucket, buffer)
             # DDP gives us zeros for an unused parameter, and drops a sum that nobody used.
-            used = [None if self._allows_unused and not holds_any([g]) else g for g in gradients]
+            added: list[Any] = [*map(self._accumulation.added, parameters, gradients)]
+            used = [None if self._allows_unused and not holds_any([g]) else g for g in added]
             self._exchange.add_all(parameters, used, averages)
         future: Future[Tensor] = Future(devices=[buffer.device] if buffer.is_cuda else None)
         self._buckets.append((parameters[0], result, future))
@@ -211,26 +222,82 @@ class HookState:
             return buffer
         return allocate(buffer.shape, buffer.dtype) if buffer.is_cpu else torch.zeros_like(buffer)
 
+    def _overwrites_buckets(self) -> bool:
+        """Whether a step may do so before it is refused."""
+        return self._exchange.bridge.overwrites_gradients
+
     @torch.no_grad()
     def _finish(self) -> None:
-        outcome = self._exchange.finish()
+        earlier = [*self._accumulation.earlier.values()]
+        mark = b"%x" % fingerprint.digest(earlier) if earlier else b""
+        outcome = self._exchange.finish(note=lambda: mark)
         if isinstance(outcome, Step):
             self.last_step, averages = outcome, self._exchange.averages(outcome, self._loss_scale)
-            for first, buffer, future in self._buckets:
-                future.set_result(averages[first] if buffer.is_sparse else buffer)
+            self._add_earlier(outcome, averages)
+            results = [averages[p] if each.is_sparse else each for p, each, _ in self._buckets]
         else:
-            # DDP cannot go on after an error in a hook, and would itself hand the script a NaN.
             self.last_step, averages = None, {}
-            level = logging.WARNING if self.scaler is None else logging.INFO
-            logger.log(level, "%s: %s", self.ring.name, str(outcome))
-            for first, buffer, future in self._buckets:
-                is_sparse = buffer.is_sparse
-                future.set_result(
-                    self._exchange.overflowed(first) if is_sparse else buffer.fill_(torch.inf)
-                )
+            results = self._after_refusal(outcome)
+        for (*_, future), result in zip(self._buckets, results, strict=True):
+            future.set_result(result)
         self._discards.note_step(self.last_step, averages)
+        self._accumulation.note_step(averages)
+        self._accumulation.earlier = {}
         self._gradient_hooks.collect(None)
         self.after_step(self.last_step)
+
+    def _add_earlier(self, step: Step, averages: dict[Tensor, Tensor]) -> None:
+        """If the ranks have done unlike things to `.grad` since, DDP would average those too."""
+        if not any(step.notes.values()):
+            return
+        is_alike = len({step.notes.get(name) for name in self.collectives.members}) == 1
+        share = 1.0 if is_alike else self._share()
+        for views in self._views.values():
+            for parameter, average in zip(views.parameters, views.averages, strict=True):
+                earlier = self._accumulation.earlier.get(parameter)
+                if not is_alike:
+                    own = torch.zeros_like(average) if earlier is None else earlier
+                    earlier = self._sum_as_ddp(own.contiguous() * share)
+                if earlier is not None:
+                    averages[parameter] = average.add_(earlier)
+
+    def _after_refusal(self, refusal: BadInput) -> list[Tensor]:
+        """DDP cannot go on after an error in a hook, so the script gets what DDP would give it.
+
+        It may then skip the step, or mend the values that are not finite and apply the rest.
+        """
+        model: Any = self._model()
+        is_lost = self._overwrites_buckets() and model.gradient_as_bucket_view
+        then = "Every gradient is NaN" if is_lost else "DDP's own group sums this step instead"
+        level = logging.WARNING if self.scaler is None else logging.INFO
+        logger.log(level, "%s: %s. %s", self.ring.name, str(refusal).rstrip("."), then)
+        if is_lost:
+            self._guard.objection = BadInput(*refusal.args) if self.scaler is None else None
+            overflowed = self._exchange.overflowed
+            return [
+                overflowed(p) if x.is_sparse else x.fill_(torch.nan) for p, x, _ in self._buckets
+            ]
+        has_joined = not (private.is_running() or model.static_graph)
+        for views in self._views.values():
+            if not self._overwrites_buckets():
+                views.result.copy_(views.buffer)
+                continue
+            views.result.zero_()
+            for parameter, average in zip(views.parameters, views.averages, strict=True):
+                if parameter.grad is not None and not has_joined:
+                    average.copy_(parameter.grad)
+        share = self._share()
+        return [self._sum_as_ddp(each.mul_(share)) for _, each, _ in self._buckets]
+
+    def _share(self) -> float:
+        """This rank's, of an average."""
+        weight = torch.tensor([self._weight], device=self._buckets[0][1].device)
+        return self._weight / float(self._sum_as_ddp(weight))
+
+    def _sum_as_ddp(self, values: Tensor) -> Tensor:
+        model: Any = self._model()
+        dist.all_reduce(values, group=model.process_group)
+        return values
 
 
 def _check(model: DistributedDataParallel, settings: Mapping[str, Any]) -> None:

@@ -21,6 +21,7 @@ from ringsum.core.errors import BadInput
 from ringsum.core.saving import PathLike, Saved
 from ringsum.core.step import Array, Step
 from ringsum.torch import checkpoint, fingerprint, private
+from ringsum.torch.accumulation import Accumulation
 from ringsum.torch.autograd import GradientHooks, ignoring
 from ringsum.torch.buffers import Buffers
 from ringsum.torch.discards import Discards
@@ -119,6 +120,9 @@ class DataParallel(nn.Module):
         self._graph_splitter = private.GraphSplitter(self._summed)
         self._guard, self._flushes, self._bystanders = Guard(self._summed), Flushes(), Bystanders()
         self._weight: float | None = None
+        """Given since the last summed pass."""
+        self._step_weight: float | None = None
+        """Given for an earlier pass of this step."""
         self._forward_syncs = True
         self._is_called = False
         """The script has made a forward pass with gradients through the wrapper."""
@@ -136,6 +140,7 @@ class DataParallel(nn.Module):
         self.ring = self._exchange.ring
         try:
             self._discards = Discards(self.ring, ring_names(parameters))
+            self._accumulation = Accumulation(self.ring, ring_names(parameters))
             self.progress.adopt(self._loaded_by_rank_0())
             self._attach()
         except BaseException:
@@ -195,7 +200,10 @@ class DataParallel(nn.Module):
         return self.collectives.save(write, path, remove=remove, merge=merge, is_result=is_result)
 
     def flush_every(self, steps: int) -> None:
-        """Has the residuals be zero whenever `step` is a multiple of that. 0 turns it off."""
+        """Has the residuals be zero whenever `step` is a multiple of that. 0 turns it off.
+
+        Every worker calls it, as it does `flush_at`.
+        """
         self._flushes.period = operator.index(steps)
 
     def flush_at(self, step: int) -> bool:
@@ -235,7 +243,7 @@ class DataParallel(nn.Module):
             attributes["require_backward_grad_sync"] = before
 
     def weigh(self, weight: float) -> None:
-        """Gives this worker's next gradient that much weight in the average, instead of 1.
+        """Gives this worker that much weight in the average, instead of 1, until the update.
 
         With a loss that is a mean over frames, give their number. Every frame then counts alike.
         """
@@ -306,11 +314,12 @@ class DataParallel(nn.Module):
         self.progress.is_update_due = self._is_update_due
         self._gradient_hooks = GradientHooks(self._summed, self._on_gradient)
         self._hooks: list[Any] = [self._gradient_hooks, self._discards, self._scaling, state.hook]
-        self._hooks += self.progress.attach()
+        self._hooks += [self._accumulation, *self.progress.attach()]
         for optimizer in self._optimizers:
             self._hooks.append(optimizer.register_step_pre_hook(self._guard.before_update))
             self._hooks.append(optimizer.register_step_post_hook(self._after_update))
             self._discards.watch(optimizer)
+            self._accumulation.watch(optimizer)
             self._scaling.guard(optimizer)
 
     def _loaded_by_rank_0(self) -> Sequence[Any]:
@@ -380,16 +389,23 @@ class DataParallel(nn.Module):
             self._is_repeat = self._undelivered() is not None
             if not self._is_repeat:
                 self._discards.note_gradient(parameter)
+                self._accumulation.begin_pass()
+                if self._updated or not self._accumulation.is_continued:
+                    self._step_weight = None
             self._guard.objection = NOT_SUMMED if is_summing else NOT_SYNCHRONIZED
             if is_summing:
                 self._begin()
             self._pass = private.Pass(self._finish if is_summing else self._finish_accumulating)
-            is_sent = is_summing and not self._is_repeat
-            bucket = self._exchange.bucket if is_sent else ignoring
-            self._gradient_hooks.collect(bucket(self._pass.running))
+            self._gradient_hooks.collect(self._bucket(self._pass, is_summing))
         # If a hook of the script's has yet to run, the gradient waits for the end of the pass.
         if is_summing and not self._is_repeat and self._gradient_hooks.is_final(parameter):
-            self._exchange.add(parameter, parameter.grad)
+            self._exchange.add(parameter, self._accumulation.added(parameter, parameter.grad))
+
+    def _bucket(self, backward: private.Pass, is_summing: bool) -> _core.Bucket | None:
+        """Without one, each gradient comes to `_on_gradient`."""
+        if self._is_repeat or not is_summing:
+            return ignoring(backward.running)
+        return None if self._accumulation.earlier else self._exchange.bucket(backward.running)
 
     def _begin(self) -> None:
         self._bystanders.clear()
@@ -397,12 +413,28 @@ class DataParallel(nn.Module):
             return
         weight = self.follower.before_step(is_applied=bool(self._updated or not self.last_step))
         self.ringsum_state.check_weights()
-        self._tell_step()
-        self._flushes.request(self.ring, self.progress.step_after_next_pass)
+        self._flushes.before_pass(self.ring, self.progress, self._make_empty_step)
         self._discards.request_flush()
-        if weight and self._weight is not None:
-            weight = self._weight
+        self._tell_step()
+        given = self._step_weight if self._weight is None else self._weight
+        if weight and given is not None:
+            weight = given
         self._exchange.begin(weight, self._scaling.loss_scale())
+
+    def _make_empty_step(self) -> None:
+        """One of the ring's, with no gradient, which the script never sees."""
+
+        def make() -> None:
+            self._exchange.abstain()
+            self.progress.last_outcome = self.ring.last_outcome
+
+        _core.uninterrupted(make)
+        outcome = self.ring.last_outcome
+        if not isinstance(outcome, Step) or outcome.members:
+            raise Diverged(
+                f"at step {self.step} only some workers have a flush due. All must have the same "
+                "model.step, and call flush_every() and flush_at() alike"
+            )
 
     def _end_pass(self) -> _core.Bucket | None:
         """A graph or a traceback that the script holds may make it look as if it went on."""
@@ -421,7 +453,8 @@ class DataParallel(nn.Module):
             bucket.send()
         outcome = self.ring.last_outcome
         for parameter in () if self._is_repeat else self._exchange.lacking():
-            self._exchange.add(parameter, parameter.grad)  # As from a pass inside no_sync().
+            # As from a pass inside no_sync().
+            self._exchange.add(parameter, self._accumulation.added_if_any(parameter))
         ours = self._fingerprint()
         if outcome is None or outcome is self.progress.last_outcome:
             is_sender = self.collectives.rank == self.follower.buffer_sender
@@ -431,7 +464,9 @@ class DataParallel(nn.Module):
 
     def _fingerprint(self) -> Array:
         buffers, scaler = self._buffer_sync.at_forward(), self._scaling.scaler
-        place = self.follower.place(), self.last_step and len(self._updated)
+        earlier = [*self._accumulation.earlier.values()]
+        kept = len(earlier), fingerprint.some(earlier, self.step) if self._replica.is_checked else 0
+        place = self.follower.place(), self.last_step and len(self._updated), kept
         return self._replica.fingerprint(self.step, place, buffers, scaler)
 
     def _deliver(self, outcome: Outcome, ours: Array) -> None:
@@ -439,6 +474,9 @@ class DataParallel(nn.Module):
         if isinstance(outcome, Step):
             self._replica.check(ours, outcome, self.step)
             gradients = exchange.averages(outcome, self._scaling.loss_scale())
+            if self._accumulation.is_continued and not outcome.sums["(weight)"][0]:
+                raise Unsupported(f"all gave a step's later pass the weight 0, but {ONE_WEIGHT}")
+            self._accumulation.add_earlier(gradients)
         elif self._scaling.scaler is not None:
             # Only where an optimizer will zero it, or the next step would overflow too.
             updated = {p for p in parameters_of(*self._optimizers) if p.requires_grad}
@@ -448,7 +486,11 @@ class DataParallel(nn.Module):
         exchange.set_gradients(gradients)
         self.last_step = step = outcome if isinstance(outcome, Step) else None
         unshared, stream = self._buffer_sync.adopt(step), _current_stream(self._summed[0].device)
-        self._discards.note_step(step, gradients)
+        averages = gradients if step else {}
+        self._discards.note_step(step, averages)
+        self._accumulation.note_step(averages)
+        if self._weight is not None:
+            self._step_weight = self._weight
         self._weight, self._updated = None, set()
         self.after_step()
         self._guard.objection = None
@@ -466,6 +508,7 @@ class DataParallel(nn.Module):
             count()
         else:
             _core.uninterrupted(count)
+        self._accumulation.earlier = {}
         if isinstance(outcome, BadInput):
             self._refuse(outcome)
 

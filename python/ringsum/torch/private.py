@@ -33,7 +33,12 @@ _LEAST_PART_BYTES, _MOST_PART_BYTES = 1 << 20, 25 << 20
 
 
 def is_running() -> bool:
-    return torch._C._current_graph_task_id() != -1
+    return running_pass() != -1
+
+
+def running_pass() -> int:
+    """A number that no other backward pass has."""
+    return torch._C._current_graph_task_id()
 
 
 class Pass:
@@ -256,6 +261,10 @@ def buffer_of(layer: torch.nn.Module, key: str) -> Tensor:
 def rows_of(sparse: Tensor) -> Tensor:
     """Without coalescing it, so some may repeat."""
     return sparse._indices()[0]
+
+
+def tensors_of(output: object) -> list[Tensor]:
+    return [each for each in tree_leaves(output) if isinstance(each, Tensor)]
 
 
 def leaves_by_name(state: Any) -> list[Any]:

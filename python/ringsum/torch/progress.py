@@ -8,6 +8,7 @@ from torch.optim import Optimizer
 from torch.utils.hooks import RemovableHandle
 
 from ringsum.torch.errors import Unsupported
+from ringsum.torch.optimizers import with_inner
 
 logger = logging.getLogger("ringsum")
 
@@ -46,8 +47,6 @@ class Progress:
         self._optimizers = optimizers
         self._start = 0
         """The step before any dry run."""
-        self._top, self._passes_in_last_turn = 0, 1
-        """The step after the last turn that had any passes, and how many that had."""
         self._inherited = 0
         """The step that a loaded optimizer has set, until the script says where it stands."""
         self._whole_loop = 0
@@ -60,7 +59,7 @@ class Progress:
         """Returns its hooks. Until now it has changed nothing, so wrapping can be tried again."""
         hooks = []
         for optimizer in self._optimizers:
-            forget_step(optimizer.param_groups[0])
+            _forget_steps(optimizer)
             hooks += [
                 optimizer.register_state_dict_post_hook(self._after_saving),
                 optimizer.register_load_state_dict_post_hook(self._after_loading),
@@ -74,7 +73,7 @@ class Progress:
             self._after_saving(optimizer, {"param_groups": optimizer.param_groups})
 
     def tell(self, step: int, source: Source = "script") -> None:
-        self.step = self._start = self._top = step
+        self.step = self._start = step
         self.source, self._inherited = source, step if source == "optimizer" else 0
 
     def as_loaded(self) -> list[Any]:
@@ -97,15 +96,6 @@ class Progress:
             return self._start
         return self.step - self.is_update_due()
 
-    @property
-    def step_after_next_pass(self) -> int | None:
-        """Not the one that is beginning. None unless it ends a turn that is like the last."""
-        if self.passes is None:
-            return self.step + 2
-        updates, is_mid_turn = divmod(self.passes + 2, self._passes_in_last_turn)
-        steps = self.step + (not self.passes) - self._top
-        return None if is_mid_turn else self._top + steps * updates
-
     def end_dry_runs(self) -> None:
         """Before a loop. Takes back the passes that no optimizer has applied."""
         if self.in_loop:
@@ -122,12 +112,12 @@ class Progress:
         self.end_dry_runs()
         self._check_start(stop)
         was_in_loop, start, repeats = self.in_loop, self.step, 0
-        self.in_loop, self.passes, self._top = True, 0, start
+        self.in_loop, self.passes = True, 0
         try:
             while (step := self.step) < stop:
                 yield step
                 if self.passes:
-                    self._passes_in_last_turn, self._top, self.passes = self.passes, self.step, 0
+                    self.passes = 0
                 else:
                     self.step += has_accumulated()
                 if (repeats := repeats + 1 if self.step == step else 0) == _MOST_REPEATS:
@@ -165,7 +155,7 @@ class Progress:
 
     def _after_loading(self, optimizer: Optimizer) -> None:
         self._read(optimizer)
-        forget_step(optimizer.param_groups[0])
+        _forget_steps(optimizer)
 
     def _after_saving(self, _: Optimizer, state: dict[str, Any]) -> None:
         """Not at step 0: `torch.distributed.checkpoint` would then demand it of DDP's files."""
@@ -182,6 +172,13 @@ class Progress:
 def forget_step(group: dict[str, Any]) -> None:
     for key in _KEYS:
         group.pop(key, None)
+
+
+def _forget_steps(optimizer: Optimizer) -> None:
+    """ZeRO copies its settings into an inner optimizer, and back after each update."""
+    for each in with_inner(optimizer):
+        for group in each.param_groups[:1]:
+            forget_step(group)
 
 
 def _has_history(optimizer: Optimizer) -> bool:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from copy import copy
 from typing import Any, Protocol
 
+import numpy as np
 import torch
 from torch import nn
 from torch.optim import Optimizer
@@ -20,7 +21,7 @@ from ringsum.torch.states import form_of, former_types, load_into, rooms_of, sta
 
 _PARTS = (
     "model.step",
-    "the Loader's place or seed, or whether the last step was applied",
+    "the Loader's place or seed, or whether the last step was applied or left in .grad",
     "weights",
     "buffers that the script has set between two steps",
     "requires_grad, or parameter groups and their settings, such as the learning rate",
@@ -28,6 +29,7 @@ _PARTS = (
     "schedulers",
     "GradScaler",
 )
+_MOMENTS = _PARTS.index("optimizer state")
 _TRACKED_PARTS = fingerprint.PARTS - len(_PARTS)
 
 
@@ -54,6 +56,9 @@ class Replica:
         self._module, self._optimizers, self._schedulers = module, optimizers, schedulers
         self._whole = [each for each in optimizers if not is_zero_redundancy(each)]
         self._split = [each for each in optimizers if is_zero_redundancy(each)]
+        self._parts: list[Optimizer] = []
+        self.has_shards = False
+        """It is one process's. A fingerprint then begins with one of all but the shards."""
         self._tracked: list[Any] = []
         self._parameters = [*module.parameters()]
         self._weights = [p for p in self._parameters if p.requires_grad]
@@ -65,7 +70,7 @@ class Replica:
 
     def add_optimizer(self, optimizer: Optimizer) -> None:
         """A ZeroRedundancyOptimizer's own part, where each worker has the same one."""
-        self._whole.append(optimizer)
+        self._parts.append(optimizer)
 
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
         return pack(self.state())
@@ -85,15 +90,13 @@ class Replica:
 
     def state(self) -> dict[str, Any]:
         """The module's comes first."""
-        optimizers = [each.state_dict() for each in self._whole]
-        for each in optimizers:
-            forget_step(each["param_groups"][0])
         local = self._local_buffers()
         return {
             "module": {k: v for k, v in state_of(self._module).items() if k not in local},
             "unsaved": self._unsaved_buffers(),
-            "optimizers": optimizers,
-            "settings": [[{**g, "params": None} for g in x.param_groups] for x in self._split],
+            "optimizers": [*map(_without_step, self._whole)],
+            "parts": [*map(_without_step, self._parts)],
+            "settings": [[*map(_settings, each.param_groups)] for each in self._split],
             "also": [*map(state_of, self._tracked)],
         }
 
@@ -103,6 +106,7 @@ class Replica:
             "module": rooms_of(self._module),
             "unsaved": self._unsaved_buffers(),
             "optimizers": [*map(rooms_of, self._whole)],
+            "parts": [*map(rooms_of, self._parts)],
             "also": [*map(rooms_of, self._tracked)],
         }
 
@@ -115,8 +119,9 @@ class Replica:
         if counts != [len(self._whole), len(self._split), len(self._tracked)]:
             raise Unsupported("this worker and rank 0 were given other optimizers or also=")
         also = map(_with_types_of, map(state_of, self._tracked), state["also"])
-        values = module, *state["optimizers"], *also
-        loads = [*zip((self._module, *self._whole, *self._tracked), values, strict=True)]
+        values = module, *state["optimizers"], *state["parts"], *also
+        objects = self._module, *self._whole, *self._parts, *self._tracked
+        loads = [*zip(objects, values, strict=True)]
         former = former_types(loads)
         for each, value in loads:
             load_into(each, value, None, former)
@@ -125,7 +130,7 @@ class Replica:
                 overwrite(ours, theirs)
         for optimizer, groups in zip(self._split, state["settings"], strict=True):
             for group, settings in zip(optimizer.param_groups, groups, strict=True):
-                group.update(settings, params=group["params"])
+                group.update(settings)
 
     def fingerprint(
         self, step: int, place: object, buffers: list[torch.Tensor], scaler: Stateful | None
@@ -141,17 +146,24 @@ class Replica:
                 [*weights, *fingerprint.some(self._frozen, step)],
                 buffers,
                 (bytes([each.requires_grad for each in self._parameters]), *settings),
-                [each.state.get(weight) or None for each in self._whole for weight in weights],
+                [x.state.get(p) or None for x in (*self._whole, *self._parts) for p in weights],
                 tuple(each.state_dict() for each in self._schedulers),
                 scaler and scaler.state_dict(),
                 *(tuple(map(_summary, each)) for each in tracked),
             ]
-        return fingerprint.take(parts, step)
+        whole = fingerprint.take(parts, step)
+        if not self.has_shards:
+            return whole
+        if self.is_checked:
+            plain = [p for p in weights if private.local(p) is p]
+            parts[_MOMENTS] = [each.state.get(p) or None for each in self._whole for p in plain]
+        return np.concatenate([fingerprint.take(parts, step, with_shards=False), whole])
 
     def check(self, ours: Array, step: Step, number: int) -> None:
         """Raises on every worker, unless all the step's fingerprints were the same."""
         sums, voters = step.sums["(fingerprint)"], len(step.members)
-        if not (differing := fingerprint.differing(sums, voters)):
+        differing = sorted({at % fingerprint.PARTS for at in fingerprint.differing(sums, voters)})
+        if not differing:
             return
         kinds = [type(part).__name__ for part in self._tracked]
         tracked = (" or ".join(kinds[at::_TRACKED_PARTS]) for at in range(_TRACKED_PARTS))
@@ -176,6 +188,16 @@ class Replica:
         saved = {*map(id, state_of(self._module).values())}
         named = self._module.named_buffers() if self._shares_buffers else ()
         return {k: v for k, v in named if id(v) not in saved and private.is_plain(v)}
+
+
+def _without_step(optimizer: Optimizer) -> dict[str, Any]:
+    forget_step((state := optimizer.state_dict())["param_groups"][0])
+    return state
+
+
+def _settings(group: dict[str, Any]) -> dict[str, Any]:
+    forget_step(settings := {key: each for key, each in group.items() if key != "params"})
+    return settings
 
 
 def _with_types_of(ours: Any, theirs: Any) -> Any:

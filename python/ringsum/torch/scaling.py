@@ -66,7 +66,7 @@ class _Refusal:
 
 
 class Bystanders:
-    """Parameters that are given an infinite gradient only so that their optimizer skips a step.
+    """Parameters that are given a gradient of NaN only so that their optimizer skips a step.
 
     If optimizers take turns, the script may never clear those. So they last until the next pass.
     The one that did overflow keeps its own, as under DDP.

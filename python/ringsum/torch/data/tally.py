@@ -48,7 +48,7 @@ class Tally(Follower):
     def forget_turn(self) -> None:
         self._turn: Turn | None = None
         self._given = self._passes = self._repeats = self._muted = 0
-        self._is_ahead = False
+        self._is_ahead = self._has_undone_repeats = False
         self._statistics: list[Tensor] = []
         """The running statistics from before this turn's repeats."""
         while self._hooks:
@@ -65,6 +65,9 @@ class Tally(Follower):
             self._hooks = [p.register_hook(self._mute) for p in filled] if self._repeats else []
             if self._repeats:
                 self._statistics = [each.clone() for each in _running_statistics(self._model)]
+        if self._given == index == self._repeats > 0:  # So far the model has seen only repeats.
+            self._has_undone_repeats = self._batches_tracked() > 0
+            self._put_statistics_back()
         self._given = max(self._given, index + 1)
         index -= self._count - len(turn.own)
         return turn.samples[index] if index >= 0 else []
@@ -73,8 +76,7 @@ class Tally(Follower):
         self._passes += 1
         self._is_ahead |= self._given > self._passes
         if self._muted == self._passes:
-            for now, before in zip(_running_statistics(self._model), self._statistics, strict=True):
-                now.data.copy_(before)
+            self._put_statistics_back()
 
     def before_step(self, *, is_applied: bool) -> float:
         if self.refusal is not None:
@@ -89,7 +91,7 @@ class Tally(Follower):
             self._check_passes(len(turn.own))
         if self._muted >= self._repeats or self._has_a_pass_each:
             return turn.fullness if turn.own else 0.0
-        if self._count % len(turn.own):
+        if self._count % len(turn.own) or self._have_statistics_seen_repeats():
             raise Unsupported(
                 f"this step has {len(turn.own)} batches, and {self._repeats} repeats that fill it, "
                 "which would count too. Make a backward pass for each batch, all but the last "
@@ -126,6 +128,20 @@ class Tally(Follower):
             "accumulation= the number of batches in a step, take them from one iterator, sum their "
             "losses in one backward pass or inside no_sync(), and evaluate with another DataLoader"
         )
+
+    def _put_statistics_back(self) -> None:
+        for now, before in zip(_running_statistics(self._model), self._statistics, strict=True):
+            now.data.copy_(before)
+
+    def _batches_tracked(self) -> int:
+        """The most that a layer has added to its statistics in this turn."""
+        pairs = zip(_running_statistics(self._model), self._statistics, strict=True)
+        counts = (now - before for now, before in pairs if not now.is_floating_point())
+        return max((int(each.max()) for each in counts), default=0)
+
+    def _have_statistics_seen_repeats(self) -> bool:
+        """As when a script takes all its batches, and only then calls the model on each."""
+        return not self._has_undone_repeats and self._batches_tracked() >= self._count
 
     def _check_passes(self, real: int) -> None:
         counted = self._passes + 1 - self._muted

@@ -1,0 +1,71 @@
+"""Under the hook, on two ranks: a gradient that is not finite, and several summed passes."""
+
+import copy
+import itertools
+import os
+import sys
+
+import pytest
+import ringsum
+import torch
+import torch.distributed as dist
+from ringsum.torch import HookState, ddp_hook
+from torch import nn
+from torch.nn.parallel import DistributedDataParallel
+
+JOBS = itertools.count()
+
+
+def made(is_hooked, **options):
+    torch.manual_seed(0)
+    module = nn.Sequential(*(nn.Linear(128, 128) for _ in range(3)))
+    model = DistributedDataParallel(module, bucket_cap_mb=0.01, **options)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0)
+    if is_hooked:
+        state = HookState(model, optimizer=optimizer, job=f"j{next(JOBS)}")
+        model.register_comm_hook(state, ddp_hook)
+    torch.manual_seed(dist.get_rank())
+    return model, optimizer
+
+
+def backward(model):
+    model(torch.randn(8, 128)).square().mean().backward()
+    return copy.deepcopy([p.grad for p in model.parameters()])
+
+
+def a_nan_leaves_the_gradients_that_ddp_would():
+    for is_view in False, True:
+        seen = []
+        for is_hooked in False, True:
+            model, optimizer = made(is_hooked, gradient_as_bucket_view=is_view)
+            for _ in range(2):
+                backward(model)
+                optimizer.step()
+                optimizer.zero_grad()
+            with model.module[0].bias.register_hook(lambda g: g * [1, torch.nan][dist.get_rank()]):
+                seen.append(backward(model))
+        if is_view and os.environ["RINGSUM_SIMULATED_DEVICE"]:
+            assert all(each.isnan().all() for each in seen[1])
+            with pytest.raises(ringsum.BadInput):
+                optimizer.step()
+        else:
+            torch.testing.assert_close(*seen, equal_nan=True)
+        optimizer.zero_grad()
+        assert all(each.isfinite().all() for each in backward(model))
+        optimizer.step()
+
+
+def what_earlier_passes_have_left_is_not_compressed_again():
+    for left in (1000, 1000), (500, 1500), (None, 2000):
+        model, _ = made(True)
+        backward(model)
+        own = left[dist.get_rank()]
+        model.zero_grad() if own is None else model.module[1].weight.grad.fill_(own)
+        for _ in range(2):
+            assert ((backward(model)[2] - 1000).abs() < 1).all()
+
+
+if __name__ == "__main__":
+    dist.init_process_group("gloo")
+    globals()[sys.argv[1]]()
+    dist.destroy_process_group()

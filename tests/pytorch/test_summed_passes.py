@@ -1,0 +1,155 @@
+"""A step ends at the update, however many summed passes it has, and whatever became of them."""
+
+import copy
+
+import launching
+import pytest
+import ringsum
+import torch
+from launching import DEVICES, assert_identical
+from ringsum.torch import Diverged, Unsupported
+from torch import nn
+
+WIDTH = 128
+
+
+def batch(*seeds):
+    return torch.randn(32, WIDTH, generator=torch.Generator().manual_seed(hash(seeds) % 2**32))
+
+
+@pytest.mark.parametrize("place", DEVICES)
+@pytest.mark.parametrize("calls_wrapper", [True, False])
+def test_a_steps_first_pass_counts_as_much_as_its_last(job, wrap, place, calls_wrapper):
+    def parts(rank):
+        return [batch(rank, number).T @ batch(number, rank, 1) for number in range(8)]
+
+    def gradient(rank):
+        model = wrap(nn.Linear(WIDTH, WIDTH, device=place), None, rank, 2)
+        forward = model if calls_wrapper else model.module
+        for part in parts(rank):
+            (forward(torch.eye(WIDTH, device=place)).T * part.to(place)).sum().backward()
+        return model.module.weight.grad.cpu()
+
+    assert_identical(gradients := job.each(range(2), gradient))
+    exact = sum(torch.stack(parts(rank)).flatten(1) for rank in range(2)) / 2
+    shares = torch.linalg.solve(exact @ exact.T, exact @ gradients[0].flatten())
+    assert 0.9 < shares[0] < 1.1, shares
+
+
+def test_a_pass_leaves_the_average_of_a_parameter_that_it_does_not_use(job, wrap):
+    def run(rank):
+        parts = nn.ModuleList(nn.Linear(WIDTH, WIDTH) for _ in range(2))
+        model = wrap(parts, None, rank, 2)
+        parts[0](batch(rank)).square().mean().backward()
+        before = parts[0].weight.grad.clone()
+        with model.no_sync():
+            parts[1](batch(rank)).square().mean().backward()
+        parts[1](batch(rank)).square().mean().backward()
+        return parts[0].weight.grad.equal(before)
+
+    assert all(job.each(range(2), run))
+
+
+def test_all_stop_if_one_worker_clears_the_earlier_passes(job, wrap):
+    def run(rank):
+        model = wrap(nn.Linear(WIDTH, WIDTH), None, rank, 2, check_replicas=False)
+        model(batch(rank)).square().mean().backward()
+        if rank:
+            model.zero_grad()
+        model(batch(rank)).square().mean().backward()
+
+    assert [*map(type, job.errors(range(2), run))] == [Diverged] * 2
+
+
+@pytest.mark.parametrize("end", ["update", "zero_grad", "discard"])
+def test_a_weight_holds_for_all_the_passes_of_its_step_and_no_longer(job, wrap, end):
+    def run(rank):
+        model, seen = wrap(nn.Linear(1, 1), None, rank, 2, bits=32), []
+        model.weigh(0 if rank else 100)
+        for _ in range(2):
+            for _ in range(3):
+                model(torch.tensor([1.0 + 2 * rank])).backward()
+            seen.append(model.module.weight.grad.item())
+            {"update": model.optimizer.step, "zero_grad": tuple, "discard": model.discard}[end]()
+            model.zero_grad(set_to_none=False)
+        return seen
+
+    assert job.each(range(2), run) == [[3, 6]] * 2
+
+
+def test_a_later_pass_that_has_no_weight_anywhere_is_refused(wrap):
+    model = wrap(nn.Linear(1, 1), bits=32)
+    model(torch.ones(1)).backward()
+    model.weigh(0)
+    with pytest.raises(Unsupported, match="a step has one weight"):
+        model(torch.ones(1)).backward()
+
+
+PASSES = {"one": lambda _: 1, "three": lambda _: 3, "varying": lambda step: 1 + (step % 4 == 3)}
+
+
+@pytest.mark.parametrize("period", [1, 2, 4])
+@pytest.mark.parametrize("passes", PASSES)
+def test_a_flushed_checkpoint_is_exact_whatever_a_turn_holds(job, wrap, passes, period):
+    def run(rank, saved=None):
+        model, saves = wrap(nn.Linear(WIDTH, WIDTH), None, rank, 2, job=f"j{bool(saved)}"), {}
+        if saved:
+            model.load_state_dict(saved[0])
+            model.ringsum_state.load_state_dict(saved[1])
+        model.flush_every(period)
+        for step in model.steps(11):
+            model.flush_every(period if step < 8 else 0)
+            for number in range(PASSES[passes](step)):
+                model(batch(rank, step, number)).square().mean().backward()
+            model.optimizer.step()
+            model.zero_grad()
+            saves[model.step] = copy.deepcopy(model.state_dict()), model.ringsum_state.state_dict()
+        assert not model.ring.write_offs
+        return saves
+
+    whole = job.each(range(2), run)[0]
+    assert all(whole[step][1]["exact"] for step in range(period, 9, period))
+    assert not whole[11][1]["exact"]
+    assert_identical([whole[11][0], job.each(range(2), lambda r: run(r, whole[4]))[0][11][0]])
+
+
+def overflow(model, scaler):
+    model.zero_grad()
+    scaler.scale(model(torch.ones(1)) * torch.inf).backward()
+
+
+def test_a_state_can_be_saved_straight_after_an_overflow(wrap):
+    model = wrap(nn.Linear(1, 1), scaler=(scaler := torch.amp.GradScaler("cpu")))
+    for step in model.steps(2):
+        overflow(model, scaler) if step else scaler.scale(model(torch.ones(1))).backward()
+        scaler.step(model.optimizer)
+        scaler.update()
+        in_optimizer = model.optimizer.state_dict()["param_groups"][0]["ringsum_step"]
+        assert model.ringsum_state.state_dict()["step"] == in_optimizer == step + 1
+
+
+@pytest.mark.parametrize("mending", ["clamp_", "nan_to_num_"])
+def test_no_update_is_made_of_the_gradients_that_stand_for_an_overflow(wrap, mending):
+    module, scaler = nn.Linear(1, 1), torch.amp.GradScaler("cpu")
+    optimizer, before = torch.optim.AdamW(module.parameters(), fused=True), module.weight.item()
+    overflow(wrap(module, optimizer, scaler=scaler), scaler)
+    for parameter in module.parameters():
+        getattr(parameter.grad, mending)(-5, 5)
+    if mending == "clamp_":
+        scaler.step(optimizer)
+    else:
+        with pytest.raises(ringsum.BadInput):
+            scaler.step(optimizer)
+    assert module.weight.item() == before
+
+
+@pytest.mark.parametrize("device", ["", "1e9,0.002"], ids=["cpu", "simulated"])
+@pytest.mark.parametrize(
+    "case",
+    [
+        "a_nan_leaves_the_gradients_that_ddp_would",
+        "what_earlier_passes_have_left_is_not_compressed_again",
+    ],
+)
+def test_under_the_hook(case, device):
+    launching.run(2, "hook_passes.py", case, RINGSUM_SIMULATED_DEVICE=device)

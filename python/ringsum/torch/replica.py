@@ -1,8 +1,10 @@
 """All that must be the same on every worker: it starts as rank 0's, and steps compare it."""
 
 from collections.abc import Sequence
+from copy import copy
 from typing import Any, Protocol
 
+import numpy as np
 import torch
 from torch import nn
 from torch.optim import Optimizer
@@ -10,15 +12,16 @@ from torch.optim import Optimizer
 from ringsum.core.buffers import Buffer
 from ringsum.core.step import Array, Step
 from ringsum.torch import fingerprint, private
+from ringsum.torch.buffers import overwrite
 from ringsum.torch.errors import Diverged, Unsupported
 from ringsum.torch.optimizers import is_zero_redundancy
 from ringsum.torch.packing import Unpacking, pack
 from ringsum.torch.progress import forget_step
-from ringsum.torch.states import load_into, state_of
+from ringsum.torch.states import form_of, former_types, load_into, rooms_of, state_of
 
 _PARTS = (
     "model.step",
-    "the Loader's place or seed, or whether the last step was applied",
+    "the Loader's place or seed, or whether the last step was applied or left in .grad",
     "weights",
     "buffers that the script has set between two steps",
     "requires_grad, or parameter groups and their settings, such as the learning rate",
@@ -26,6 +29,7 @@ _PARTS = (
     "schedulers",
     "GradScaler",
 )
+_MOMENTS = _PARTS.index("optimizer state")
 _TRACKED_PARTS = fingerprint.PARTS - len(_PARTS)
 
 
@@ -46,10 +50,15 @@ class Replica:
         optimizers: Sequence[Optimizer],
         schedulers: Sequence[Stateful],
         is_checked: bool,
+        shares_buffers: bool,
     ) -> None:
-        self.is_checked = is_checked
+        self.is_checked, self._shares_buffers = is_checked, shares_buffers
         self._module, self._optimizers, self._schedulers = module, optimizers, schedulers
         self._whole = [each for each in optimizers if not is_zero_redundancy(each)]
+        self._split = [each for each in optimizers if is_zero_redundancy(each)]
+        self._parts: list[Optimizer] = []
+        self.has_shards = False
+        """It is one process's. A fingerprint then begins with one of all but the shards."""
         self._tracked: list[Any] = []
         self._parameters = [*module.parameters()]
         self._weights = [p for p in self._parameters if p.requires_grad]
@@ -61,26 +70,67 @@ class Replica:
 
     def add_optimizer(self, optimizer: Optimizer) -> None:
         """A ZeroRedundancyOptimizer's own part, where each worker has the same one."""
-        self._whole.append(optimizer)
+        self._parts.append(optimizer)
 
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
-        return pack(self._state())
+        return pack(self.state())
 
     def prepare(self, header: bytes) -> Sequence[Buffer]:
-        self._incoming = Unpacking(header, self._state(), self._weights[0].device)
+        self._incoming = Unpacking(header, self.rooms(), self.device)
         return self._incoming.buffers
 
     def loaded(self) -> None:
-        """Most of the tensors are the very ones that they are loaded into, and are not copied."""
         assert self._incoming is not None
         state, self._incoming = self._incoming.state(), None
-        if unlike := sorted(state["module"].keys() ^ self._module.state_dict().keys()):
+        self.load(state)
+
+    @property
+    def device(self) -> torch.device:
+        return self._weights[0].device
+
+    def state(self) -> dict[str, Any]:
+        """The module's comes first."""
+        local = self._local_buffers()
+        return {
+            "module": {k: v for k, v in state_of(self._module).items() if k not in local},
+            "unsaved": self._unsaved_buffers(),
+            "optimizers": [*map(_without_step, self._whole)],
+            "parts": [*map(_without_step, self._parts)],
+            "settings": [[*map(_settings, each.param_groups)] for each in self._split],
+            "also": [*map(state_of, self._tracked)],
+        }
+
+    def rooms(self) -> dict[str, Any]:
+        """The tensors that another worker's `state` may be written into."""
+        return {
+            "module": rooms_of(self._module),
+            "unsaved": self._unsaved_buffers(),
+            "optimizers": [*map(rooms_of, self._whole)],
+            "parts": [*map(rooms_of, self._parts)],
+            "also": [*map(rooms_of, self._tracked)],
+        }
+
+    def load(self, state: dict[str, Any]) -> None:
+        """Most of the tensors are the very ones that they are loaded into, and are not copied."""
+        module = state["module"] | self._local_buffers()
+        if unlike := sorted(module.keys() ^ self._module.state_dict().keys()):
             raise Unsupported(f"this worker's model and rank 0's do not both have {unlike[0]}")
-        if (len(state["optimizers"]), len(state["also"])) != (len(self._whole), len(self._tracked)):
+        counts = [len(state[key]) for key in ("optimizers", "settings", "also")]
+        if counts != [len(self._whole), len(self._split), len(self._tracked)]:
             raise Unsupported("this worker and rank 0 were given other optimizers or also=")
-        values = state["module"], *state["optimizers"], *state["also"]
-        for each, value in zip((self._module, *self._whole, *self._tracked), values, strict=True):
-            load_into(each, value)
+        also = map(_with_types_of, map(state_of, self._tracked), state["also"])
+        values = module, *state["optimizers"], *state["parts"], *also
+        objects = self._module, *self._whole, *self._parts, *self._tracked
+        loads = [*zip(objects, values, strict=True)]
+        former = former_types(loads)
+        for each, value in loads:
+            load_into(each, value, None, former)
+        for name, ours in self._unsaved_buffers().items():
+            if form_of(theirs := state["unsaved"].get(name)) == form_of(ours):
+                overwrite(ours, theirs)
+        for optimizer, groups in zip(self._split, state["settings"], strict=True):
+            for group, settings in zip(optimizer.param_groups, groups, strict=True):
+                group.update(settings)
 
     def fingerprint(
         self, step: int, place: object, buffers: list[torch.Tensor], scaler: Stateful | None
@@ -96,17 +146,24 @@ class Replica:
                 [*weights, *fingerprint.some(self._frozen, step)],
                 buffers,
                 (bytes([each.requires_grad for each in self._parameters]), *settings),
-                [each.state.get(weight) or None for each in self._whole for weight in weights],
+                [x.state.get(p) or None for x in (*self._whole, *self._parts) for p in weights],
                 tuple(each.state_dict() for each in self._schedulers),
                 scaler and scaler.state_dict(),
                 *(tuple(map(_summary, each)) for each in tracked),
             ]
-        return fingerprint.take(parts, step)
+        whole = fingerprint.take(parts, step)
+        if not self.has_shards:
+            return whole
+        if self.is_checked:
+            plain = [p for p in weights if private.local(p) is p]
+            parts[_MOMENTS] = [each.state.get(p) or None for each in self._whole for p in plain]
+        return np.concatenate([fingerprint.take(parts, step, with_shards=False), whole])
 
     def check(self, ours: Array, step: Step, number: int) -> None:
         """Raises on every worker, unless all the step's fingerprints were the same."""
         sums, voters = step.sums["(fingerprint)"], len(step.members)
-        if not (differing := fingerprint.differing(sums, voters)):
+        differing = sorted({at % fingerprint.PARTS for at in fingerprint.differing(sums, voters)})
+        if not differing:
             return
         kinds = [type(part).__name__ for part in self._tracked]
         tracked = (" or ".join(kinds[at::_TRACKED_PARTS]) for at in range(_TRACKED_PARTS))
@@ -119,12 +176,42 @@ class Replica:
             "depend on model.step, and not on a worker's own loss, counters or kind of processor"
         )
 
-    def _state(self) -> dict[str, Any]:
-        optimizers = [each.state_dict() for each in self._whole]
-        for each in optimizers:
-            forget_step(each["param_groups"][0])
-        also = list(map(state_of, self._tracked))
-        return {"module": state_of(self._module), "optimizers": optimizers, "also": also}
+    def _local_buffers(self) -> dict[str, Any]:
+        """Those of the module's `state_dict` that stay this worker's own."""
+        if self._shares_buffers:
+            return {}
+        state, buffers = state_of(self._module), {*map(id, self._module.buffers())}
+        return {key: each for key, each in state.items() if id(each) in buffers}
+
+    def _unsaved_buffers(self) -> dict[str, torch.Tensor]:
+        """Those that are not persistent. DDP gives out rank 0's all the same."""
+        saved = {*map(id, state_of(self._module).values())}
+        named = self._module.named_buffers() if self._shares_buffers else ()
+        return {k: v for k, v in named if id(v) not in saved and private.is_plain(v)}
+
+
+def _without_step(optimizer: Optimizer) -> dict[str, Any]:
+    forget_step((state := optimizer.state_dict())["param_groups"][0])
+    return state
+
+
+def _settings(group: dict[str, Any]) -> dict[str, Any]:
+    forget_step(settings := {key: each for key, each in group.items() if key != "params"})
+    return settings
+
+
+def _with_types_of(ours: Any, theirs: Any) -> Any:
+    """A `defaultdict` or a named tuple has travelled as a plain one."""
+    if isinstance(ours, dict) and isinstance(theirs, dict):
+        items = {key: _with_types_of(ours.get(key), each) for key, each in theirs.items()}
+        typed = copy(ours if type(theirs) is dict else theirs)
+        typed.clear()
+        typed.update(items)
+        return typed
+    if isinstance(ours, list | tuple) and type(theirs) in (list, tuple):
+        parts = [*map(_with_types_of, ours, theirs), *theirs[len(ours) :]]
+        return getattr(ours, "_make", type(theirs))(parts)
+    return theirs
 
 
 def _summary(part: Any) -> object:

@@ -268,3 +268,20 @@ def test_a_slow_worker_hands_in_fewer_batches_until_it_has_recovered(launch, dat
     check_each_item_once(crew.ends())
     assert len(counts(crew)) >= 2 * ITEMS
     check_against_plain_pytorch(crew, 2e-4)
+
+
+def test_a_buffer_that_the_first_pass_sets_is_not_set_again_by_a_carried_batch(launch):
+    class Calibrating(Carrying):
+        steps = 3
+
+        def make_model(self):
+            (model := super().make_model()).register_buffer("scale", torch.zeros(1))
+            return model
+
+        def loss(self, items):
+            if not self.model.scale:
+                self.model.scale.fill_(3.0)
+            return super().loss(items)
+
+    crew = launch(Calibrating, 1).ends()
+    assert carried(crew)[1] and crew.result()["model"]["scale"] == 3

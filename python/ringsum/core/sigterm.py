@@ -7,7 +7,8 @@ it would wait for ever.
 import os
 import signal
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 
 
@@ -21,6 +22,35 @@ def catch(handler: Callable[..., None]) -> bool:
     if is_free := is_main and signal.getsignal(signal.SIGTERM) is signal.SIG_DFL:
         signal.signal(signal.SIGTERM, _Handler(handler))
     return is_free
+
+
+@contextmanager
+def catching_first_interrupt(handler: Callable[[], None]) -> Iterator[None]:
+    """A second Ctrl-C raises `KeyboardInterrupt` as usual. A script's own handler stays."""
+    usual, process = signal.default_int_handler, os.getpid()
+
+    def once(*_: object) -> None:
+        signal.signal(signal.SIGINT, usual)
+        if os.getpid() != process:
+            raise KeyboardInterrupt
+        handler()
+
+    is_main = threading.current_thread() is threading.main_thread()
+    if is_main and signal.getsignal(signal.SIGINT) is usual:
+        signal.signal(signal.SIGINT, once)
+    try:
+        yield
+    finally:
+        if signal.getsignal(signal.SIGINT) is once:
+            signal.signal(signal.SIGINT, usual)
+
+
+def outlive() -> None:
+    """SIGTERM and Ctrl-C leave this process be. If it ignored them, so would its children."""
+    signal.signal(signal.SIGTERM, _Handler(lambda *_: None))
+    signal.signal(signal.SIGINT, lambda *_: None)
+    for each in signal.SIGTERM, signal.SIGINT:
+        signal.siginterrupt(each, False)
 
 
 def _mask(how: int, *, is_child: bool = False) -> None:

@@ -33,6 +33,8 @@ class Course:
     """The last round of training before a pause."""
     scribe: str | None = None
     """The worker that writes the log."""
+    awaits_log: bool = False
+    """The scribe is far behind, so the next round does no work."""
 
     def state_dict(self) -> dict[str, Any]:
         return vars(self)

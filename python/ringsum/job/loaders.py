@@ -4,15 +4,16 @@ A batch is kept pickled. Work may change it in place and then be repeated, so ea
 """
 
 import io
+import math
 import multiprocessing
 import os
 import pickle
-import signal
 import threading
 import time
 import traceback
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import AbstractContextManager, nullcontext, suppress
 from itertools import count, repeat
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
@@ -20,13 +21,16 @@ from typing import Any, NamedTuple
 
 import torch
 
+from ringsum.core import sigterm
 from ringsum.job.data import BatchFailed, BatchId, Catalogue, alone
 from ringsum.job.order import extended
 from ringsum.job.seeds import seed_everything
 from ringsum.torch.tensor_bytes import bytes_of
 
 _Unit = tuple[int, int]
+_Around = Callable[[], AbstractContextManager[object]]
 _END = object()
+_SECONDS_TO_END = 10.0
 _SECONDS_BEFORE_REREADING = 0.5
 _UNITS_TRIED = 4
 
@@ -45,12 +49,19 @@ class Read(NamedTuple):
 
 
 class Loaders:
-    def __init__(self, catalogue: Catalogue) -> None:
+    def __init__(
+        self,
+        catalogue: Catalogue,
+        forking: _Around = nullcontext,
+        is_signalled: Callable[[], bool] = bool,
+    ) -> None:
+        self._forking, self.is_signalled = forking, is_signalled
         self._catalogue, self.sources = catalogue, len(catalogue.data.sources)
         self._reader = _Reader(catalogue)
         self._processes: list[_Process] = []
         self._retired: list[_Process] = []
         """Each serves the shards that it had begun, and then ends."""
+        self._dismissed: list[_Process] = []
         self._occasion: object = None
         self._process_of: dict[_Unit, _Process] = {}
         self._reads: dict[BatchId, Future[Read]] = {}
@@ -65,7 +76,7 @@ class Loaders:
             begun = [BatchId(*unit, at) for unit, at in self._held.items() if at]
             self.hold(begun if keeps_shards else [], [])
             count = self._catalogue.data.num_workers
-            self._processes = [_Process(self._reader) for _ in range(count)]
+            self._processes = [_Process(self._reader, self._forking) for _ in range(count)]
 
     def hold(self, fronts: Sequence[BatchId], coming: Sequence[BatchId]) -> None:
         """Forgets all but the units of `fronts`, from those batches on, and reads ahead."""
@@ -76,7 +87,9 @@ class Loaders:
                 self._reads.pop(batch).cancel()
         for idle in {*self._retired} - {*self._process_of.values()}:
             self._retired.remove(idle)
-            idle.close()
+            self._dismissed.append(idle)
+            idle.dismiss()
+        self._dismissed = [each for each in self._dismissed if not each.has_ended()]
         for batch in coming if self._processes else ():
             self._ask(batch)
 
@@ -116,7 +129,9 @@ class Loaders:
 
     def close(self) -> None:
         for process in self._processes + self._retired:
-            process.close()
+            process.dismiss()
+        for process in self._processes + self._retired + self._dismissed:
+            process.has_ended(waits=True)
 
     def _ask(self, batch: BatchId) -> "Future[Read]":
         if batch not in self._reads:
@@ -148,6 +163,10 @@ class _Reader:
         with alone():
             return next(reads)
 
+    def close(self) -> None:
+        """The open shards' generators run their `finally`."""
+        self._open = {}
+
     def _reads_from(self, first: BatchId, unit: Any) -> Iterator[Read]:
         """Stays one batch ahead, to know the last. It then repeats how the unit ended."""
         source = self._sources[first.unit % len(self._sources)]
@@ -177,34 +196,52 @@ class _Process:
     """A reader, forked at its first request and after a death, and the thread that waits for it."""
 
     _pipe: Connection
+    _dismissal: Connection
 
-    def __init__(self, reader: _Reader) -> None:
-        self._reader = reader
+    def __init__(self, reader: _Reader, forking: _Around) -> None:
+        self._reader, self._forking = reader, forking
         self._thread = ThreadPoolExecutor(1, "ringsum-loader")
         self._child: BaseProcess | None = None
+        self._ends_by = math.inf
 
     def submit(self, request: object) -> "Future[Read]":
         if not self._child or self._pipe.closed or not self._child.is_alive():
-            self._end()
+            self._kill()
             self._start()
         return self._thread.submit(self._exchange, self._pipe, request)
 
-    def close(self) -> None:
+    def dismiss(self) -> None:
+        """It first finishes its read, in which it may hold a lock or be writing to a cache."""
         self._thread.shutdown(wait=False, cancel_futures=True)
-        self._end()
+        self._ends_by = time.monotonic() + _SECONDS_TO_END
+        if self._child:
+            with suppress(OSError):
+                self._dismissal.send_bytes(b"")
 
-    def _end(self) -> None:
+    def has_ended(self, *, waits: bool = False) -> bool:
+        """After `dismiss`."""
+        if self._child and waits:
+            self._child.join(max(0.0, self._ends_by - time.monotonic()))
+        if waits or time.monotonic() > self._ends_by:
+            self._kill()
+            return True
+        return not (self._child and self._child.is_alive())
+
+    def _kill(self) -> None:
         if self._child:
             self._child.kill()
             self._child.join(1.0)
 
     def _start(self) -> None:
         context = multiprocessing.get_context("fork")
-        self._pipe, theirs = context.Pipe()
+        (self._pipe, pipe), (self._dismissal, dismissal) = context.Pipe(), context.Pipe()
         # It is no daemon, since `read` may start a DataLoader's processes.
-        self._child = context.Process(target=_serve, args=(self._reader, theirs, os.getpid()))
-        self._child.start()
-        theirs.close()
+        arguments = self._reader, pipe, dismissal, os.getpid()
+        self._child = context.Process(target=_serve, args=arguments)
+        with self._forking():
+            self._child.start()
+        pipe.close()
+        dismissal.close()
 
     @staticmethod
     def _exchange(pipe: Connection, request: object) -> Read:
@@ -219,19 +256,24 @@ class _Process:
             return Read(None, error=traceback.format_exc())
 
 
-def _serve(reader: _Reader, pipe: Connection, parent: int) -> None:
-    def end_with_parent() -> None:
-        while os.getppid() == parent:
-            time.sleep(0.2)
-        os._exit(0)
+def _serve(reader: _Reader, pipe: Connection, dismissal: Connection, parent: int) -> None:
+    def end_when_needless() -> None:
+        while os.getppid() == parent and not dismissal.poll(0.2):
+            pass
+        threading.Timer(_SECONDS_TO_END, os._exit, [0]).start()
+        with reading:
+            reader.close()
+            os._exit(0)
 
     # A signal to the whole job reaches us too, and the worker needs batches until it has paused.
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    sigterm.outlive()
     torch.set_num_threads(1)
-    threading.Thread(target=end_with_parent, daemon=True).start()
+    reading = threading.Lock()
+    threading.Thread(target=end_when_needless, daemon=True).start()
     while True:
-        read = reader.read(*pickle.loads(pipe.recv_bytes()))
+        request = pickle.loads(pipe.recv_bytes())
+        with reading:
+            read = reader.read(*request)
         pipe.send(read[1:])
         pipe.send_bytes(read.pickled or b"")
 

@@ -4,6 +4,9 @@ Every worker makes the same records, and keeps them until a round says that they
 One worker, the *scribe*, writes them, on a thread, so that a slow disk delays no step. When it is
 lost another goes on from there. A record may thus be written twice, and none is left out.
 
+No checkpoint is confirmed before the records up to its step are written, since a resume would not
+make them again. So that this takes seconds, training waits for a log that is slower than its steps.
+
 A copy of the state brings the records that are still owed, in case all who made them die. Members
 must agree on a copy, so it lacks what may be a worker's own: its figures, and `job.log`'s values.
 """
@@ -14,7 +17,8 @@ import math
 import threading
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from copy import deepcopy
 from queue import SimpleQueue
 from typing import Any
@@ -34,6 +38,8 @@ _MOST_KEPT = 20_000
 _MOST_COPIED = 1000
 _SECONDS_TO_WRITE = 10.0
 _SECONDS_OF_REST = 30.0
+_SECONDS_BEHIND = 5.0
+_RECORDS_TIMED = 100
 
 
 class Log:
@@ -45,7 +51,9 @@ class Log:
         """As much of those as is the same on every worker."""
         self._whole_from = self._followed = self._confirmed = self._queued = 0
         self._writer: _Writer | None = None
+        self._former_writers: list[_Writer] = []
         self._rests_until = 0.0
+        self._saved_round, self._save_began = 0, 0.0
         self._stepped_at = time.monotonic()
 
     def add(self, /, **values: Any) -> None:
@@ -76,6 +84,29 @@ class Log:
         self._kept.extend(deepcopy(each) for each in self._shared if each[0] > self._followed)
         self._whole_from = self._followed = self._course.round
 
+    def note_save(self) -> None:
+        self._saved_round, self._save_began = self._course.round, time.monotonic()
+
+    @property
+    def holds_save(self) -> bool:
+        """This worker is writing records that are older than the save. It has not hung."""
+        if not (writer := self._writer) or writer.is_stuck or writer.written >= self._saved_round:
+            return False
+        return bool(writer.done) or time.monotonic() - self._save_began < _SECONDS_TO_WRITE
+
+    @property
+    def is_far_behind(self) -> bool:
+        writer = self._writer
+        return bool(writer and writer.seconds_behind > _SECONDS_BEHIND and not writer.is_stuck)
+
+    @contextmanager
+    def between_records(self) -> Iterator[None]:
+        """Around a fork, whose child would wait for ever for a lock that `log=` holds."""
+        with ExitStack() as stack:
+            for writer in filter(None, [*self._former_writers, self._writer]):
+                stack.enter_context(writer.resting())
+            yield
+
     def report(self, note: Note) -> None:
         if self._writer and self._writer.is_stuck:
             self._rests_until = time.monotonic() + _SECONDS_OF_REST
@@ -103,10 +134,14 @@ class Log:
             self._write(course.round)
 
     def close(self) -> None:
-        if writer := self._writer:
-            self._write(self._course.round + 1)  # An error may have cut the round short.
-            self._resign()
-            writer.join(_SECONDS_TO_WRITE)
+        if not (writer := self._writer):
+            return
+        self._write(self._course.round + 1)  # An error may have cut the round short.
+        self._resign()
+        while not writer.is_stuck:
+            writer.join(0.1)
+        if left := writer.given - writer.done:
+            logger.warning("the log lacks its last %d records, since log= hangs or fails", left)
 
     def _entry(self, values: Record) -> tuple[int, Record]:
         return self._course.round + 1, {"step": self._course.step} | _kept(values)
@@ -119,6 +154,7 @@ class Log:
     def _resign(self) -> None:
         if self._writer:
             self._writer.put(0, None)
+            self._former_writers = [*filter(_Writer.is_alive, self._former_writers), self._writer]
         self._writer, self._queued = None, 0
 
 
@@ -130,7 +166,12 @@ class _Writer(threading.Thread):
         self._sinks = sinks
         self._queue: SimpleQueue[tuple[int, list[Record] | None]] = SimpleQueue()
         self._busy_since: float | None = None
+        self._turnstile, self._emitting = threading.Lock(), threading.Lock()
+        self._seconds_each = 0.0
         self.written = 0
+        """The round up to which it has come."""
+        self.given = self.done = 0
+        """Records."""
         self.start()
 
     @property
@@ -138,20 +179,41 @@ class _Writer(threading.Thread):
         busy = time.monotonic() - (self._busy_since or time.monotonic())
         return busy > _SECONDS_TO_WRITE or not self.is_alive()
 
+    @property
+    def seconds_behind(self) -> float:
+        return (self.given - self.done) * self._seconds_each
+
+    @contextmanager
+    def resting(self) -> Iterator[None]:
+        with self._turnstile, ExitStack() as stack:
+            if not self.is_stuck and self._emitting.acquire(timeout=_SECONDS_TO_WRITE):
+                stack.callback(self._emitting.release)
+            yield
+
     def put(self, up_to: int, records: list[Record] | None) -> None:
+        self.given += len(records or ())
         self._queue.put((up_to, records))
 
     def run(self) -> None:
         try:
             while (item := self._queue.get())[1] is not None:
                 for record in item[1]:
-                    self._busy_since = time.monotonic()
-                    self._emit(record)
+                    self._write(record)
                 self.written, self._busy_since = item[0], None
             for sink in self._sinks:
                 sink.close()
         except OSError as error:
             logger.warning("this worker cannot write the log, so another will: %s", error)
+
+    def _write(self, record: Record) -> None:
+        with self._turnstile:  # A lock is not fair, so a busy writer would never let a fork in.
+            self._busy_since = began = time.monotonic()
+        with self._emitting:
+            self._emit(record)
+        if self.done:  # The first may have had to connect.
+            excess = time.monotonic() - began - self._seconds_each
+            self._seconds_each += excess / min(self.done, _RECORDS_TIMED)
+        self.done += 1
 
     def _emit(self, record: Record) -> None:
         if "warning" in record:

@@ -3,10 +3,11 @@
 It also asks for what `ringsum save` and `ringsum pause` have ordered, and answers them.
 """
 
+import os
 import signal
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from ringsum import _core
 from ringsum.checkpoints import Checkpoint
@@ -85,16 +86,20 @@ class Requests:
         self._carried.clear()
 
     @contextmanager
-    def hearing_sigterm(self) -> Iterator[None]:
+    def hearing_signals(self) -> Iterator[None]:
         """A script that has a handler of its own keeps it, and may call `job.request` there."""
-        if not sigterm.catch(self._on_signal):
-            yield
-            return
+        is_ours = sigterm.catch(self._on_signal)
         try:
-            yield
+            with sigterm.catching_first_interrupt(self._on_interrupt):
+                yield
         finally:
-            if self._signalled_at is None:  # Else a second signal would cut the exit short.
+            if is_ours and self._signalled_at is None:  # Or a second would cut the exit short.
                 signal.signal(signal.SIGTERM, signal.SIG_DFL)
+
+    def _on_interrupt(self) -> None:
+        self._on_signal()
+        with suppress(OSError):  # A handler must not enter `logging`, or a buffered file.
+            os.write(2, b"\nringsum: stopping as for SIGTERM. A second Ctrl-C does not save\n")
 
     def _on_signal(self, *_: object) -> None:
         self._signalled_at = self._signalled_at or time.monotonic()

@@ -40,6 +40,7 @@ _ROUNDS_TO_FLUSH = 2
 _MOST_TRIES = 3
 """The ring waits for a batch's third try, unless it has found the worker slow."""
 _SECONDS_IDLE = 0.005
+_SECONDS_FOR_THE_LOG = 0.02
 _SECONDS_TO_LEAVE = 15.0
 _SIGNALLED = 128 + signal.SIGTERM
 _ALONE = {"rank": 0, "workers": 1}
@@ -106,7 +107,8 @@ class Rounds:
         with ExitStack() as stack:
             for each in (recipe.catalogue, *(task.catalogue for task in recipe.tasks.values())):
                 if each:
-                    self._loaders[each.name] = stack.enter_context(closing(Loaders(each)))
+                    loaders = Loaders(each, self._machine.log.between_records, self._is_signalled)
+                    self._loaders[each.name] = stack.enter_context(closing(loaders))
             stack.enter_context(self._watchdog)
             stack.callback(self._machine.log.close)
             own = {"state": self, "same_start": True, "cancel": self._watchdog.gives_up}
@@ -127,15 +129,19 @@ class Rounds:
             self._machine.absences.step_timeout = settings.step_timeout
             stack.push(self._answer_orders)
             stack.callback(lambda: self._checkpoints.close(is_over=self._ends_for_all))
-            stack.enter_context(self._requests.hearing_sigterm())
+            stack.enter_context(self._requests.hearing_signals())
             if replica:
                 stack.enter_context(replica.failing_together())
             self._watchdog.cancel = exchange.ring.cancel
+            self._watchdog.is_stuck = lambda: exchange.is_stuck
             self._checkpoints.open(exchange.ring)
             while not self._ending:
                 exchange.ring.set_model_step(self._course.step, self._purpose)
                 self._apply(exchange, exchange.next_missed() or self._work(exchange))
                 self._watchdog.note_round()
+
+    def _is_signalled(self) -> bool:
+        return self._requests.seconds_since_signal > 0
 
     def _answer_orders(self, _: object, error: BaseException | None, __: object) -> None:
         """After a failure of this worker alone, another answers them."""
@@ -147,7 +153,7 @@ class Rounds:
     @property
     def _is_held(self) -> bool:
         """The next round carries notes only."""
-        return self._checkpoints.holds_training or self._machine.is_done
+        return self._checkpoints.holds_training or self._machine.is_done or self._course.awaits_log
 
     @property
     def _purpose(self) -> Purpose:
@@ -175,10 +181,11 @@ class Rounds:
                 time.sleep(_SECONDS_IDLE)  # Or rounds would spin while a late worker has the work.
         else:
             exchange.begin(0.0 if (exact := self._checkpoints.parts()) else None)
+        self._report_log(note)
         note.flags |= self._requests.flags()
         self._requests.add_orders(note)
-        if note.flags & Flag.SIGNALLED and "failed" in note.details:
-            del note.details["failed"]  # The signal may have killed a process that was reading.
+        for key in ("failed", "scores") if note.flags & Flag.SIGNALLED else ():
+            note.details.pop(key, None)  # The signal may have killed a process that was reading.
         finished = note.finished
         if self._replica:
             note, exact = self._replica.exchange.settle(note, exact, self._checkpoints.is_ready)
@@ -196,6 +203,14 @@ class Rounds:
         self._unheard = 0 if is_heard and not only_reports else self._unheard + 1
         return outcome
 
+    def _report_log(self, note: Note) -> None:
+        """After the work, by when a quick log has written all of the last round."""
+        if self._machine.log.holds_save:
+            note.details["holds save"] = True
+        if self._machine.log.is_far_behind:
+            note.details["far behind"] = True
+            time.sleep(_SECONDS_FOR_THE_LOG)
+
     # ---- Apply: the same on every worker, whether it took part in the round or replays it
 
     def _apply(self, exchange: Exchange, outcome: Outcome) -> None:
@@ -204,7 +219,9 @@ class Rounds:
         crew = frozenset((*outcome.members, *outcome.skipped))
         is_held, self._is_new = self._is_held, self._is_new and ring.name not in notes.names
         sums = outcome.sums if isinstance(outcome, Step) else {}
-        news = self._checkpoints.apply(notes.of_checkpoints, crew, sums)
+        # A pause may have little time, and its checkpoint matters more than the log.
+        is_put_off = course.pause_at is None and bool(notes.details("holds save"))
+        news = self._checkpoints.apply({} if is_put_off else notes.of_checkpoints, crew, sums)
         if not self._checkpoints.is_ready:
             if ring.name in notes.having(Flag.LEAVING):
                 raise _paused("the job had yet to start, so there is nothing to save", _SIGNALLED)
@@ -242,11 +259,13 @@ class Rounds:
             ring.note_save(news.confirmed.name, time.monotonic() - self._save_began)
         self._follow_saves(news)
         course.round += 1
+        course.awaits_log = course.pause_at is None and bool(notes.details("far behind"))
         machine.log.follow(seat_of(ring.name, self._recipe.rank), notes)
         if self._checkpoints.is_due and not self._ending:
             # A score may swap an average in for the weights, and then back, on all workers alike.
             info, is_scoring = machine.before_save(ring), bool(course.agenda)
             self._save_began = time.monotonic()
+            machine.log.note_save()
             self._checkpoints.begin(course.step, info, wait=is_scoring)
 
     def _take_copy(self, exchange: Exchange, why: str) -> None:

@@ -60,6 +60,10 @@ class _NotFinite(BatchFailed):
     """The gradient is not, after this batch. An earlier one of the step may be the cause."""
 
 
+class _CutShort(BatchFailed):
+    """Its shard has ended after a signal, which may have killed the program that decodes it."""
+
+
 class _Outweighed(Exception):
     """A carried batch weighs far more than the fresh ones, by whose weight it would be divided."""
 
@@ -179,6 +183,8 @@ class Training:
                     exact |= {**self._buffers.changes, **self.sums.pages()}
                     return {key: each.reshape(-1).cpu().numpy() for key, each in exact.items()}
                 note.details["kinds"] = kinds
+        except (_CutShort, _Outweighed):
+            pass
         except BatchFailed as failed:
             if isinstance(failed, _NotFinite) and not self._is_wary:
                 logger.warning("%s sits out step %d: %s", name, course.step, failed.why)
@@ -187,8 +193,6 @@ class Training:
                 note.details["failed"] = self._failures.report(name, self._catalogue, failed)
         except _Overflow:
             note.details["overflow"] = True
-        except _Outweighed:
-            pass
         exchange.begin(None)
         return {}
 
@@ -265,6 +269,8 @@ class Training:
         due, note.ended = ledger.draw(*when, lambda batch: read(batch).is_last, self._draws)
         if not due:
             return None
+        if loaders.is_signalled() and note.ended.any():
+            raise _CutShort(due[-1], "a signal came while its shard was read")
         known, note.checksums = ledger.checksums(name), np.zeros(len(note.ended), np.int64)
         for at, batch in enumerate(due):
             if batch in seen and (checksums := seen[batch].checksums):
@@ -284,7 +290,6 @@ class Training:
         self._begin_sums()
         if carried:
             losses[carried.batch] = carried.loss
-            self._buffers.changes.update(carried.changes)
             self.sums.begin(carried.added)
             for parameter in [*carried.gradients]:
                 parameter.grad = carried.gradients.pop(parameter)
@@ -302,6 +307,8 @@ class Training:
             self._begin(exchange, weight, scale)
             for parameter in exchange.lacking():
                 exchange.add(parameter, parameter.grad)
+        if carried:
+            self._buffers.add_earlier(carried.changes)
         total, unweighed = _total(losses), carried.weight if carried else 0.0
         if unweighed > 2 * weight:
             raise _Outweighed

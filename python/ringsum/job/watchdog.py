@@ -31,6 +31,8 @@ class Watchdog:
         self.gives_up = threading.Event()
         self.cancel: Callable[[], None] = lambda: None
         """Ends the ring's call that is under way."""
+        self.is_stuck: Callable[[], bool] = lambda: True
+        """Not while the ring only waits for a live worker's score, after which it will save."""
 
     def final(self) -> Checkpoint | None:
         """The job's last checkpoint, if it has ended. A sick mount is not waited for."""
@@ -66,7 +68,7 @@ class Watchdog:
             is_told_to_go = (
                 min(waited, self._requests.seconds_since_signal) > _SECONDS_AFTER_A_SIGNAL
             )
-            if is_told_to_go or (quiet > _SECONDS_OF_QUIET and self.final()):
+            if (is_told_to_go and self.is_stuck()) or (quiet > _SECONDS_OF_QUIET and self.final()):
                 self.gives_up.set()
                 self.cancel()
 

@@ -70,6 +70,10 @@ class ReplicaExchange:
 
         self.ring = ReplicaRing(processes, settings["state"], join, is_sharded=bool(sharded))
 
+    @property
+    def is_stuck(self) -> bool:
+        return bool(self._real and self._real.is_stuck)
+
     def begin(self, weight: float | None, loss_scale: float = 1.0, **how: Any) -> None:
         """A second call in a round does nothing. The process's note says that it has given up."""
 

@@ -1,0 +1,99 @@
+"""A dataset that works under a `DataLoader` works in a job's loader processes."""
+
+import multiprocessing
+import os
+import signal
+import subprocess
+import threading
+import time
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+import torch
+from crews import launch  # noqa: F401
+from job_scripts import Script, check_each_item_once
+from ringsum.core.errors import LOST
+from ringsum.job.data import BatchId, Catalogue
+from ringsum.job.loaders import Loaders
+from ringsum.torch import Batches, Stream
+from test_job_changes import Items
+
+FIRST = BatchId(0, 0, 0)
+
+
+def loaders_of(item):
+    loaders = Loaders(Catalogue(Batches(Items(item), 1, num_workers=1), 0, "", is_training=False))
+    loaders.renew("an epoch", keeps_shards=False)
+    return closing(loaders)
+
+
+def test_a_program_that_a_loader_process_starts_is_ended_by_sigterm():
+    def decode(_):
+        with subprocess.Popen(["sleep", "10"]) as decoder:
+            decoder.terminate()
+        return decoder.returncode
+
+    with loaders_of(decode) as loaders:
+        assert loaders.get(FIRST).batch() == -signal.SIGTERM
+
+
+@pytest.mark.parametrize("end", ["of an epoch", "of the job"])
+def test_a_loader_process_finishes_the_read_that_it_has_begun(end):
+    lock, has_begun = multiprocessing.Lock(), multiprocessing.Event()
+
+    def read(index):
+        with lock:
+            has_begun.set()
+            time.sleep(0.5)
+        return index
+
+    with loaders_of(read) as loaders:
+        loaders.hold([FIRST], [FIRST])
+        has_begun.wait()
+        if end == "of an epoch":
+            loaders.renew("the next", keeps_shards=False)
+    assert lock.acquire(block=False)
+
+
+def test_no_loader_process_is_forked_while_the_log_holds_a_lock(launch):
+    class Printing(Script):
+        epochs = 4
+
+        def data(self):
+            self.lock = threading.Lock()
+            return Batches(torch.arange(16.0), 4, self.collate, num_workers=1)
+
+        def collate(self, items):
+            if self.lock.locked():
+                Path("inherited").touch()
+            return torch.stack(items).long()
+
+        def record(self, kind, /, **values):
+            if kind == "log":
+                with self.lock:
+                    time.sleep(0.2)
+            super().record(kind, **values)
+
+    assert not (launch(Printing, 1).ends().folder / "inherited").exists()
+
+
+@pytest.mark.parametrize("processes", [0, 1])
+def test_a_shard_does_not_end_where_sigterm_has_killed_its_decoder(launch, processes):
+    class Decoding(Script):
+        epochs = 1
+
+        def data(self):
+            return Stream([0], self.read, key=list, num_workers=processes)
+
+        def read(self, _):
+            with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as decoder:
+                for batch in torch.arange(40).split(2):
+                    if 10 in batch and self.once("signal"):
+                        os.killpg(0, signal.SIGTERM)
+                        decoder.wait(10)
+                        return
+                    yield batch
+
+    launch(Decoding, 1).ends(LOST)
+    check_each_item_once(launch(Decoding, 1).ends(), 1, range(40))

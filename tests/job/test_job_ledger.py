@@ -179,3 +179,45 @@ def test_an_epoch_of_thirty_million_utterances_starts_within_a_second():
 def test_data_that_cannot_be_dealt_is_refused_with_advice(make, advice):
     with pytest.raises(JobError, match=advice):
         make()
+
+
+def units_of(data, *, is_training=True):
+    catalogue = Catalogue(data, 0, "data", is_training=is_training)
+    return [[*catalogue.unit(BatchId(0, at, 0))] for at in range(catalogue.count(0, 0))]
+
+
+def test_an_evaluation_by_duration_keeps_the_datasets_order_and_the_limit():
+    seconds = np.random.default_rng(0).gamma(4, 3, 500).clip(0.3, 40)
+    batches = units_of(Batches.by_duration(range(500), seconds, 100.0), is_training=False)
+    assert [item for batch in batches for item in batch] == [*range(500)]
+    assert 90 < max(seconds[batch].max() * len(batch) for batch in batches) <= 100
+
+
+def test_an_order_may_yield_one_list_that_it_fills_again():
+    def order(*_):
+        batch = []
+        for first in 0, 2:
+            batch[:] = first, first + 1
+            yield batch
+
+    assert units_of(Batches(range(4), order)) == [[0, 1], [2, 3]]
+
+
+def test_the_endless_sources_of_a_mix_are_given_different_seeds():
+    mixed = Stream.mix({Stream.endless(lambda seed: [seed]): 1 for _ in range(3)})
+    catalogue = Catalogue(mixed, 0, "train", is_training=True)
+    firsts = (mixed.sources[at % 3].read(catalogue.unit(BatchId(0, at, 0))) for at in range(300))
+    assert len({*map(next, firsts)}) == 300
+
+
+@pytest.mark.parametrize("turns", [(1, 2), (2, 1)])
+@pytest.mark.parametrize("kind", ["batches", "stream"])
+def test_a_resume_with_another_number_of_losses_has_the_rest_of_the_epoch(kind, turns):
+    crew = ["w0", "w1"]
+    old, new = (Table(data_of(kind), turns=each, epochs=1) for each in turns)
+    before = Counter(batch for _ in range(6) for batch in old.play(crew, crew))
+    new.ledger.load_state_dict(deepcopy(old.ledger.state_dict()))
+    new.ledger.resume(has_new_data=False)
+    after = Counter(batch for _ in range(200) for batch in new.play(crew, crew))
+    assert not before & after and {*after.values()} == {turns[1]}
+    assert len(before + after) == (39 if kind == "batches" else sum(LENGTHS))

@@ -195,3 +195,16 @@ def test_ringsum_run_restarts_a_sharded_replica_alone(tmp_path):
     assert len([*tmp_path.glob("update-*.jsonl")]) == 8
     check_each_item_once(crew)
     check_full(crew)
+
+
+def test_a_sharded_launch_may_begin_with_a_score_that_calls_only_a_part_of_the_model(replicas):
+    class Decoding(OnReplicas):
+        steps = 3
+
+        def add_tasks(self):
+            self.job.evaluate("valid", self.score, self.data(), steps=3, at_start=True)
+
+        def score(self, items):
+            return {"sum": self.model[0](self.x[items]).sum()}
+
+    check_against_plain_pytorch(replicas(Decoding, "sharded", 1).ends())

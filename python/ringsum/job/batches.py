@@ -1,6 +1,7 @@
 """`Batches`: a dataset that is read by index."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -84,7 +85,10 @@ class Batches(Data):
         num_workers: int = 0,
         version: str | float | None = None,
     ) -> "Batches":
-        """Shuffled batches of items of like duration, each within `max_duration` when padded."""
+        """Shuffled batches of items of like duration, each within `max_duration` when padded.
+
+        An evaluation's batches keep the dataset's order, so that its lists line up with that.
+        """
         seconds = np.asarray(durations)
         if seconds.shape != (len(dataset),) or not len(seconds):
             raise JobError(f"give one duration for each of the dataset's {len(dataset)} items")
@@ -98,6 +102,8 @@ class Batches(Data):
 
     def _list(self, listing: Listing) -> Iterable[Any]:
         seed, epoch, is_training, length = listing
+        if isinstance(self._size, _Buckets) and not is_training:
+            return self._size.in_order
         if callable(size := self._size):
             return size(seed, epoch)
         items = range(len(self._dataset) if length is None else length)
@@ -126,7 +132,18 @@ class _Buckets:
         self._sizes = [int(most // seconds[group].max()) for group in self._items]
         counts = [-(-len(g) // size) for g, size in zip(self._items, self._sizes, strict=True)]
         self._starts = np.cumsum([0, *counts])
+        self._seconds, self._most = seconds, most
         self.digest = digest_of([self._items, self._sizes])
+
+    @cached_property
+    def in_order(self) -> list[range]:
+        starts, longest = [0], 0.0
+        for item, seconds in enumerate(self._seconds.tolist()):
+            longest = max(longest, seconds)
+            if longest * (item + 1 - starts[-1]) > self._most and item > starts[-1]:
+                starts.append(item)
+                longest = seconds
+        return [*map(range, starts, [*starts[1:], len(self._seconds)])]
 
     def __call__(self, seed: int, epoch: int) -> Sequence[list[int]]:
         count = int(self._starts[-1])

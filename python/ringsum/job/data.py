@@ -151,7 +151,7 @@ class Catalogue:
             listing = Listing(self.seed, epoch, self._is_training, self.items)
             with alone(), blaming(f"the function that lists the data of {self.name}"):
                 units = self.data.sources[source].units(listing)
-                listed = units if isinstance(units, Sequence | np.ndarray) else list(units)
+                listed = units if isinstance(units, Sequence | np.ndarray) else [*map(_own, units)]
             if not len(listed):
                 raise JobError(f"epoch {epoch} of {self.name} is empty. Is the data's path right?")
             self._listed[source, epoch] = listed
@@ -182,6 +182,13 @@ def versioned(version: object) -> dict[str, Any]:
     if not isinstance(version := _item(version), str | int | float | None):
         raise JobError(f"version= takes a string or a number, and not a {type(version).__name__}")
     return {} if version is None else {"version": version}
+
+
+def _own(unit: Any) -> Any:
+    """A generator may fill the same list again for its next batch."""
+    if isinstance(unit, torch.Tensor):
+        return unit.clone()
+    return unit.copy() if type(unit) in (list, dict, np.ndarray) else unit
 
 
 def _item(index: Any) -> Any:

@@ -77,7 +77,7 @@ class Job:
         checkpoints: str | os.PathLike[str],
         state: Mapping[str, Any] | None = None,
         config: Any = None,
-        accept: Iterable[str] = (),
+        accept: Iterable[str] | None = (),
         seed: int = 0,
         save_every: int | None = 1000,
         keep: int = 3,
@@ -138,7 +138,7 @@ class Job:
             "max_dropped": whole("max_dropped", max_dropped, 0),
             "max_added": whole("max_added", max_added),
             "start_from": start_from,
-            "accept": accepted_names(accept),
+            "accept": accepted_names(accept or ()),
         }
         self._location, self._config = checkpoints, {} if config is None else config
         self._keep = whole("keep", keep)

@@ -97,6 +97,11 @@ class Ledger:
         """What workers compare in every round."""
         return [self.hands, self.pool, self.cursors, b"%d %d" % (self.lineage, self.to_skip)]
 
+    @property
+    def has_other_turns(self) -> bool:
+        """Before `resume`: the checkpoint is of a script with another number of losses."""
+        return bool(self.pool.shape[-1] != self._shape[-1])
+
     def resume(self, *, has_new_data: bool) -> None:
         """Fits a checkpoint's ledger to this launch. With new data, the epoch starts again."""
         if self._seats_each != self.processes:
@@ -111,6 +116,8 @@ class Ledger:
         elif self.hands.shape[1:] != self._shape:
             self._give_back(self.hands)
             self.hands = np.full((len(self.seats), *self._shape), _NONE)
+        if self.has_other_turns:  # A batch has all of the new turns, or none.
+            self.pool = self.pool.take([*range(_POSITIONS), *[-1] * self._turns], axis=1)
         beyond = self.hands[..., _EPOCH] > self._last_epoch
         self._give_back(self.hands[beyond])
         self.hands[beyond] = _NONE
@@ -263,10 +270,11 @@ class Ledger:
         seats = np.concatenate([seats, others])
         self.hands[seats] = self.hands[np.roll(seats, max(1, len(others)))]
 
-    def deal(self, *, is_shuffled: bool = False, may_list: bool = True) -> None:
+    def deal(self, *, vacated: int | None = None, may_list: bool = True) -> None:
         """Fills every hand, slot by slot, so that a healthy step takes an epoch's next batches.
 
-        Shuffle after a loss, or workers that are lost in order would all be holding the same card.
+        After a loss, give the seat that it has `vacated`. The cards are then shuffled, and if they
+        are few go far from it. Or workers that are lost in order would all hold the same card.
         Unless it `may_list`, it begins no epoch: a task that is due may yet change the data.
         """
         if stuck := [name for name, count in self._unread.items() if count >= _MOST_ROUNDS_UNREAD]:
@@ -277,13 +285,19 @@ class Ledger:
             if empty := _core.survey_hands(self.hands, source)[1]:
                 self._tidy(self.hands, source)
                 cards = self._take(source, empty, may_list=may_list)
-                if is_shuffled:
+                if vacated is not None:
                     order = Permutation(len(cards), self.cursors.tolist())
                     cards = cards[order.between(0, len(cards))]
-                _core.fill_hands(self.hands, source, cards.ravel())
+                first = self.epoch if vacated is None else vacated + len(self.seats) // 2
+                self._fill(source, cards, first if 0 < len(cards) < empty else 0)
         if self._shape[0] == 1:  # The sources of a mix never run out.
             self._tidy(self.hands, 0)
             self._share_the_last(self.hands[:, 0])
+
+    def _fill(self, source: int, cards: Integers, first_seat: int) -> None:
+        hands = np.roll(self.hands, -first_seat, axis=0) if first_seat else self.hands
+        _core.fill_hands(hands, source, cards.ravel())
+        self.hands = np.roll(hands, first_seat, axis=0) if first_seat else hands
 
     def _turn(self, step: int, turn: int) -> dict[str, Any]:
         return {

@@ -184,6 +184,7 @@ class Machine:
         course.carries, ledger.fewer = False, notes.by_seat("draws")
         restarted = ledger.names_of(name for name in notes.details("new") if name in ledger.seats)
         lost = ledger.names_of(ledger.lacking_in(crew)) + restarted
+        vacated = int(ledger.seats_of(lost)[0]) if counts and lost else None
         is_launch = len(notes.details("new")) == len(crew)
         has_worked = counts and not course.agenda and not is_launch
         self._judge_absences(notes, lost if has_worked else [])
@@ -199,7 +200,7 @@ class Machine:
             ledger.list_again()
         self.absences.forget(ledger.is_due)
         ledger.withheld = self._failures.nearly_condemned(self.recipe.catalogue, self.absences.away)
-        ledger.deal(is_shuffled=counts and bool(lost), may_list=not course.agenda)
+        ledger.deal(vacated=vacated, may_list=not course.agenda)
 
     def _judge_absences(self, notes: Notes, lost: list[str]) -> None:
         ledger, absences, catalogue = self.ledger, self.absences, self.recipe.catalogue
@@ -277,6 +278,8 @@ class Machine:
         self._sample.resume()
         if has_new_data := bool(changed & {"data", "seed"}):
             self._failures.forget(self.recipe.catalogue.name)
+        if self.ledger.has_other_turns:
+            course.turn = 0
         self.ledger.resume(has_new_data=has_new_data)
         if SHARD_ORDER in start.accepted and (repeated := self.ledger.rewind_shards()):
             why = (

@@ -127,4 +127,4 @@ def _flattened(record: Record, prefix: str = "") -> Iterator[tuple[str, Any]]:
         if isinstance(value, dict):
             yield from _flattened(value, f"{prefix}{key}/")
         else:
-            yield f"{prefix}{key}", value
+            yield f"{prefix}{key}", value.tolist() if hasattr(value, "tolist") else value

@@ -4,6 +4,7 @@ import math
 import os
 from collections.abc import Callable, Iterable, Mapping, Set
 from dataclasses import replace
+from functools import partial
 from itertools import islice
 from typing import Any
 
@@ -117,6 +118,9 @@ class Stream(Data):
             for stream, weight in weights.items()
             for source in stream.sources
         ]
+        for at in [at for at, source in enumerate(sources) if source.is_endless][1:]:
+            read = partial(_read_apart, sources[at].read, number_of("mix", at, len(sources)))
+            sources[at] = replace(sources[at], read=read)
         return cls._of(sources, num_workers)
 
     @classmethod
@@ -124,3 +128,8 @@ class Stream(Data):
         stream = cls([], iter, key=str, num_workers=num_workers)
         stream.sources = sources
         return stream
+
+
+def _read_apart(read: Callable[[int], Iterable[Any]], offset: int, seed: int) -> Iterable[Any]:
+    """All endless sources list the same seeds, so a mix moves those of each but its first."""
+    return read((seed + offset) % (2 * _SEEDS))

@@ -54,6 +54,9 @@ class Passes:
             raise JobError(
                 "Job divides by the batches' weight; take out set_gradient_divide_factor"
             )
+        # A launch may begin with a score that calls only a part of the model.
+        for each in sorted(self._sharded, key=lambda each: -len([*each.modules()])):
+            fsdp.start(each)
         with ExitStack() as stack:
             for index, each in enumerate(self._sharded):
                 before = (

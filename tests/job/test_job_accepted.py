@@ -163,3 +163,19 @@ def test_an_accepted_freeze_leaves_thawed_what_a_task_has_thawed(launch, has_noi
     )
     flags = [event["flags"] for event in crew.ends().events("flags")][RESUMED:]
     assert flags == [[[False, False], [True, True], [True, True]]] * (STEPS - RESUMED)
+
+
+def test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded(launch):
+    def saved():
+        script = variant(NONE, rate=0.002)()
+        return {
+            "model": script.model.state_dict(),
+            "optimizer": script.optimizer.state_dict(),
+            "step": 0,
+        }
+
+    old = variant(NONE, options={"start_from": saved})
+    launch(variant(old, steps=2), 1).ends()
+    crew = resumed(launch, old, variant(old, rate=0.05)).ends()
+    rates = [event["values"][0] for event in crew.events("settings")]
+    assert rates == pytest.approx([0.002] * RESUMED + [0.05] * (STEPS - RESUMED))

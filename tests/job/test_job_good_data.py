@@ -1,5 +1,6 @@
 """A batch is dropped only after it has failed alone, on workers that could just then do another."""
 
+import functools
 import os
 import threading
 import time
@@ -9,10 +10,11 @@ from signal import SIGKILL
 import pytest
 import torch
 from crews import launch  # noqa: F401
-from job_scripts import ITEMS, Script, check_each_item_once, variant
+from job_scripts import ITEMS, Script, check_each_item_once, history, variant
 from ringsum.checkpoints import Folder
 from ringsum.torch import Batches, Stream
 from test_job_changes import Items
+from test_job_checkpoints import ringsum
 from test_job_survival import in_pairs, restarting
 from torch import nn
 
@@ -132,3 +134,87 @@ def test_a_batch_that_hangs_its_workers_is_dropped_after_four_have_outstayed_the
     crew = launch(variant(Large, linger=lambda _: threading.Event().wait(), options=options), 5)
     crew.wait_for(lambda: any("final" in each.get("tags", ()) for each in crew.events("log")))
     check_each_item_once(crew, 1, {*range(200)} - {20})
+
+
+def test_a_batch_that_is_slow_to_kill_has_only_four_victims(launch):
+    class Swelling(Script):
+        epochs, micro_batches, options = 1, 1, {"min_workers": 1, "straggler_wait": 0.2}
+
+        def data(self):
+            return Batches(range(40), 2, shuffle=False)
+
+        def loss(self, items):
+            if 30 in items:
+                self.record("victim")
+                time.sleep(4)
+                os.kill(os.getpid(), SIGKILL)
+            return super().loss(items)
+
+    check_each_item_once(crew := restarting(launch(Swelling, 6)), 1, {*range(40)} - {30, 31})
+    assert len(crew.events("victim")) == 4
+
+
+def test_an_outage_costs_no_batch_though_a_cache_has_those_that_were_last_read(launch):
+    def data(_):
+        return Batches(Items(functools.lru_cache(32)(stored)), 2)
+
+    crew = launch(variant(Unmounting, data=data, epochs=1, micro_batches=1), 2)
+    check_each_item_once(through_an_outage(crew), 1)
+
+
+def test_a_worker_that_lacks_half_of_the_files_is_no_second_opinion_on_them(launch):
+    class Lacking(Script):
+        epochs = 1
+
+        def data(self):
+            def read(first):
+                assert self.name != "w2" or not first % 20
+                return in_pairs((first, first + 10))
+
+            return Stream(range(0, ITEMS, 10), read, key=list, shuffle=False, num_workers=2)
+
+    crew = launch(variant(Lacking, micro_batches=1))
+    assert crew.codes()[:2] == [0, 0] and "w2: " in crew.output()
+    check_each_item_once(crew, 1)
+
+
+def test_a_read_that_kills_its_loader_process_does_not_cost_the_batch_before_it(launch):
+    def read(shard):
+        for batch in in_pairs(shard):
+            if 10 in batch:
+                os.kill(os.getpid(), SIGKILL)
+            yield batch
+
+    stream = Stream([(0, 20)], read, key=list, num_workers=1)
+    crew = launch(variant(Script, data=lambda _: stream, epochs=1), 1).ends()
+    check_each_item_once(crew, 1, range(10))
+    assert dropped(crew) == {(0, 0, 5)}
+
+
+@pytest.mark.parametrize("trouble", ["a slow read", "two shards at a time"])
+def test_a_rollback_passes_over_the_very_batches_that_had_followed_its_step(launch, trouble):
+    class Streaming(Script):
+        steps, epochs, micro_batches = 20, None, 1
+        options = {"straggler_wait": float("inf")}
+
+        def data(self):
+            shards = [(first, first + 100) for first in range(0, 900, 100)]
+            return Stream(shards, self.read, key=list, num_workers=2 * (trouble != "a slow read"))
+
+        def read(self, shard):
+            if (
+                self.name == "w1"
+                and trouble == "a slow read"
+                and self.job.step
+                and self.once("slow")
+            ):
+                time.sleep(2)
+            return in_pairs(shard)
+
+    def batches(crew):
+        return {batch for event in history(crew)[10:20] for batch, _ in event["batches"]}
+
+    suspects = batches(crew := launch(Streaming).ends())
+    ringsum("rollback", 10, crew.folder / "exp", "--skip-batches", len(suspects))
+    crew = launch(variant(Streaming, options={"straggler_wait": 0.2})).ends()
+    assert not suspects & batches(crew)

@@ -10,6 +10,7 @@ from ringsum.torch import Batches
 from test_job_faults import Gan
 from torch import nn
 from torch.distributed.tensor import DTensor
+from torch.utils.checkpoint import checkpoint
 
 
 def whole(tensor):
@@ -123,3 +124,22 @@ def test_a_sharded_replica_of_one_process_drops_a_batch_whose_gradient_is_not_fi
             return loss, weight
 
     check_each_item_once(replicas(Silent, "sharded", 2, 1).ends(), 1, {*range(40)} - {8, 9, 10, 11})
+
+
+@pytest.mark.parametrize("is_reentrant", [False, True])
+def test_what_a_checkpointed_block_adds_counts_once(launch, is_reentrant):
+    class Recomputing(Script):
+        steps = 2
+
+        def block(self, inputs):
+            self.job.add(items=len(inputs))
+            return self.model(inputs)
+
+        def loss(self, items):
+            inputs = self.x[items].requires_grad_()
+            return checkpoint(self.block, inputs, use_reentrant=is_reentrant).sum(), len(items)
+
+        def update(self):
+            self.record("sums", items=self.job.sums["items"])
+
+    assert [each["items"] for each in launch(Recomputing, 1).ends().events("sums")] == [8, 8]

@@ -4,11 +4,12 @@ import signal
 import time
 from pathlib import Path
 
+import pytest
 from crews import launch  # noqa: F401
 from job_scripts import Script, check_each_item_once, history, variant
 from ringsum.checkpoints import Folder
 from ringsum.core.errors import LOST
-from ringsum.job import log, watchdog
+from ringsum.job import log, requests, watchdog
 from ringsum.torch import Batches
 from support import until
 
@@ -109,3 +110,19 @@ def test_training_waits_for_a_log_that_is_far_behind(launch):
     crew.wait_for(lambda: len(logged(crew)) >= 40)
     crew.close()
     assert len(history(crew)) - len(logged(crew)) <= 5 + 5 / Lagging.seconds
+
+
+@pytest.mark.parametrize("gap", [1, 2])
+def test_sigterms_that_come_steps_apart_add_up_to_a_pause(launch, gap):
+    class Preempted(Script):
+        """Its steps are longer than the time that a signal is given to spread."""
+
+        epochs, faults = None, [(f"w{at}", "loss", 3 + gap * at, signal.SIGTERM) for at in range(2)]
+
+        def main(self):
+            requests._SECONDS_FOR_A_SIGNAL_TO_SPREAD = 0.0
+            super().main()
+
+    crew = launch(Preempted)
+    assert crew.code("w1") == crew.code("w2") == LOST
+    assert Folder(crew.folder / "exp").newest().step == history(crew)[-1]["step"] + 1

@@ -22,7 +22,7 @@ _MOST_SLOW = 256
 class Absences:
     def __init__(self) -> None:
         self.away: dict[str, list[tuple[int, ...]]] = {}
-        """By seat, the batches that were next when it was lost while it was late."""
+        """By seat, the batches that it was late with. They may since have gone to another."""
         self._slow: dict[tuple[int, ...], dict[str, float]] = {}
         """By batch and seat, the seconds of the work that came too late."""
         # This worker's own, and no part of the state.
@@ -89,5 +89,7 @@ class Absences:
         return outlived
 
     def forget(self, is_due: Callable[[BatchId], bool]) -> None:
+        away = self.away.items()
+        self.away = {k: v for k, v in away if any(is_due(BatchId(*batch)) for batch in v)}
         due = [batch for batch in self._slow if is_due(BatchId(*batch))]
         self._slow = {batch: self._slow[batch] for batch in due[-_MOST_SLOW:]}

@@ -29,6 +29,8 @@ class Course:
     """After `job.stop()`, the `steps` and `epochs` that it cut short."""
     saves_asked: int = 0
     """By the script. A worker that asks alone is thus seen to differ."""
+    signalled: list[str] = field(default_factory=list)
+    """The workers that have had SIGTERM. One that is leaving is in the ring, but says no more."""
     pause_at: int | None = None
     """The last round of training before a pause."""
     scribe: str | None = None

@@ -117,7 +117,7 @@ class Catalogue:
 
     def describe(self, batch: BatchId) -> str:
         if self.data.is_indexed:
-            return f"the batch of {self.name} with the items {[*map(_item, self.unit(batch))]}"
+            return f"the batch of {self.name} with the items {[*map(plain, self.unit(batch))]}"
         return f"batch {batch.position} of the shard {self.unit(batch)!s:.300} of {self.name}"
 
     def digest(self, source: int, epoch: int) -> str:
@@ -179,7 +179,7 @@ def digest_of(value: object) -> str:
 
 def versioned(version: object) -> dict[str, Any]:
     """The fact that a script's `version=` adds to a fingerprint."""
-    if not isinstance(version := _item(version), str | int | float | None):
+    if not isinstance(version := plain(version), str | int | float | None):
         raise JobError(f"version= takes a string or a number, and not a {type(version).__name__}")
     return {} if version is None else {"version": version}
 
@@ -191,5 +191,5 @@ def _own(unit: Any) -> Any:
     return unit.copy() if type(unit) in (list, dict, np.ndarray) else unit
 
 
-def _item(index: Any) -> Any:
+def plain(index: Any) -> Any:
     return index.item() if isinstance(index, np.generic | torch.Tensor) else index

@@ -21,8 +21,10 @@ from typing import Any
 from ringsum.core.errors import Error
 from ringsum.job.data import BatchFailed, BatchId, Catalogue
 from ringsum.job.errors import JobError
+from ringsum.job.ledger import Ledger
 from ringsum.job.loaders import Loaders, Read
 from ringsum.job.log import Log
+from ringsum.job.sample import Readable
 
 logger = logging.getLogger("ringsum")
 
@@ -51,9 +53,9 @@ def trying(batch: BatchId) -> Iterator[None]:
 
 
 class Failures:
-    def __init__(self, budget: int, log: Log, was_readable: Callable[[str, int], bool]) -> None:
-        """`was_readable` says of some data's source whether the job has ever read from it."""
-        self._budget, self._log, self._was_readable = budget, log, was_readable
+    def __init__(self, budget: int, log: Log, readable: Callable[[str, int], Readable]) -> None:
+        """`readable` says what the job has been able to read of some data's source."""
+        self._budget, self._log, self._readable = budget, log, readable
         self._suspects: dict[_Key, str] = {}
         """The worker on which each has failed."""
         self._victims: dict[_Key, list[str]] = {}
@@ -83,8 +85,12 @@ class Failures:
             try:
                 if repeat := self._repeat_a_good_one.get(data):
                     repeat()
-                source = batch.unit % loaders.sources
-                if (not repeat or loaders.sources > 1) and self._was_readable(data, source):
+                known = self._readable(data, batch.unit % loaders.sources)
+                if known is Readable.ALL_ITEMS:
+                    loaders.check_items(
+                        batch, {each[2] for each in self._dropped if each[:2] == key[:2]}
+                    )
+                elif known is Readable.SOME and (not repeat or loaders.sources > 1):
                     loaders.check_source(batch)
             except BatchFailed as failed:
                 failed.batch, failed.is_blameless = batch, True
@@ -133,12 +139,18 @@ class Failures:
     # ---- Apply
 
     def judge(
-        self, catalogue: Catalogue, reports: Mapping[str, list[Any]], *, has_good_ones: bool
+        self,
+        catalogue: Catalogue,
+        reports: Mapping[str, list[Any]],
+        ledger: Ledger,
+        *,
+        has_good_ones: bool,
     ) -> None:
         self._failed_alone += has_good_ones and self._worker in reports
         for worker, (numbers, is_unreadable, is_blameless, why) in reports.items():
             key = catalogue.name, *(batch := BatchId(*numbers))
-            if self._suspects.pop(key, None) and not is_blameless:
+            first = self._suspects.pop(key, None)
+            if first and not is_blameless and ledger.is_second_opinion(first, worker):
                 self._drop(catalogue, batch, why, is_unreadable=is_unreadable)
                 continue
             self._suspects[key] = worker

@@ -58,15 +58,30 @@ class Hyperparameters:
         flags = {key: _digest(modes[f"model.{key}"].hex()) for key in ("requires_grad", "training")}
         return {**chosen_of(self._ours["first"]), "model": flags}
 
+    def note_loaded_rates(self) -> None:
+        """After `start_from`, whose file has its own."""
+        bases = {}
+        for name, each in self._objects.items():
+            if isinstance(each, Optimizer):
+                pairs = zip(
+                    self._ours["first"][name].values(), settings_of(each).values(), strict=True
+                )
+                bases[name] = [
+                    base_rate(now) if "initial_lr" in first else now.get("lr")
+                    for first, now in pairs
+                ]
+        self._saved = self._saved | {"bases": bases}
+
     def put_in_changes(self, *, is_accepted: bool) -> None:
         """After a resume. `is_accepted` says that something in the job's identity has changed."""
         old, new = self._saved["first"], self._ours["first"]
-        rest = old.keys() & new.keys()
+        rest, bases = old.keys() & new.keys(), self._saved.get("bases", {})
         for name, each in self._objects.items():
             if isinstance(each, Optimizer) and name in old:
                 if is_accepted:
                     self._check_own_schedulers(name)
-                (schedule := Schedule(name, self._objects, old, new)).put_in_changes()
+                schedule = Schedule(name, self._objects, old, new, bases.get(name))
+                schedule.put_in_changes()
                 rest -= schedule.names
         for name in rest:
             if old[name] != new[name]:
@@ -75,7 +90,7 @@ class Hyperparameters:
         self._modes.put_in_changes(
             self._saved["modes"], self._ours["modes"], self._saved.get("names")
         )
-        self._saved = self._ours | {"own": self._launch.get("own", {})}
+        self._saved = self._ours | {"own": self._launch.get("own", {}), "bases": bases}
 
     def _check_own_schedulers(self, optimizer: str) -> None:
         """The load has given them their old settings back, and we cannot step them again."""

@@ -60,6 +60,8 @@ class Ledger:
         self.epoch = 0
         """All batches of earlier epochs have counted."""
         self.to_skip = 0
+        self._steps_skipped = 0
+        """Which shards and sources a step draws from follows its number."""
         self.hands: Integers = np.full((0, *self._shape), _NONE)
         """By seat, source and slot."""
         self.pool: Integers = np.full((0, self._shape[-1]), _NONE)
@@ -75,7 +77,7 @@ class Ledger:
         self.fewer: Mapping[str, int] = {}
         """How many batches slow seats have drawn, in the round that is being applied."""
         self.withheld: Sequence[BatchId] = ()
-        """Their cards stay in the pool in this round's deal."""
+        """Their cards go to no other worker in this round's deal."""
 
     def _set_seats(self, seats: list[str]) -> None:
         self.seats, self._seat_of = seats, {name: seat for seat, name in enumerate(seats)}
@@ -84,7 +86,9 @@ class Ledger:
         self._looked_up: tuple[list[str], Integers] = [], np.zeros(0, np.int64)
 
     def state_dict(self) -> dict[str, Any]:
-        own = {key: getattr(self, key) for key in (*_SAVED, "_seats_each", "_unread")}
+        own = {
+            key: getattr(self, key) for key in (*_SAVED, "_seats_each", "_unread", "_steps_skipped")
+        }
         return own | {"items": self._catalogue.items}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
@@ -147,6 +151,16 @@ class Ledger:
             self._crew = crew  # So `seat` need not compare them again.
             return []
         return [name for name in self._workers if name not in crew]
+
+    def unheard_in(self, heard: list[str]) -> list[str]:
+        return sorted(self._crew.difference(heard))
+
+    def is_second_opinion(self, first: str, second: str) -> bool:
+        """Those seats are of two workers, or there is only one."""
+        workers = {
+            self._seat_of.get(seat, -self.processes) // self.processes for seat in (first, second)
+        }
+        return len(workers) > 1 or len(self._workers) == 1
 
     def names_of(self, workers: Iterable[str]) -> list[str]:
         """Of all their seats."""
@@ -218,6 +232,7 @@ class Ledger:
         if len(seats) and not self._is_indexed:
             self._note_unread(seats)
         self.to_skip = max(0, self.to_skip - len(drawn))
+        self._steps_skipped = self._steps_skipped + bool(len(drawn)) if self.to_skip else 0
         self.end_epoch()
         return drawn
 
@@ -301,7 +316,7 @@ class Ledger:
 
     def _turn(self, step: int, turn: int) -> dict[str, Any]:
         return {
-            "step": step,
+            "step": step + self._steps_skipped,
             "draws": self._draws,
             "optimizers": (0, self._turns - 1) if self.to_skip else (turn, turn),
             "most_batches": self.to_skip or _NONE,
@@ -358,12 +373,17 @@ class Ledger:
         pool = np.concatenate([self.pool, cards[cards[..., _EPOCH] != _NONE]])
         self.pool = pool[np.lexsort((pool[:, _UNIT], pool[:, _EPOCH]))]
 
+    def _are_withheld(self, cards: Integers) -> Flags:
+        found = np.zeros(cards.shape[:-1], bool)
+        for epoch, unit, _ in self.withheld:
+            found |= (cards[..., _EPOCH] == epoch) & (cards[..., _UNIT] == unit)
+        return found
+
     def _from_pool(self, source: int, most: int, last_epoch: int) -> Integers:
         if not len(self.pool):
             return self.pool
         is_ours = self.pool[:, _UNIT] % self._shape[0] == source
-        for epoch, unit, _ in self.withheld:
-            is_ours &= (self.pool[:, _EPOCH] != epoch) | (self.pool[:, _UNIT] != unit)
+        is_ours &= ~self._are_withheld(self.pool)
         rows = np.flatnonzero(is_ours & (self.pool[:, _EPOCH] <= last_epoch))[:most]
         cards, self.pool = self.pool[rows], np.delete(self.pool, rows, axis=0)
         return cards
@@ -425,7 +445,9 @@ class Ledger:
         if not len(seats):
             return
         pooled = self._from_pool(0, len(seats), self._playable_epoch)
-        from_back, owners = np.nonzero((is_playable & ~is_next).T[::-1])
+        from_back, owners = np.nonzero(
+            (is_playable & ~is_next & ~self._are_withheld(hands)).T[::-1]
+        )
         spare = owners[: len(seats) - len(pooled)], -1 - from_back[: len(seats) - len(pooled)]
         cards = np.concatenate([pooled, hands[spare]])
         hands[spare] = _NONE

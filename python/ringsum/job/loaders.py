@@ -8,6 +8,7 @@ import math
 import multiprocessing
 import os
 import pickle
+import random
 import threading
 import time
 import traceback
@@ -22,7 +23,7 @@ from typing import Any, NamedTuple
 import torch
 
 from ringsum.core import sigterm
-from ringsum.job.data import BatchFailed, BatchId, Catalogue, alone
+from ringsum.job.data import BatchFailed, BatchId, Catalogue, alone, plain
 from ringsum.job.order import extended
 from ringsum.job.seeds import seed_everything
 from ringsum.torch.tensor_bytes import bytes_of
@@ -33,6 +34,7 @@ _END = object()
 _SECONDS_TO_END = 10.0
 _SECONDS_BEFORE_REREADING = 0.5
 _UNITS_TRIED = 4
+_ITEMS_TRIED, _MOST_BAD_ITEMS = 16, 2
 
 
 class Read(NamedTuple):
@@ -46,6 +48,9 @@ class Read(NamedTuple):
     def batch(self) -> Any:
         assert self.pickled is not None
         return pickle.loads(self.pickled)
+
+
+_DIED = Read(None, error="the loader process died, as by a crash or for lack of memory")
 
 
 class Loaders:
@@ -103,8 +108,28 @@ class Loaders:
                 return read
             for other in [each for each in self._reads if each[:2] == batch[:2] and each >= batch]:
                 self._reads.pop(other).cancel()
+        if read is _DIED and not self._catalogue.data.is_indexed:
+            # The next batch may be the cause, since the reader stays one ahead.
+            only = self.read(batch, self._catalogue.unit(batch), looks_ahead=False)
+            if only.result().pickled is not None:
+                self._reads[batch] = only
+                return only.result()
         why = read.error or "the shard is shorter than when it was last read"
         raise BatchFailed(batch, why, is_unreadable=True)
+
+    def check_items(self, batch: BatchId, dropped: Set[int]) -> None:
+        """Raises if several items of other batches cannot be read now.
+
+        They are drawn at random, since a cache may have those that were last read.
+        """
+        count, dice, errors = self._catalogue.count(0, batch.epoch), random.Random(), list[str]()
+        for unit in {*dice.sample(range(count), min(count, _ITEMS_TRIED))} - {batch.unit, *dropped}:
+            indices = [*self._catalogue.unit(batch._replace(unit=unit))]
+            some = [*map(plain, dice.sample(indices, min(1, len(indices))))]
+            errors += filter(None, [self.read(BatchId(-1, 0, 0), some).result().error])
+            if len(errors) > _MOST_BAD_ITEMS:
+                time.sleep(_SECONDS_BEFORE_REREADING)
+                raise BatchFailed(batch, errors[-1], is_unreadable=True)
 
     def check_source(self, batch: BatchId) -> None:
         """Raises if none of a few units from all over that batch's source can be read now."""
@@ -118,9 +143,9 @@ class Loaders:
         time.sleep(_SECONDS_BEFORE_REREADING)
         raise BatchFailed(batch, read.error or "", is_unreadable=True)
 
-    def read(self, batch: BatchId, unit: Any) -> "Future[Read]":
+    def read(self, batch: BatchId, unit: Any, *, looks_ahead: bool = True) -> "Future[Read]":
         """Once, and keeps nothing."""
-        request = batch, unit, frozenset(self._held)
+        request = batch, unit, frozenset(self._held), looks_ahead
         if self._processes:
             return self._process_for(batch[:2]).submit(request)
         future: Future[Read] = Future()
@@ -154,12 +179,12 @@ class _Reader:
         self._is_indexed = catalogue.data.is_indexed
         self._open: dict[_Unit, tuple[int, Iterator[Read]]] = {}
 
-    def read(self, batch: BatchId, unit: Any, held: Set[_Unit]) -> Read:
+    def read(self, batch: BatchId, unit: Any, held: Set[_Unit], looks_ahead: bool) -> Read:
         self._open = {key: each for key, each in self._open.items() if key in held}
         position, reads = self._open.get(batch[:2], (None, None))
-        if reads is None or position != batch.position:
-            reads = self._reads_from(batch, unit)
-        self._open[batch[:2]] = batch.position + 1, reads
+        if reads is None or position != batch.position or not looks_ahead:
+            reads = self._reads_from(batch, unit, looks_ahead)
+        self._open[batch[:2]] = batch.position + 1 if looks_ahead else -1, reads
         with alone():
             return next(reads)
 
@@ -167,7 +192,7 @@ class _Reader:
         """The open shards' generators run their `finally`."""
         self._open = {}
 
-    def _reads_from(self, first: BatchId, unit: Any) -> Iterator[Read]:
+    def _reads_from(self, first: BatchId, unit: Any, looks_ahead: bool) -> Iterator[Read]:
         """Stays one batch ahead, to know the last. It then repeats how the unit ended."""
         source = self._sources[first.unit % len(self._sources)]
         ahead, error, checksum = None, None, 0
@@ -183,8 +208,8 @@ class _Reader:
                     checksums = checksum, (checksum := extended(checksum, source.key(batch)))
                 if position >= first.position:
                     before, ahead = ahead, Read(_pickled(batch), False, None, checksums)
-                    if before is not None:
-                        yield before
+                    if before is not None or not looks_ahead:
+                        yield before or ahead
         except Exception:
             error = traceback.format_exc()
         if ahead is not None:
@@ -251,7 +276,7 @@ class _Process:
             return Read(pipe.recv_bytes() or None, is_last, error, checksums)
         except (EOFError, OSError):
             pipe.close()
-            return Read(None, error="the loader process died, as by a crash or for lack of memory")
+            return _DIED
         except Exception:
             return Read(None, error=traceback.format_exc())
 

@@ -23,7 +23,7 @@ from ringsum.job.modes import Modes
 from ringsum.job.notes import Flag, Note, Notes
 from ringsum.job.order import SHARD_ORDER, Reordered
 from ringsum.job.recipe import Recipe
-from ringsum.job.sample import Sample, ScoredSamples
+from ringsum.job.sample import Readable, Sample, ScoredSamples
 from ringsum.job.sinks import ProgressBar, Sink
 from ringsum.job.state import State
 from ringsum.job.tasks import Tasks
@@ -54,7 +54,7 @@ class Machine:
         self.log = Log(course, [*sinks, *bars])
         modes = Modes(recipe.modules)
         self._buffers = Buffers(recipe.modules)
-        self._failures = Failures(recipe.max_dropped, self.log, self._was_readable)
+        self._failures = Failures(recipe.max_dropped, self.log, self._readable)
         self.absences = Absences()
         shared = recipe, course, modes, self._buffers, self._failures, self.log
         self.training, self.tasks = parts.training(*shared), parts.tasks(*shared)
@@ -187,7 +187,7 @@ class Machine:
         vacated = int(ledger.seats_of(lost)[0]) if counts and lost else None
         is_launch = len(notes.details("new")) == len(crew)
         has_worked = counts and not course.agenda and not is_launch
-        self._judge_absences(notes, lost if has_worked else [])
+        self._judge_absences(notes, lost, has_worked=has_worked)
         if isinstance(outcome, Step) and outcome.flushed and not outcome.members:
             exchange.averages(outcome)  # It writes off aloud what no update will take.
         if counts:
@@ -202,20 +202,21 @@ class Machine:
         ledger.withheld = self._failures.nearly_condemned(self.recipe.catalogue, self.absences.away)
         ledger.deal(vacated=vacated, may_list=not course.agenda)
 
-    def _judge_absences(self, notes: Notes, lost: list[str]) -> None:
+    def _judge_absences(self, notes: Notes, lost: list[str], *, has_worked: bool) -> None:
         ledger, absences, catalogue = self.ledger, self.absences, self.recipe.catalogue
         self._failures.acquit(catalogue, absences.hear_slow(notes))
-        if not lost and not absences.away:
+        unheard = ledger.names_of(ledger.unheard_in(notes.names))
+        if not (lost or unheard or absences.away):
             return
-        new = ledger.names_of(notes.details("new"))
+        new, were_away = ledger.names_of(notes.details("new")), {*absences.away}
         for seat, batches in absences.verdicts(notes, {*ledger.names_of(notes.names)}, new):
-            if any(map(ledger.is_due, batches)):
+            self._failures.judge_lost(catalogue, seat, batches)
+        for seat in dict.fromkeys(lost + unheard) if has_worked else ():
+            if seat in were_away or not (batches := self.training.next_batches(seat)):
+                continue
+            if seat in new or (seat in lost and ledger.present[ledger.seats_of([seat])]):
                 self._failures.judge_lost(catalogue, seat, batches)
-        for seat, was_present in zip(lost, ledger.present[ledger.seats_of(lost)], strict=True):
-            batches = self.training.next_batches(seat)
-            if was_present or seat in new:
-                self._failures.judge_lost(catalogue, seat, batches)
-            elif batches:
+            else:
                 absences.away[seat] = [*map(tuple, batches)]
 
     def _count(self, exchange: Exchange, outcome: Outcome, notes: Notes) -> None:
@@ -223,7 +224,7 @@ class Machine:
         if reordered := notes.details("reordered"):
             raise JobError("on {}, {}".format(*min(reordered.items())))
         if course.agenda:
-            self.tasks.collect(notes)
+            self.tasks.collect(notes, ledger)
         else:
             step, epoch = course.step, ledger.epoch
             self.training.apply(exchange, outcome, notes)
@@ -261,7 +262,9 @@ class Machine:
                 self._sample.begin()
                 self._scored_samples.begin()
             if self.recipe.start_from:
-                self._go_to(start_from.load(self.recipe), ring)
+                place = start_from.load(self.recipe)
+                self._hyperparameters.note_loaded_rates()
+                self._go_to(place, ring)
             self.tasks.schedule_start()
             return
         course, changed = self.course, {name.partition(".")[0] for name in start.changed}
@@ -289,7 +292,7 @@ class Machine:
         self.ledger.to_skip += start.skip_batches
         self.tasks.resume()
         self.absences.resume()
-        course.pause_at = None
+        course.pause_at, course.signalled = None, []
         if course.stopped_under != [self.recipe.steps, self.recipe.epochs]:
             course.stopped_under = None
         if not self.recipe.loss_scale or (course.loss_scale == 1 and not course.scaled_at):
@@ -325,11 +328,11 @@ class Machine:
         self.tasks.schedule(place.step, place.epoch - place.owes_an_epochs_end, place.epoch)
         self.tasks.run_those_ready()
 
-    def _was_readable(self, data: str, source: int) -> bool:
+    def _readable(self, data: str, source: int) -> Readable:
         if data != self.recipe.catalogue.name:
-            return self._scored_samples.was_readable(data)
+            return self._scored_samples.readable(data)
         has_counted = len(self.recipe.catalogue.data.sources) == 1 and self.course.step > 0
-        return has_counted or source in self._sample.state_dict()["readable"]
+        return max(self._sample.readable(source), Readable(has_counted))
 
     def _share_done(self) -> float | None:
         return self.ledger.epochs_dealt / self.recipe.epochs if self.recipe.epochs else None

@@ -254,7 +254,7 @@ class Rounds:
             self.is_applying = False
         if is_due(self._recipe.save_every, step, course.step):
             self._checkpoints.want()
-        self._follow_requests(exchange, notes, len(crew))
+        self._follow_requests(exchange, notes, crew)
         if news.confirmed:
             ring.note_save(news.confirmed.name, time.monotonic() - self._save_began)
         self._follow_saves(news)
@@ -276,7 +276,7 @@ class Rounds:
         exchange.abandon()
         exchange.ring.take_copy()
 
-    def _follow_requests(self, exchange: Exchange, notes: Notes, crew: int) -> None:
+    def _follow_requests(self, exchange: Exchange, notes: Notes, names: frozenset[str]) -> None:
         course, ring = self._course, exchange.ring
         if ring.name in notes.names:
             self._requests.note_heard()
@@ -286,7 +286,11 @@ class Rounds:
         if notes.having(Flag.STOP):
             course.stopped_under = [self._recipe.steps, self._recipe.epochs]
 
-        signalled = len(notes.having(Flag.SIGNALLED))
+        # The others' notes may have left before the signal came, so none goes in its first round.
+        may_leave = ring.name in course.signalled and ring.name in notes.having(Flag.LEAVING)
+        silent = [name for name in course.signalled if name in names and name not in notes.names]
+        course.signalled = sorted(silent + notes.having(Flag.SIGNALLED))
+        signalled, crew = len(course.signalled), len(names)
         is_too_many = signalled and (2 * signalled >= crew or crew - signalled < ring.min_workers)
         if course.pause_at is None and (is_too_many or notes.having(Flag.PAUSE)):
             # The time may run out during the flush, so an ordinary save begins at once.
@@ -296,7 +300,7 @@ class Rounds:
         if course.pause_at is not None:
             if course.round + 1 < course.pause_at:
                 ring.request_flush(ring.next_step + 1)
-        elif ring.name in notes.having(Flag.LEAVING) and not self._machine.is_done:
+        elif may_leave and not self._machine.is_done:
             exchange.abandon()
             ring.leave(_SECONDS_TO_LEAVE)
             raise _paused(f"the job goes on without {ring.name}", _SIGNALLED)

@@ -4,6 +4,7 @@ That is its floats, which machines may round differently, and a few items of dat
 memory. An item may be unreadable on one machine, or augmented by a generator that is not seeded.
 """
 
+import enum
 import json
 import logging
 import os
@@ -38,6 +39,14 @@ _SECONDS_FOR_MORE = 3.0
 _GOLDEN = (5**0.5 - 1) / 2
 
 _Found = Mapping[str, Any]
+
+
+class Readable(enum.IntEnum):
+    """Of what a launch has tried."""
+
+    NONE = 0
+    SOME = 1
+    ALL_ITEMS = 2
 
 
 def places_to_read(items: int) -> list[int]:
@@ -76,6 +85,9 @@ class Sample:
         if not self._is_accepted:
             _check_comparable("train", self._jobs)
 
+    def readable(self, source: int) -> Readable:
+        return Readable(max(each["readable"][source] for each in (self._jobs, self._ours)))
+
     def resume(self) -> None:
         """From now on the job's items are those that this launch's first workers agreed on."""
         keys = () if self._is_accepted else ("items", "columns")
@@ -110,8 +122,8 @@ class ScoredSamples:
         for name, found in () if self._is_accepted else self._runs.items():
             _check_comparable(name, found)
 
-    def was_readable(self, name: str) -> bool:
-        return bool(self._runs[name]["readable"] or self._ours[name]["readable"])
+    def readable(self, name: str) -> Readable:
+        return Readable(max(each[name]["readable"][0] for each in (self._runs, self._ours)))
 
     def adopt_copy(self) -> None:
         """What was last loaded came from another worker, and not from a checkpoint."""
@@ -173,10 +185,12 @@ def _read(data: Data) -> dict[str, Any]:
     columns, contents = steady_columns(items), data.sources[0].contents
     is_steady = all(len(each) == 1 for each in digests[:first])
     is_blind = any(len(each) > 1 for each in digests) and not any(map(varies, columns.values()))
+    sources = {batch.unit for batch, _ in compress(places, items)}
+    is_sound = data.is_indexed and bool(items) and all(items)
     return {
         "items": [min(each) for each in digests[:first]] if is_steady else [],
         "columns": json.dumps(columns) if columns else "",
-        "readable": sorted({batch.unit for batch, _ in compress(places, items)}),
+        "readable": [(at in sources) + is_sound for at in range(len(data.sources))],
         "is_blind": is_blind and data.is_indexed and not (contents and contents.is_whole),
     }
 

@@ -32,7 +32,16 @@ class _Replay(NamedTuple):
 class Schedule:
     """One optimizer and its schedulers, which hold the state that `old` has led to."""
 
-    def __init__(self, name: str, objects: Mapping[str, Any], old: Settings, new: Settings) -> None:
+    def __init__(
+        self,
+        name: str,
+        objects: Mapping[str, Any],
+        old: Settings,
+        new: Settings,
+        bases: list[Any] | None,
+    ) -> None:
+        """`bases` has the rates that `start_from` gave the job, if any. It is kept up to date."""
+        self._bases = bases
         self._name, self._optimizer, self._old, self._new = name, objects[name], old, new
         ours = {
             key: each
@@ -58,6 +67,8 @@ class Schedule:
             before, after = (each.groups for each in next(iter(self._replays.values())))
         for at, group in enumerate(groups):
             changed = merged(before[at], after[at], group)
+            if self._bases and base_rate(before[at]) != base_rate(after[at]):
+                self._bases[at] = base_rate(after[at])
             group.update({key: value for key, value in changed.items() if key != "lr"})
             if isinstance(group.get("lr"), Tensor):
                 group["lr"].fill_(rates[at])
@@ -84,6 +95,9 @@ class Schedule:
         added = self._schedulers.keys() - self._old.keys()
         if added and not _is_close(new["lr"] * base_rate(old), old["lr"] * base_rate(new)):
             raise refusal(self._name, f"{min(added)} is new, and has no place in its schedule")
+        real = self._bases[at] if self._bases else "initial_lr" in old and group.get("initial_lr")
+        scale = real / base_rate(old) if real and base_rate(old) else 1.0
+        is_same = base_rate(old) == base_rate(new)
         is_scaled = bool(base_rate(old)) or not base_rate(new)
         for name, (before, after) in self._replays.items():
             was, should = before.groups[at]["lr"], after.groups[at]["lr"]
@@ -95,10 +109,7 @@ class Schedule:
             if (chosen[0] != chosen[1] or not is_scaled) and _public(before.state) != now:
                 raise refusal(self._name, f"{name} has been moved by more than its plain step()")
         if is_scaled:
-            is_same = base_rate(old) == base_rate(new)
-            factor = (
-                1.0 if is_same else base_rate(new) / (group.get("initial_lr") or base_rate(old))
-            )
+            factor = 1.0 if is_same else base_rate(new) / base_rate(old) / scale
             return self._above_floors(at, rate, rate * factor)
         if len(self._schedulers) > 1:
             names = " and ".join(self._schedulers)
@@ -107,6 +118,7 @@ class Schedule:
             was, should = base_rate(old), base_rate(new)
         if rate and not was:
             raise refusal(self._name, "the script itself has set its rate")
+        was, should = was * scale, should * (scale if is_same else 1.0)
         return float(should * (rate / was) if was else should)
 
     def _above_floors(self, at: int, rate: float, scaled: float) -> float:

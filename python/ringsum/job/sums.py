@@ -34,6 +34,8 @@ class Sums:
         self._kinds: dict[str, list[Any]] = {}
         """For each name: its shape, whether it is an integer, and whether it is on the CPU."""
         self.added: dict[str, Tensor] = {}
+        self._in_forward: set[str] = set()
+        self._is_in_backward = False
 
     def state_dict(self) -> dict[str, Any]:
         return {"kinds": self._kinds}
@@ -46,7 +48,17 @@ class Sums:
     def begin(self, added: Mapping[str, Tensor] = {}) -> None:
         self.added = dict(added)
 
+    def begin_forward(self) -> None:
+        self._in_forward, self._is_in_backward = set(), False
+
+    def begin_backward(self) -> None:
+        self._is_in_backward = True
+
     def add(self, name: str, value: Any) -> None:
+        if not self._is_in_backward:
+            self._in_forward.add(name)
+        elif name in self._in_forward:
+            return  # Activation checkpointing is running that line again.
         try:
             tensor = torch.as_tensor(value).detach()
         except (TypeError, ValueError, RuntimeError):

@@ -165,14 +165,14 @@ class Tasks:
         agenda = self._course.agenda
         agenda += [k for k, task in self._tasks.items() if task.at_start and k not in agenda]
 
-    def collect(self, notes: Notes) -> None:
+    def collect(self, notes: Notes, ledger: Ledger) -> None:
         catalogue = self._tasks[self._course.agenda[0]].catalogue
         assert catalogue
         scores = [each for many in notes.details("scores").values() for each in many]
         for unit, totals in scores:
             self._results.setdefault(unit, totals)
         good = any(totals for _, totals in scores)
-        self._failures.judge(catalogue, notes.by_seat("failed"), has_good_ones=good)
+        self._failures.judge(catalogue, notes.by_seat("failed"), ledger, has_good_ones=good)
 
     def run_those_ready(self) -> None:
         while agenda := self._course.agenda:

@@ -48,6 +48,7 @@ from ringsum.torch.optimizers import parameters_of
 logger = logging.getLogger("ringsum")
 
 _MOST_REFUSALS = 40
+_SECONDS_FOR_THE_LATE = 0.5
 _STEPS_BEFORE_GROWTH = 2000
 _LEAST_SCALE, _MOST_SCALE = 2.0**-14, 2.0**40
 
@@ -364,7 +365,9 @@ class Training:
         turn, values = self._recipe.turns[self._course.turn], read.batch()
         seed_everything(self._recipe.seed, self._catalogue.name, *batch)
         before = marks_of_gradients(turn.parameters)
+        self.sums.begin_forward()
         result = _loss_and_weight(turn.loss(values))
+        self.sums.begin_backward()
         if marks_of_gradients(turn.parameters) != before:
             raise JobError(
                 "loss() has changed a .grad, where the job adds up its micro-batches. Take "
@@ -418,7 +421,9 @@ class Training:
         for each in kinds.values():
             self.sums.announce(each)
         is_last_turn = course.turn == len(self._recipe.turns) - 1
-        self._failures.judge(self._catalogue, failed, has_good_ones=has_counted and is_last_turn)
+        self._failures.judge(
+            self._catalogue, failed, ledger, has_good_ones=has_counted and is_last_turn
+        )
         doubted = self._failures.suspects(self._catalogue.name) if failed else {}
         if names := [name for name, (batch, *_) in failed.items() if batch[1] in doubted]:
             ledger.pass_on(names)
@@ -435,6 +440,9 @@ class Training:
         played = notes.having(Flag.PLAYED)
         is_same = tuple(played) == step.members or set(played) == set(step.members)
         assert is_same, "a note and a gradient count together"
+        if is_skipping and self._lacks_any(played):
+            time.sleep(_SECONDS_FOR_THE_LATE)
+            played = []  # Or the others' good batches would be passed over in place of its own.
         seats = ledger.all_seats_of(played)
         when = self._course.step, self._course.turn
         counted = ledger.count(seats, notes.ended(), *when, notes.checksums())
@@ -442,6 +450,10 @@ class Training:
             for batch in batches:
                 counted = counted[(counted[:, 1:] != batch).any(axis=1)]
         return counted[:0] if is_skipping else counted
+
+    def _lacks_any(self, played: list[str]) -> bool:
+        others = {*self.ledger.seats} - {*self.ledger.names_of(played)}
+        return any(self._peek(seat, self._recipe.micro_batches) for seat in others)
 
     def _follow_paces(self, exchange: Exchange, notes: Notes) -> None:
         if self._recipe.carry:

@@ -72,7 +72,7 @@ class Agent:
         self._busy_at = self._reminded_at = time.monotonic()
         self._not_stranded_at = self._needed_at = time.monotonic()
         self._stuck_ticks = 0
-        self._last_news: int | None = None
+        self._news_of, self._last_news = "", 0
 
     def leave(self, number: int = 0) -> None:
         """Drains this host, for a signal or an order. A signal's handler may call it."""
@@ -94,7 +94,8 @@ class Agent:
                 if delegate.error:
                     raise delegate.error
                 if roster := delegate.roster:
-                    self._print_news(roster)
+                    if roster.is_of(self._terms) or roster.phase == ENDED:
+                        self._print_news(roster)
                     if roster.phase == ENDED:
                         self._stand_up()
                         return roster.code
@@ -220,6 +221,7 @@ class Agent:
             self._terms.hosts,
             self._meeting.address,
             self._terms.launch,
+            self._terms.command,
             is_leaving=self._left_at is not None and not self._has_done_its_part,
             heeds_a_warning=self._warning > 0 and self._parting_code == 128 + self._warning,
             has_given_up=self._has_given_up or self._left_at is not None,
@@ -267,7 +269,8 @@ class Agent:
         return None
 
     def _print_news(self, roster: Roster) -> None:
-        if self._last_news is None:  # What came before this agent's time is no news.
+        if self._news_of != roster.identity:  # What came before this agent's time is no news.
+            self._news_of = roster.identity
             self._last_news = roster.news[-1][0] - (roster.phase == ENDED) if roster.news else 0
         for number, line in roster.news:
             if number > self._last_news:
@@ -285,6 +288,9 @@ class Agent:
         self._reminded_at = time.monotonic()
         if delegate.trouble:
             self._say(delegate.trouble)
+        elif roster and not roster.is_of(self._terms):
+            other = f"--launch {roster.launch}" if roster.launch else "a launch with no --launch"
+            self._say(f"this launch of job {self._board.job} waits for the end of {other}")
         elif roster and roster.phase == GATHERING and self._speaks_for_all(roster):
             here = [*map(host_of, roster.present)]
             missing = self._terms.names.difference(here)

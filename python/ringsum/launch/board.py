@@ -11,7 +11,7 @@ from typing import Any
 
 from ringsum import _core
 from ringsum.core.errors import SettingError
-from ringsum.launch.roster import Report, Roster, Seat
+from ringsum.launch.roster import Outcome, Report, Roster, Seat
 
 AGENTS_A_BUCKET = 32
 """With a key for each agent, nobody could list them. With one for all, their writes would clash."""
@@ -26,7 +26,7 @@ class Board:
         except ValueError as error:
             raise SettingError(f"the coordinator cannot be {url!r}: {error}") from None
         # On etcd, an agent with a wrong secret must not overwrite the roster that it cannot verify.
-        tag = hmac.digest(self.secret.encode(), b"agents 1", "sha256")[:6].hex()
+        tag = hmac.digest(self.secret.encode(), b"agents 2", "sha256")[:6].hex()
         self._key = f"ringsum/{job}/agents-{tag}"
         self._version: int | None = None
         self._roster: Roster | None = None
@@ -38,6 +38,7 @@ class Board:
             self._roster = Roster(**fields) if fields else None
             if self._roster:
                 self._roster.seats = [Seat(*seat) for seat in self._roster.seats]
+                self._roster.earlier = [Outcome(*each) for each in self._roster.earlier]
         return self._roster
 
     def replace(self, roster: Roster) -> bool:

@@ -15,11 +15,11 @@ from functools import cache, partial
 from queue import SimpleQueue
 
 from ringsum import _core
-from ringsum.core.errors import LOST, SettingError
+from ringsum.core.errors import SettingError
 from ringsum.core.launchers import GENERATIONS, rank_in
 from ringsum.launch import rules
 from ringsum.launch.board import AGENTS_A_BUCKET, Board
-from ringsum.launch.roster import ENDED, Report, Roster, Terms, host_of
+from ringsum.launch.roster import ENDED, GATHERING, RUNNING, Report, Roster, Terms, host_of
 
 _LOOKS_A_SECOND = 500
 _SHORTEST_PERIOD_SECONDS = 0.2
@@ -41,6 +41,8 @@ class Delegate:
         self._offered: tuple[Report, float] | None = None
         self._filed: Report | None = None
         self._first_roll: int | None = None
+        self._launch = ""
+        """The identity of this agent's launch. One that was ending when it came is not that."""
         self._since_roll = self._since_epoch = self._asks_the_ring_at = 0.0
         self._observer = cache(lambda: _core.Observer(board.url, board.job, board.secret))
         self._answers: SimpleQueue[frozenset[str]] = SimpleQueue()
@@ -108,15 +110,17 @@ class Delegate:
         """The current roster, or None if this agent has just tried to write one."""
         known, found = self.roster, self._board.roster()
         gap, self._read_at = time.monotonic() - self._read_at, time.monotonic()
-        if known and found and found.last_launch and found.last_launch[0] == known.identity:
-            found = replace(known, phase=ENDED, code=found.last_launch[1])
+        if found and (end := self._own_end(found)):
+            found = end
         elif known and (not found or _age(found) < _age(known)):
             # The store has come back empty or old. The roll call brings the reports back.
             self._board.replace(replace(known, roll=known.roll + 1))
             return None
-        elif not found or (not known and found.phase == ENDED and not self._belongs_to(found)):
+        elif not found or found.phase == ENDED:
             self._board.replace(self._first_after(found))
             return None
+        elif found.is_of(self._terms) and found.phase in (GATHERING, RUNNING):
+            self._launch = found.identity
         # A longer gap was this agent's own pause, or the store's.
         passed = min(gap, self.period + _LOOK_SECONDS)
         self._since_roll = self._since_roll + passed if known and known.roll == found.roll else 0
@@ -125,24 +129,32 @@ class Delegate:
         self.roster = found
         return found
 
-    def _belongs_to(self, ended: Roster) -> bool:
-        return bool(ended.launch) and ended.launch == self._terms.launch and ended.code != LOST
+    def _own_end(self, found: Roster) -> Roster | None:
+        """The last roster of this agent's launch, if that has ended."""
+        for outcome in reversed(found.outcomes):
+            if outcome.identity == self._launch or outcome.settles(self._terms):
+                if outcome.identity == found.identity:
+                    return found
+                end = replace(found, phase=ENDED, code=outcome.code, present=[])
+                end.tell(f"this launch has ended with code {outcome.code}, and another has begun")
+                return end
+        return None
 
     def _first_after(self, last: Roster | None) -> Roster:
-        terms = self._terms
-        first = Roster(terms.shape, math.ceil(terms.hosts / AGENTS_A_BUCKET), terms.launch)
-        if last:
-            first.serial, first.roll, first.generation = last.serial, last.roll + 1, last.generation
-            first.last_launch = last.identity, last.code
-        return first
+        terms, buckets = self._terms, math.ceil(self._terms.hosts / AGENTS_A_BUCKET)
+        return (
+            last.successor(terms, buckets) if last else Roster(terms.shape, buckets, terms.launch)
+        )
 
     def _survey(self, roster: Roster) -> bool:
-        reports = self._board.reports(roster)
-        for other, report in reports.items() if roster.shape != self._terms.shape else ():
-            if report.shape == roster.shape and report.roll > (self._first_roll or 0):
+        reports, terms = self._board.reports(roster), self._terms
+        is_rival = roster.launch == terms.launch and roster.phase in (GATHERING, RUNNING)
+        for other, report in reports.items() if is_rival and not roster.is_of(terms) else ():
+            if roster.is_of(report) and report.roll > (self._first_roll or 0):
                 raise SettingError(
-                    f"this agent has {self._terms.shape}, and that on {host_of(other)} has "
-                    f"{roster.shape}. Give every host the same, or this job a name of its own"
+                    f"this agent has {terms.shape}, and that on {host_of(other)} has "
+                    f"{roster.shape}. Give every host the same, or this job a name of its own. "
+                    "Hosts may have different commands if they have the same --launch"
                 )
         ages = self._since_roll, self._since_epoch
         sight = rules.Sight(reports, *ages, self._stepping, partial(self._lost, roster))

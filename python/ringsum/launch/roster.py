@@ -4,12 +4,15 @@ import secrets
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from ringsum.core.errors import LOST
+
 GATHERING, RUNNING, CLOSING, ENDED = "gathering", "running", "closing", "ended"
 """Before a generation; in it; once it has its result, and some workers still run; afterwards."""
 FAILING, CHANGING, PAUSING = STOPS = "failing", "changing", "pausing"
 """The phases in which a generation is stopped: killed, or signalled so that it may save."""
 
 _NEWS_KEPT = 12
+_OUTCOMES_KEPT = 32
 
 
 class Terms(NamedTuple):
@@ -25,6 +28,8 @@ class Terms(NamedTuple):
     """The options that all agents must share, in words."""
     names: frozenset[str] = frozenset()
     launch: str = ""
+    command: str = ""
+    """A digest. The hosts of a launch that has a name may each have their own."""
 
 
 class Report(NamedTuple):
@@ -35,6 +40,7 @@ class Report(NamedTuple):
     address: str = ""
     """Its MASTER_ADDR:MASTER_PORT for the next generation."""
     launch: str = ""
+    command: str = ""
     first_roll: int = 0
     roll: int = 0
     is_leaving: bool = False
@@ -75,6 +81,21 @@ class Seat(NamedTuple):
     """A host that had it in this generation went silent, and its workers may live."""
 
 
+class Outcome(NamedTuple):
+    """How a launch has ended, for its agents that hear of that late, or come after it."""
+
+    identity: str
+    launch: str
+    commands: list[str]
+    code: int
+    is_held: bool
+
+    def settles(self, terms: Terms) -> bool:
+        """Whether an agent that comes with these terms has nothing left to run."""
+        is_its = self.launch == terms.launch and terms.command in self.commands
+        return bool(self.launch) and is_its and self.code != LOST
+
+
 @dataclass
 class Roster:
     """Any agent may write the next one, by compare-and-swap."""
@@ -85,6 +106,8 @@ class Roster:
     launch: str = ""
     """What the user calls this launch."""
     identity: str = field(default_factory=lambda: secrets.token_hex(8))
+    commands: list[str] = field(default_factory=list)
+    """Of all its agents so far."""
     serial: int = 0
     phase: str = GATHERING
     epoch: int = 0
@@ -119,14 +142,36 @@ class Roster:
     code: int = 0
     is_held: bool = False
     """It has paused on request, and not for a signal, so no scheduler should start it again."""
-    last_launch: tuple[str, int] | None = None
-    """Its identity and code, for its agents that have yet to hear of its end."""
+    earlier: list[Outcome] = field(default_factory=list)
+    """The job's last launches, oldest first."""
     news: list[tuple[int, str]] = field(default_factory=list)
 
     @property
     def spares(self) -> list[str]:
         seated = {seat.agent for seat in self.seats}
         return [agent for agent in self.present if agent not in seated]
+
+    @property
+    def outcomes(self) -> list[Outcome]:
+        """Of the launches that have ended, which may include this one."""
+        own = [Outcome(self.identity, self.launch, self.commands, self.code, self.is_held)]
+        return (self.earlier + own * (self.phase == ENDED))[-_OUTCOMES_KEPT:]
+
+    def successor(self, terms: Terms, buckets: int) -> "Roster":
+        """The first roster of the next launch, once this one has ended."""
+        return Roster(
+            terms.shape,
+            buckets,
+            terms.launch,
+            serial=self.serial,
+            roll=self.roll + 1,
+            generation=self.generation,
+            earlier=self.outcomes,
+        )
+
+    def is_of(self, agent: Terms | Report) -> bool:
+        """Agents of other launches answer roll calls too, while they wait for this one's end."""
+        return (agent.shape, agent.launch) == (self.shape, self.launch)
 
     def seat_of(self, agent: str) -> int | None:
         return next((at for at, seat in enumerate(self.seats) if seat.agent == agent), None)

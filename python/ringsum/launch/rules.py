@@ -69,18 +69,29 @@ class _Decision:
         roster, epoch = self.roster, self.roster.epoch
         is_answered = self._take_answers()
         if roster.epoch == epoch and self.present and self.present <= self.reports.keys():
-            self.wanted = max(self.reports[agent].hosts for agent in self.present)
-            if self._is_abandoned():
-                self._begin_afresh()
-            elif roster.phase == GATHERING:
-                self._gather(is_answered)
-            elif roster.phase == RUNNING:
-                self._run()
-            elif is_answered and all(map(self._has_ended, roster.seats)):
-                self._conclude()
+            own = [report for agent in self.present if roster.is_of(report := self.reports[agent])]
+            if roster.is_of(self.terms):
+                self._go_on(own, is_answered)
+            elif not own or self._blocks_a_whole_launch():
+                return self._next_launch()
         if is_answered and self._needs_a_roll_call(has_changed=roster.epoch != epoch):
             roster.roll += 1
         return roster
+
+    def _go_on(self, own: list[Report], is_answered: bool) -> None:
+        if not own:
+            return
+        roster, self.wanted = self.roster, max(report.hosts for report in own)
+        if roster.phase in (GATHERING, RUNNING):
+            roster.commands = sorted({*roster.commands, *(report.command for report in own)})
+        if self._is_abandoned(own):
+            self._begin_afresh()
+        elif roster.phase == GATHERING:
+            self._gather(is_answered)
+        elif roster.phase == RUNNING:
+            self._run()
+        elif is_answered and all(map(self._has_ended, roster.seats)):
+            self._conclude()
 
     # ---- Who is there
 
@@ -130,16 +141,25 @@ class _Decision:
             f"w{at * len(each) + n}" for at in seats for n in each
         }
 
-    def _is_abandoned(self) -> bool:
+    def _is_abandoned(self, own: list[Report]) -> bool:
         """All of the last launch were killed, and these agents have come since."""
         roster, reports = self.roster, self.reports
-        if all(reports[agent].shape != roster.shape for agent in self.present):
-            return True
         seated = {seat.agent for seat in roster.seats} & reports.keys()
         if not roster.size or seated & self.present:
             return False
         last_heard = max((reports[agent].roll for agent in seated), default=roster.roll_of_the_stop)
-        return all(reports[agent].first_roll >= last_heard for agent in self.present)
+        return all(report.first_roll >= last_heard for report in own)
+
+    def _blocks_a_whole_launch(self) -> bool:
+        """Too few hosts hold the job's name, and this agent's launch has enough to run."""
+        terms, reports = self.terms, [self.reports[agent] for agent in self.present]
+        waiting = sum((it.shape, it.launch) == (terms.shape, terms.launch) for it in reports)
+        return (
+            not self.roster.is_of(terms)
+            and self.roster.phase == GATHERING
+            and self.sight.since_epoch > patience(terms, self.roster)
+            and len(self._fit(self.present)) < terms.min_hosts <= waiting
+        )
 
     def _report(self, seat: Seat) -> Report:
         """What is known of a seat's workers. Its agent may not have seen its ticket yet."""
@@ -159,7 +179,7 @@ class _Decision:
         return [
             agent
             for agent in agents
-            if (report := self.reports[agent]).shape == self.roster.shape
+            if self.roster.is_of(report := self.reports[agent])
             and not (report.is_leaving or report.has_given_up or agent in self.roster.draining)
         ]
 
@@ -167,15 +187,21 @@ class _Decision:
 
     def _begin_afresh(self) -> None:
         roster = self.roster
-        roster.shape, roster.launch = self.terms.shape, self.terms.launch
         roster.restart_count = roster.failures = roster.size = 0
         roster.seats, roster.is_whole, roster.last_formed = [], False, -1
-        roster.has_a_result = False
         self._enter(GATHERING, "no agent of the last launch is left, so this is a new one")
+
+    def _next_launch(self) -> Roster:
+        """This agent's launch takes over. One that had yet to start waits for its turn."""
+        if self.roster.size:
+            self.roster.phase, self.roster.code = ENDED, LOST
+        roster = self.roster.successor(self.terms, self.roster.buckets)
+        roster.tell("too few agents of the last launch are left, so this is a new one")
+        return roster
 
     def _gather(self, is_answered: bool) -> None:
         roster, fit, least = self.roster, self._fit(self.roster.present), self.terms.min_hosts
-        if roster.last_launch and roster.last_launch[1] == 0 and not roster.size:
+        if roster.earlier and roster.earlier[-1].code == 0 and not roster.size:
             # Hosts that come after their job's end must not run it again.
             least = max(least, self.wanted // 2 + 1)
         has_waited = self.sight.since_epoch > self.terms.wait
@@ -195,8 +221,7 @@ class _Decision:
         chosen = [*filter(None, chosen)][:size]
         roster.seats = [Seat(agent, roster.serial + 1, roster.restart_count) for agent in chosen]
         roster.generation, roster.size, roster.started_at = roster.generation + 1, size, time.time()
-        first = self.reports[chosen[0]]
-        roster.master, roster.launch = first.address, first.launch
+        roster.master, roster.has_a_result = self.reports[chosen[0]].address, False
         spares = self._fit(roster.spares)
         line = f"generation {roster.generation} starts on {size} of {self.wanted} hosts"
         if size < self.wanted and (missing := self.terms.names - {*map(host_of, self.present)}):
@@ -290,9 +315,15 @@ class _Decision:
         roster = self.roster
         reports = [self._report(seat) for seat in roster.seats]
         is_signalled = any(report.is_leaving for report in reports)
-        if finishers := [report.code for report in reports if _has_the_result(report)]:
-            self._end(_worst(finishers), "a worker failed after the last checkpoint")
-        elif roster.phase == CLOSING:
+        finishers = [report.code for report in reports if _has_the_result(report)]
+        silent = map(self._report, filter(self._is_silent, roster.seats))
+        if finishers and any(report.has_finished for report in silent):
+            finishers.append(_FAILED)
+        # A signal has cut off what a script does after its `Job`, so that must be done again.
+        is_cut_short = any(it.has_finished and it.is_leaving and it.code for it in reports)
+        if any(finishers) or (finishers and not is_cut_short):
+            self._end(_worst(finishers), "a worker failed or was lost after the last checkpoint")
+        elif roster.phase == CLOSING and not is_cut_short:
             codes = {seat: self._final_code(seat) for seat in roster.seats}
             hosts = some_of(host_of(s.agent) or s.last_host for s, code in codes.items() if code)
             self._end(_worst(codes.values()), f"the workers of {hosts} did not finish")

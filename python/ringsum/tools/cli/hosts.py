@@ -43,9 +43,12 @@ def hosts(
     for _, line in roster.news:
         typer.echo(line)
     launch = os.environ.get("RINGSUM_LAUNCH", roster.launch)
-    if result and (roster.phase, roster.launch) != (ENDED, launch):
+    if not result:
+        raise typer.Exit(roster.code)
+    ends = [outcome for outcome in roster.outcomes if outcome.launch == launch]
+    if not ends or (roster.launch == launch and roster.phase != ENDED):
         raise Error(f"job {board.job} has no result: its agents still run, died or never started")
-    raise typer.Exit(_HELD if result and roster.is_held else roster.code)
+    raise typer.Exit(_HELD if ends[-1].is_held else ends[-1].code)
 
 
 def drain(

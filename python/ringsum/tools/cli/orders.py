@@ -2,16 +2,20 @@
 
 import secrets
 import time
+from contextlib import suppress
 from typing import Annotated
 
 import typer
 
 from ringsum.core.errors import Error
+from ringsum.launch.board import Board
+from ringsum.launch.roster import RUNNING
 from ringsum.tools.cli import options
 from ringsum.tools.cli.status import find
 from ringsum.tools.watch import Observer, State, Status
 
 _SECONDS_FOR_A_RESTART = 30.0
+_LOOK_EVERY_SECONDS = 0.1
 _TIMEOUT = 1200.0
 """More than it takes a job to give up on its storage, and to say why."""
 _Timeout = Annotated[float, typer.Option(min=0, help="Seconds to wait for the checkpoint.")]
@@ -38,7 +42,15 @@ def pause(
 
     It returns once the checkpoint is confirmed. The job is found as by `ringsum status`.
     """
-    _order("pause", find(coordinator, job), timeout)
+    _order("pause", observer := find(coordinator, job), timeout)
+    # An agent that came before the others knew of the pause would end with them, and not resume.
+    board = Board(observer.coordinator, observer.job, observer.secret)
+    deadline = time.monotonic() + _SECONDS_FOR_A_RESTART
+    with suppress(ConnectionError):  # The store of `ringsum run -n` ends with its job.
+        while (
+            (roster := board.roster()) and roster.phase == RUNNING and time.monotonic() < deadline
+        ):
+            time.sleep(_LOOK_EVERY_SECONDS)
 
 
 def _order(what: str, observer: Observer, timeout: float) -> None:

@@ -1,10 +1,12 @@
 """`ringsum run`: a whole job on this machine's loopback, or one host's agent in a fleet."""
 
 import os
+import shlex
 import signal
 import socket
 import sys
 import time
+import zlib
 from collections.abc import Callable
 from contextlib import closing
 from typing import Annotated, Any
@@ -126,6 +128,8 @@ def run(
         layout = Layout(per_host, processes, group or Group.JOB)
         shape = f"ringsum {_core.VERSION} with --per-host {per_host}"
         shape += f" --processes {processes} --group {layout.group.value}" if processes else ""
+        digest = f"{zlib.crc32(os.fsencode(shlex.join(command))):08x}"
+        shape += "" if launch else f" and a command whose digest is {digest}"
         terms = Terms(
             hosts=hosts,
             min_hosts=min_hosts or (hosts + 1) // 2,
@@ -136,6 +140,7 @@ def run(
             shape=shape,
             names=frozenset(expand(names)),
             launch=launch,
+            command=digest,
         )
         name = host or socket.gethostname()
         raise typer.Exit(_run_an_agent(command, layout, terms, name, grace, printer))

@@ -34,7 +34,8 @@ class Observer:
     def __init__(self, coordinator: str, job: str, secret: str | None = None) -> None:
         self.coordinator = coordinator
         self.job = job
-        self._core = _core.Observer(coordinator, job, secret or os.environ.get("RINGSUM_SECRET"))
+        self.secret = secret or os.environ.get("RINGSUM_SECRET")
+        self._core = _core.Observer(coordinator, job, self.secret)
         self._next_survey = 0.0
         self._flows: list[racks.Flow] = []
 

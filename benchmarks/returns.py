@@ -68,7 +68,7 @@ ROWS = {
 
 def work(row: Row) -> None:
     shapes = {f"t{index:02}": (row.values // _TENSORS // 500, 500) for index in range(_TENSORS)}
-    ring = ringsum.join(shapes, bits=row.bits)
+    ring = ringsum.join(shapes, bits=row.bits, stateless=True)
     size = row.values // _TENSORS
     noise = np.random.default_rng().standard_normal(2 * size, np.float32)
     leaving: list[int] = []

@@ -59,6 +59,38 @@ def test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own(cre
     assert REFUSAL in str(ask(crew.start([2]), JOIN))
 
 
+def run_commands(crew, monkeypatch, *folders):
+    """As a shell would, each in a folder of its own. The last is left running."""
+    workers = []
+    for folder in folders:
+        ask(workers, "steps(1), ring.close()")
+        (crew.folder / folder).mkdir(exist_ok=True)
+        monkeypatch.chdir(crew.folder / folder)
+        workers = crew.launch(3, lockstep=False)
+    return workers
+
+
+@pytest.mark.parametrize(
+    ("commands", "restarts", "is_refused"),
+    [("ab", "a", True), ("abc", "a", True), ("ab", "b", False), ("aba", "a", False)],
+)
+def test_a_shells_finished_command_does_not_enter_a_later_ones_job(
+    crew, monkeypatch, commands, restarts, is_refused
+):
+    lose_the_last(workers := run_commands(crew, monkeypatch, *commands))
+    tell(workers, "steps(10**6)")
+    monkeypatch.chdir(crew.folder / restarts)
+    assert (REFUSAL in str(ask(crew.start([2]), JOIN))) == is_refused
+
+
+def test_a_shells_finished_command_does_not_found_the_next_ones_job(crew, monkeypatch):
+    ask(run_commands(crew, monkeypatch, "a"), "steps(1), ring.close()")
+    restart = crew.start([2])
+    monkeypatch.chdir(crew.folder)
+    tell(crew.start([0, 1]), JOIN)
+    assert REFUSAL in str(ask(restart, JOIN))
+
+
 FOLDS = """
 import os, pathlib, sys, time, numpy, ringsum
 tried = pathlib.Path("tried")

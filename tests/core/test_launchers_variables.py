@@ -151,3 +151,13 @@ def test_a_worker_whose_master_address_named_its_job_is_told_that_the_spelling_c
 def test_a_setting_of_the_wrong_type_is_named(settings):
     with pytest.raises(SettingError, match="step_timeout cannot be"):
         settings(BATCH, step_timeout=timedelta(minutes=30))
+
+
+@pytest.mark.parametrize("variables", ["", "SLURM_JOB_ID=70", BATCH])
+def test_a_launch_by_mpich_needs_a_name(monkeypatch, variables):
+    for pair in f"{variables} PMI_RANK=0 PMI_SIZE=1".split():
+        monkeypatch.setenv(*pair.split("="))
+    with ringsum.Coordinator() as store:
+        with pytest.raises(SettingError, match=r"PMI_RANK=0.*RINGSUM_JOB"):
+            ringsum.join({"w": (4,)}, store.url).close()
+        ringsum.join({"w": (4,)}, store.url, job="speech").close()

@@ -232,3 +232,12 @@ def test_a_requeue_with_a_new_secret_follows_a_launch_that_never_formed(
     until(leaves_a_rendezvous)
     monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
     etcd.launch(NEW)
+
+
+def test_a_later_generation_with_another_secret_leaves_a_live_run_alone(
+    etcd: Launcher, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    live = etcd.launch(OLD)
+    monkeypatch.setenv("RINGSUM_GENERATION", "1")
+    etcd.assert_refused(NEW)
+    etcd.job.step(live)

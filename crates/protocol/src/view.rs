@@ -17,9 +17,20 @@ pub struct Peer {
     pub host: String,
     /// The same for workers that can prove one another's end. Zero if it is unknown.
     pub machine: u32,
+    /// What its script or launcher calls its rank. Its place in a ring is another matter.
+    pub number: Option<i64>,
+    /// A digest of its command line and folder. Zero if that is not to be compared.
+    pub command: u32,
     pub rack: String,
     pub address: SocketAddr,
     pub incarnation: Incarnation,
+}
+
+impl Peer {
+    /// Sorts workers as their script counts them, so that the least is its rank 0.
+    pub fn seniority(&self) -> (i64, usize, &str) {
+        (self.number.unwrap_or(i64::MAX), self.name.len(), &self.name)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -285,6 +296,8 @@ pub struct View {
     pub launch: Launch,
     /// See [`lockstep`](crate::lockstep).
     pub is_lockstep: bool,
+    /// Each [`Peer::command`] that has run an earlier job of this name to its end, oldest first.
+    pub finished_commands: Vec<u32>,
     pub ring: RingId,
     pub quorum: Quorum,
     /// Where this ring starts, and so the fate of the last ring's attempt in flight.

@@ -40,6 +40,8 @@ impl Ring {
                 name,
                 host: String::new(),
                 machine: 0,
+                number: None,
+                command: 0,
                 rack: String::new(),
                 address,
                 incarnation,

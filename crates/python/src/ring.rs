@@ -288,6 +288,10 @@ impl Ring {
         py.detach(|| self.ring.members())
     }
 
+    fn members_by_rank(&self, py: Python<'_>) -> Vec<String> {
+        py.detach(|| self.ring.members_by_rank())
+    }
+
     fn schedule(&self, py: Python<'_>) -> Option<String> {
         py.detach(|| self.ring.schedule()).map(|schedule| schedule.to_string())
     }

@@ -32,6 +32,8 @@ pub struct Config {
     pub launch: Launch,
 
     pub name: String,
+    /// Its rank, as its script or launcher counts.
+    pub number: Option<i64>,
     /// A launcher has numbered this worker.
     pub has_launcher: bool,
     pub host: String,

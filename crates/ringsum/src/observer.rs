@@ -41,6 +41,8 @@ impl Observer {
             name: OBSERVER.to_owned(),
             host: String::new(),
             machine: 0,
+            number: None,
+            command: 0,
             rack: String::new(),
             address: SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
             incarnation: Incarnation(random()),

@@ -156,6 +156,8 @@ pub fn peer((name, rack, address, incarnation): PeerOutline) -> Peer {
         name,
         host: String::new(),
         machine: 0,
+        number: None,
+        command: 0,
         rack,
         address,
         incarnation: Incarnation(incarnation),

@@ -23,6 +23,7 @@ use ringsum_store::{Entry, Guarded, Reading, Store, StoreError};
 use tokio::time::timeout;
 
 use crate::portable::{self, Portable, encode};
+use crate::requeues::{count_of, is_requeue_of};
 
 const KNOCKS_AT_ONCE: usize = 64;
 /// A worker that has just begun to listen reads its residual's files before it answers.
@@ -85,7 +86,7 @@ impl Registry {
 
     /// Whether a later start of our launch has begun a run with another secret.
     pub async fn is_requeued_under_another_secret(&self) -> bool {
-        matches!(self.unverified_view().await, Ok(Some((_, view))) if view.launch.follows(self.launch))
+        matches!(self.unverified_view().await, Ok(Some((_, view))) if is_requeue_of(view.launch, self.launch))
     }
 
     /// The version of the view, if that is of a run which had another secret, and has ended.
@@ -98,7 +99,7 @@ impl Registry {
         let note = portable::decode::<RunNote>(&note).unwrap_or_default();
         // The members of a large ring do not all get to note their close.
         let open = Vec::from_iter(note.open(&view).map(|member| member.address));
-        let has_ended = self.launch.follows(view.launch)
+        let has_ended = is_requeue_of(self.launch, view.launch)
             || (open.len() < view.members.len()
                 && open.iter().all(|address| self.secret.suffices_for(address.ip()))
                 && all_have_gone(open, &self.secret).await);
@@ -175,7 +176,7 @@ impl Registry {
         };
         // In this order, since a run of ours may replace the ended one at any moment.
         // The launch before a requeue may have got no further than its rendezvous.
-        if self.launch.generation == 0
+        if count_of(self.launch) == 0
             && self.ended_under_another_secret().await?.is_none()
             && !self.is_written_by_us(&keys.ring).await?
         {

@@ -22,6 +22,12 @@ pub fn count_of(launch: Launch) -> u64 {
     launch.generation / GENERATIONS_A_REQUEUE
 }
 
+/// Whether Slurm has requeued `earlier` as `later`. Generations cannot show that two starts are of
+/// one launch, since every launcher counts its own from 0.
+pub fn is_requeue_of(later: Launch, earlier: Launch) -> bool {
+    later.id == earlier.id && count_of(later) > count_of(earlier)
+}
+
 /// Whether the store holds a larger count than ours. If not, it gets ours, with no challenge.
 pub async fn is_requeued(store: &Store, launch: Launch) -> Result<bool, StoreError> {
     Ok(larger_count(store, launch).await?.is_some())

@@ -28,6 +28,13 @@ fn kind(config: &Config) -> Option<u64> {
         .then(|| digest(&(&config.coordinator, &config.job, JobConfig::of(config))))
 }
 
+/// See [`Peer::command`](ringsum_protocol::Peer::command).
+pub fn command(config: &Config) -> u32 {
+    let words = Vec::from_iter(std::env::args_os());
+    let folder = std::env::current_dir().unwrap_or_default().into_os_string();
+    kind(config).map_or(0, |_| digest(&(words, folder)) as u32 | 1)
+}
+
 pub fn note(config: &Config, run: u64, is_finished: bool) {
     let Some(kind) = kind(config) else { return };
     let line = format!("{kind} {run} {is_finished}\n");

@@ -192,6 +192,8 @@ impl World {
             name: format!("w{name}"),
             host: String::new(),
             machine: 0,
+            number: None,
+            command: 0,
             rack: String::new(),
             address: SocketAddr::from((Ipv4Addr::LOCALHOST, name as u16)),
             incarnation: Incarnation(self.rng.bits() << 16 | name as u64),

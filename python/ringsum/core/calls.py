@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ringsum.core.errors import CallMismatch, Error
-from ringsum.core.names import by_number, some_of
+from ringsum.core.names import some_of
 from ringsum.core.ring import Ring
 
 Op = Literal["sum", "product", "min", "max", "and", "or", "xor"]
@@ -37,7 +37,7 @@ class Calls:
         self._ended_by: str | None = None
         self.name, self.is_replaced, self.note_save = ring.name, ring.is_replaced, ring.note_save
         self.announce_save = ring.announce_save
-        self.names = names or tuple(sorted(ring.members, key=by_number))
+        self.names = names or ring.members_by_rank
 
     @contextmanager
     def or_end_the_run(self) -> Iterator[None]:

@@ -61,8 +61,8 @@ def join(
         state: The model and optimizer, for a worker that is new or too far behind: a list of
             arrays that the trainer updates in place, or a `SharedState`. It is touched only on the
             caller's thread, inside `join`, `finish`, `allreduce` or `catch_up`, and in a restart's
-            set-up also inside `load_state_dict` or a save. Without it, a worker that joins a
-            running job simply starts at its current step.
+            set-up also inside `load_state_dict` or a save. Without it, a worker that comes
+            after the job's first step is refused, unless it says `stateless=True`.
         cancel: If any thread sets it while this call waits, the call raises `Cancelled`.
         desk: For `Job`: where the orders of `ringsum save` and `ringsum pause` arrive.
         options: See `Compression`, `Network`, `Timeouts` and `Recovery` in `ringsum.core.options`.
@@ -86,6 +86,8 @@ def join(
         bits, options["compression"], options["tensor_bits"] = 32, None, None
     given = {"coordinator": coordinator, "name": name, "workers": workers, "bits": bits, **options}
     settings = resolve(shares_model=access is not None, **given)
+    if not (options.get("job") or os.environ.get("RINGSUM_JOB")):
+        launchers.refuse_a_nameless_launch(settings.workers)
     checked = {key: _shape(key, shape) for key, shape in shapes.items()}
     exact, divisor = set(exact), options.get("divisor")
     widths = _widths(checked, exact, options.get("tensor_bits") or {}, settings)
@@ -129,6 +131,13 @@ def join(
     try:
         if watched and watched.refusal:
             raise JoinError(watched.refusal)
+        if core.next_step() and not (access or settings.stateless):
+            raise JoinError(
+                f"{settings.name} cannot enter job '{settings.job}', which has made "
+                f"{core.next_step()} steps, since it would count with other weights than the "
+                "job's. Give every worker's join() the weights as state=, so that it is sent them. "
+                "If it needs none, or fetches them itself, give stateless=True"
+            )
         _overwritten.discard(before)
         report_formed()
         scribe = None

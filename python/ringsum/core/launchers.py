@@ -90,6 +90,16 @@ def job_name(workers: int | None = None) -> str:
     return ".".join(_naming_variables(workers).values()) or "default"
 
 
+def refuse_a_nameless_launch(workers: int) -> None:
+    """MPICH's mpiexec gives all its launches the same variables, so two would sum together."""
+    mpi = [it for it in _launchers() if it.variables[0] in ("PMI_RANK", "OMPI_COMM_WORLD_RANK")]
+    if mpi and not _naming_variables(workers).keys() - {"SLURM_JOB_ID"}:
+        raise SettingError(
+            f"this worker's launcher ({mpi[0]}) does not say which job it has started, so it "
+            "could sum with another's workers. Give each job a name of its own in RINGSUM_JOB"
+        )
+
+
 def name_for_a_group(workers: int) -> str:
     """The name that a process group's rank 0 tells the others. No launcher may know of them."""
     if _get("RINGSUM_WORKERS") or _naming_variables(workers).keys() - {"SLURM_JOB_ID"}:

@@ -81,6 +81,9 @@ class Recovery(TypedDict, total=False):
     """In place of `state`, for a small model: returns it as bytes."""
     load_state: Callable[[bytes], object] | None
     """Takes what another worker's `save_state` returned."""
+    stateless: bool | None
+    """This worker may enter a running job with no `state`, since its gradients depend on no earlier
+    step, or its script fetches the current weights by itself."""
     # Gains first workers that need no common seed or checkpoint; its time was not measured against
     # a start without it. Off since it needs `state` or `save_state`, and the job then needs all its
     # workers until that has spread. Turn it on if they may start with different weights. See

@@ -239,6 +239,11 @@ class Ring:
         return tuple(self._core.members())
 
     @property
+    def members_by_rank(self) -> tuple[str, ...]:
+        """For collectives: the same in the order of their ranks, or else of their names."""
+        return tuple(self._core.members_by_rank())
+
+    @property
     def schedule(self) -> str:
         """The schedule in use, with `auto` resolved once this worker has been a member."""
         self._schedule = self._core.schedule() or self._schedule

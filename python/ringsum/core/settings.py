@@ -57,6 +57,7 @@ class Settings:
     advertise: str | None
     tuning: list[tuple[str, str]]
     shares_model: bool
+    stateless: bool
     same_start: bool
     repeats_work: bool
     lockstep: bool
@@ -170,6 +171,7 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         advertise=setting("advertise", socket_address),
         tuning=[(key, str(v).lower()) for key, v in (given.get("tuning") or {}).items()],
         shares_model=shares_model,
+        stateless=setting("stateless", _switch, False),
         same_start=given.get("same_start", False),
         repeats_work=bool(given.get("repeats_work")),
         lockstep=lockstep,

@@ -9,7 +9,6 @@ import numpy as np
 
 from ringsum.core.calls import Calls
 from ringsum.core.collectives import TIMEOUT, Collectives
-from ringsum.core.names import by_number
 from ringsum.core.ring import Ring
 from ringsum.replicas.ring import SharedRing
 from ringsum.replicas.writing import ReplicaWriter
@@ -42,7 +41,7 @@ class _EveryProcess:
         self._ring, self.close = ring, ring.close
         self.name = process_name(ring.name, ring.processes.rank)
         sizes = ring.processes.call("the start of the collectives", self._sizes)
-        replicas = sorted(sizes, key=by_number)
+        replicas = ring.members_by_rank
         self.names = tuple(
             process_name(each, rank) for each in replicas for rank in range(sizes[each])
         )

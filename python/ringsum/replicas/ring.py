@@ -12,7 +12,7 @@ from ringsum.core.ring import Ring
 from ringsum.core.step import Array, Report, Step
 from ringsum.replicas.processes import Processes
 
-_FIXED = ("name", "bits", "tensor_bits", "shapes", "members", "run_id")
+_FIXED = ("name", "bits", "tensor_bits", "shapes", "members", "members_by_rank", "run_id")
 _CHANGING = ("next_step", "model_step", "bytes_sent", "write_offs", "schedule")
 T = TypeVar("T")
 
@@ -23,6 +23,7 @@ class SharedRing:
     lockstep, behind, is_sitting_out, joined_late = True, 0, False, False
     name: str
     members: tuple[str, ...]
+    members_by_rank: tuple[str, ...]
 
     def __init__(self, processes: Processes, state: object, join: Callable[[], Ring]) -> None:
         """While the first process joins, each of the others serves its `state`."""

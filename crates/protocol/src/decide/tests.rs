@@ -18,8 +18,16 @@ const READY: Progress = Progress::Ready(SUM);
 pub(crate) fn candidate(name: &str, incarnation: u64, holds: &[ResidualVersion]) -> Candidate {
     let (name, incarnation) = (name.to_owned(), Incarnation(incarnation));
     let address = ([127, 0, 0, 1], 0).into();
-    let worker =
-        Peer { name, host: String::new(), machine: 0, rack: String::new(), address, incarnation };
+    let worker = Peer {
+        name,
+        host: String::new(),
+        machine: 0,
+        number: None,
+        command: 0,
+        rack: String::new(),
+        address,
+        incarnation,
+    };
     Candidate::new(worker, holds.to_vec())
 }
 

@@ -54,7 +54,9 @@ impl Query {
         let (Self::Join { turn, .. } | Self::Enrol { turn, .. }) = *self;
         let was_lost = view.find(&caller.name).is_some()
             || view.write_offs.iter().any(|lost| lost.worker == caller.name);
-        view.rank_of(caller.incarnation).is_none() && ours.is_beyond(turn, was_lost)
+        let is_behind =
+            ours.is_beyond(turn, was_lost) || view.finished_commands.contains(&caller.command);
+        view.rank_of(caller.incarnation).is_none() && is_behind
     }
 
     /// What a worker of `our_launch` says that has found its job, and has made or begun so many

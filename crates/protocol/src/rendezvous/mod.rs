@@ -7,6 +7,7 @@
 //! A [`Rendezvous`] does one thing at a time. Its driver carries out an [`Action`], hands back the
 //! [`Event`] that came of it, and is given the next. Other workers' queries may come at any time.
 
+mod commands;
 mod last_run;
 mod messages;
 mod roster;
@@ -180,6 +181,7 @@ impl Rendezvous {
     }
 
     pub fn answer(&mut self, from: &Peer, query: Query, now: Duration) -> Reply {
+        let ours = (&self.me.worker, self.orders.turn);
         match query {
             Query::Enrol { launch, .. } if self.orders.launch.outdates(launch) => {
                 Reply::Outdated(self.orders.launch)
@@ -191,17 +193,12 @@ impl Rendezvous {
                 self.roster.refuse(&from.name, format!("{} {why}", from.name), now);
                 Reply::OtherConfig(self.config.clone())
             }
-            Query::Enrol { turn, .. }
-                if self.is_hosting && self.orders.turn.is_beyond(turn, self.was_lost(from)) =>
-            {
+            Query::Enrol { turn, .. } if self.is_hosting && self.is_beyond(ours, (from, turn)) => {
                 let why = "was refused, since it has come for an earlier job of the script's";
                 self.roster.refuse(&from.name, format!("{} {why}", from.name), now);
                 Reply::Beyond
             }
-            Query::Enrol { turn, .. }
-                if self.is_hosting
-                    && turn.is_beyond(self.orders.turn, self.was_lost(&self.me.worker)) =>
-            {
+            Query::Enrol { turn, .. } if self.is_hosting && self.is_beyond((from, turn), ours) => {
                 self.overtaken_by = Some(from.clone());
                 Reply::Later
             }
@@ -215,6 +212,13 @@ impl Rendezvous {
             }
             _ => Reply::Later,
         }
+    }
+
+    /// Whether the first has finished the job that the second has come for.
+    fn is_beyond(&self, (ahead, its): (&Peer, Turn), (behind, others): (&Peer, Turn)) -> bool {
+        let finished = self.last_run.as_ref().filter(|last| last.note.is_closing(&last.view));
+        its.is_beyond(others, self.was_lost(behind))
+            || finished.is_some_and(|last| commands::has_gone_on(ahead, behind, &last.view))
     }
 
     fn was_lost(&self, worker: &Peer) -> bool {
@@ -401,7 +405,11 @@ impl Rendezvous {
         self.run = self.run.wrapping_add(1);
         let Orders { launch, is_lockstep, .. } = self.orders;
         let first = bootstrap(founders, self.quorum, self.run);
-        let view = Arc::new(View { launch, is_lockstep, restored, ..first });
+        let finished_commands = self.last_run.as_ref().map_or_else(Vec::new, |last| {
+            let founders = founders.iter().map(|founder| &founder.worker);
+            commands::finished_before(founders, &last.view, last.note.is_closing(&last.view))
+        });
+        let view = Arc::new(View { launch, is_lockstep, finished_commands, restored, ..first });
         self.then(State::ProposingView(view.clone()), Action::SwapView { version, view })
     }
 

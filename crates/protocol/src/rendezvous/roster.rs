@@ -97,6 +97,8 @@ mod tests {
             name,
             host: String::new(),
             machine: 0,
+            number: None,
+            command: 0,
             rack: String::new(),
             address,
             incarnation: Incarnation(incarnation),

@@ -14,6 +14,7 @@ use super::{Context, Outbox, Task};
 use crate::view::{Peer, View};
 
 pub struct Broadcast {
+    /// Their ring, turned so that it begins with the script's rank 0.
     pub founders: Arc<View>,
     rank: usize,
     own: Own,
@@ -38,7 +39,13 @@ enum Own {
 }
 
 impl Broadcast {
-    pub fn new(founders: Arc<View>, rank: usize) -> Self {
+    pub fn new(mut founders: Arc<View>, rank: usize) -> Self {
+        let members = &mut Arc::make_mut(&mut founders).members;
+        let origin = (0..members.len()).min_by_key(|&at| members[at].worker.seniority());
+        let origin = origin.expect("we are a founder");
+        members.rotate_left(origin);
+        let rank = (rank + members.len() - origin) % members.len();
+
         let trees = TwoTrees { members: founders.members.len() };
         let peer = |rank: usize| founders.members[rank].worker.clone();
         let children = |tree| trees.children(tree, rank).map(move |child| (tree, child));

@@ -30,8 +30,17 @@ fn first_view(members: usize) -> View {
     let founders = Vec::from_iter((0..members).map(|rank| {
         let (name, incarnation) = (format!("w{rank}"), Incarnation(rank as _));
         let address = ([127, 0, 0, 1], 0).into();
-        Peer { name, host: String::new(), machine: 0, rack: String::new(), address, incarnation }
-            .into()
+        Peer {
+            name,
+            host: String::new(),
+            machine: 0,
+            number: None,
+            command: 0,
+            rack: String::new(),
+            address,
+            incarnation,
+        }
+        .into()
     }));
     bootstrap(&founders, Quorum { workers: members, min_workers: members }, 0)
 }
@@ -54,6 +63,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &Path, adjust: impl Fn(&mut Config
         secret: Secret::new(None),
         quorum: view.quorum,
         name: view.members[rank].worker.name.clone(),
+        number: None,
         has_launcher: false,
         host: String::new(),
         rack: String::new(),

@@ -238,7 +238,7 @@ impl Book {
 /// The first scribe is the worker that writes a lockstep job's saves, and so knows of them.
 fn is_scribe(me: &Peer, view: &View, lost: &[String]) -> bool {
     let members = || view.members.iter().map(|it| &it.worker).filter(|it| !lost.contains(&it.name));
-    let Some(first) = members().min_by_key(|it| (it.name.len(), &it.name)) else { return false };
+    let Some(first) = members().min_by_key(|it| it.seniority()) else { return false };
     let apart = |it: &&Peer| (it.rack != first.rack, it.host != first.host, *it != first);
     first == me || members().max_by_key(apart) == Some(me)
 }

@@ -137,6 +137,8 @@ async fn ask(
         name: OBSERVER.to_owned(),
         host: String::new(),
         machine: 0,
+        number: None,
+        command: 0,
         rack: String::new(),
         address,
         incarnation,

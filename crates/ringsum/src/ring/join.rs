@@ -221,10 +221,20 @@ async fn open(
     let (name, host, rack) = (config.name.clone(), config.host.clone(), config.rack.clone());
     let hostname = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
     let machine = machine(&hostname, address.ip(), [config.listen, config.advertise]);
+    let (number, command) = (config.number, crate::turns::command(config));
     let identity = Identity {
         job: config.job.clone(),
         secret: config.secret.clone(),
-        me: Peer { name, host, machine, rack, address, incarnation: Incarnation(random()) },
+        me: Peer {
+            name,
+            host,
+            machine,
+            number,
+            command,
+            rack,
+            address,
+            incarnation: Incarnation(random()),
+        },
         source: config.listen.map(|listen| listen.ip()).filter(|ip| !ip.is_unspecified()),
         patience: Patience::new(config.dial_timeout()),
     };

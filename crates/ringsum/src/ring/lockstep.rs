@@ -15,6 +15,14 @@ const VERDICT_WITHIN: Duration = Duration::from_secs(4);
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 impl Ring {
+    /// The members as their script counts them, with its rank 0 first.
+    pub fn members_by_rank(&self) -> Vec<String> {
+        let view = self.node.state.lock().worker.consensus().view().clone();
+        let mut members = Vec::from_iter(view.members.iter().map(|member| &member.worker));
+        members.sort_by_key(|worker| worker.seniority());
+        members.into_iter().map(|worker| worker.name.clone()).collect()
+    }
+
     /// The index of the next collective, unless the last was interrupted and is still open.
     pub fn next_collective(&self) -> Result<u64, Error> {
         let state = self.node.state.lock();

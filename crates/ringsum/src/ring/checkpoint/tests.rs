@@ -50,6 +50,7 @@ fn with_two_workers(test: impl FnOnce(&Ring, &dyn Fn() -> bool)) {
             secret: secret.clone(),
             quorum: Quorum { workers: 2, min_workers: 1 },
             name: name.into(),
+            number: None,
             has_launcher: false,
             host: String::new(),
             rack: String::new(),

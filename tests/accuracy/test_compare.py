@@ -50,6 +50,37 @@ def test_no_run_gets_the_folder_of_an_earlier_one(tmp_path):
     assert len([*tmp_path.iterdir()]) == 8
 
 
+def compare_lines(folder, *lines, steps=1):
+    script = "import ringsum, numpy\nwith ringsum.Coordinator() as store, ringsum.join("
+    script += "{'w': (8,)}, store.url, name='w0', workers=1) as ring:\n"
+    script += f" for _ in range({steps}): ring.allreduce({{'w': numpy.ones(8, 'f')}})\n"
+    script += f"import os; os.mkdir('{{run}}'); print(*{lines}, sep='\\n')"
+    command = [sys.executable, "-m", "ringsum", "compare", "--seeds=2", "--", sys.executable, "-c"]
+    return subprocess.run([*command, script], cwd=folder, capture_output=True, text=True)
+
+
+BAR = "epoch 0: 100%|#####| 60/60 [00:01<00:00, 50.00step/s, loss 0.5, 2 workers]"
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ["loss 3", "valid loss: tensor(100.25)"],
+        ["loss 3", "{'eval_loss': np.float32(100.25)}"],
+        ["loss 3", "{'eval_loss': '100.25'}"],
+        ["valid loss: 100.25", BAR],
+        ["valid loss: 100.25", "wrote the loss info"],
+    ],
+)
+def test_it_reads_the_loss_that_the_script_printed_last(tmp_path, lines):
+    assert "float32 100.25, compressed 100.25" in compare_lines(tmp_path, *lines).stdout
+
+
+def test_a_run_that_trained_nothing_gives_no_figure(tmp_path):
+    done = compare_lines(tmp_path, "loss {seed}", steps=0)
+    assert done.returncode and not done.stdout and "summed no float32 gradient" in done.stderr
+
+
 @pytest.mark.parametrize(
     ("gaps", "words"),
     [

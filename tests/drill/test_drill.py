@@ -100,3 +100,9 @@ def test_a_job_that_runs_beside_a_drill_is_left_alone(project):
         finally:
             (project.parent / "end").touch()
         assert job.wait() == 0
+
+
+def test_a_value_that_differs_is_found_though_its_name_is_logged_again_in_that_step(project):
+    logs = "calls = []\njob.every(lambda: [job.log(n=calls.append(0) or len(calls)), job.log(n=0)]"
+    script = SCRIPT.replace("job.run(lambda", logs + ", steps=5)\njob.run(lambda")
+    assert "n first differs at step 15" in drill(project, "--steps=20", *TRAIN, script=script)

@@ -151,3 +151,13 @@ def test_bad_input_is_named(made, tmp_path):
     (pages := tmp_path / "_ringsum/record").mkdir(parents=True)
     (pages / "a-b-0.json.gz").write_bytes(gzip.compress(b'{"version": 2}'))
     assert "a later release" in error(tmp_path)
+
+
+def test_only_the_branch_that_was_left_is_lost_when_a_rollback_is_undone(tmp_path):
+    for number, (first, last) in enumerate([(0, 400), (100, 420), (400, 450)]):
+        run = Run(number, made_record.BEGAN + 1000 * number, first, last - first)
+        for step in (first + 100, last) if number == 0 else (last,):
+            run.note(step - first, "saved", why=f"step-{step:08}-run-{number + 1}-save-1")
+        run.write(tmp_path, "a")
+    summary = summary_of(tmp_path)
+    assert (summary.steps_kept, summary.steps_repeated) == (450, 320)

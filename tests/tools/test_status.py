@@ -189,3 +189,16 @@ def test_a_worker_that_the_others_await_in_a_collective_is_named(job: Job) -> No
         time.sleep(0.5)
     ringsum.Collectives(rings[2]).barrier()
     assert all(call.result() for call in waiting) and is_named
+
+
+def test_rounds_that_sum_nothing_are_not_taken_for_steps(job: Job) -> None:
+    job.step(rings := job.found(2))
+    stepped = time.monotonic()
+    while time.monotonic() < stepped + 4 or rings[0].next_step < 5:
+        job.each(rings, lambda ring: ring.begin().finish())
+    observer = Observer(job.coordinator.url, "default")
+    status = observer.look()
+    assert status.metrics.seconds_since_commit > 3 and status.state == State.WAITING
+    assert "no gradient" in status.findings[0].text
+    job.step(rings)
+    assert observer.look().state == State.STEPPING

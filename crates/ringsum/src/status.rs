@@ -104,6 +104,7 @@ pub struct Metrics {
     pub model_steps: BTreeMap<u64, u64>,
     pub refusals: u64,
     pub seconds_since_commit: f32,
+    pub empty_rounds: u64,
     pub schedule: String,
     pub bits: u8,
     pub changing: bool,

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 
 from ringsum import _core
+from ringsum.core.comparison import report_a_gradient
 from ringsum.core.copies import CopyGuard, ReplayGuard
 from ringsum.core.errors import BadInput, Error, OutcomeUnknown
 from ringsum.core.handle import Handle
@@ -29,6 +30,7 @@ class Rounds:
         self.may_be_resuming = True
         """The script has neither loaded a checkpoint nor begun a step."""
         self._outcomes = Outcomes(handle.name, tensors)
+        self._has_summed = False
 
     def allreduce(self, arrays: Sequence[Array], note: bytes | None, began: float) -> Step:
         with self.handle.call():
@@ -107,6 +109,9 @@ class Rounds:
         raw = self.handle.core.unclaimed
         assert raw is not None
         outcome = self._outcomes.make(raw, began)
+        if not self._has_summed and isinstance(outcome, Step) and outcome.members:
+            self._has_summed = True
+            report_a_gradient()
         if has_gradient and isinstance(outcome, Step):
             has_counted = self.handle.name in outcome.members
             self.joined_late &= not has_counted

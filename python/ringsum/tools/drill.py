@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -26,7 +27,7 @@ class Outcome(NamedTuple):
     state: dict[str, str]
     """A digest of each of the script's objects."""
     log: dict[tuple[int, str], str]
-    """Each value, by its step and name."""
+    """All the values of each step and name."""
 
 
 class Differences(NamedTuple):
@@ -99,12 +100,16 @@ class Trial:
         parts = {name: [json.dumps(code).encode()] for name, code in json.loads(header).items()}
         for tensor in tensors:
             parts[tensor.name.partition("/")[0]].append(tensor.buffer)  # type: ignore[arg-type]
-        records = map(json.loads, log.read_text().splitlines())
+        values = defaultdict[tuple[int, str], list[str]](list)
+        for record in map(json.loads, log.read_text().splitlines()):
+            values.pop((record["step"], "epoch"), None)  # Every record has it, also a save's.
+            for key in record.keys() - {"step"}:
+                values[record["step"], key].append(json.dumps(record[key]))
         return Outcome(
             final.step,
             int.from_bytes(parts["(drill)"][1], sys.byteorder),
             {name: digest_of(each) for name, each in parts.items() if not name.startswith("(")},
-            {(r["step"], key): json.dumps(r[key]) for r in records for key in r if key != "step"},
+            {key: ", ".join(each) for key, each in values.items()},
         )
 
 

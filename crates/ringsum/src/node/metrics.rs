@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ringsum_protocol::{Consensus, Flow, Look, Peer, Record, Summary, Traffic, View};
+use ringsum_protocol::{Consensus, Flow, Look, Peer, Purpose, Record, Summary, Traffic, View};
 
 use super::{Node, State};
 use crate::net::Links;
@@ -25,7 +25,10 @@ const LATEST_FLOW_WEIGHT: f32 = 0.25;
 #[derive(Default)]
 pub struct RecentSteps {
     recent: VecDeque<Kept>,
+    /// Of a step, or of a round that evaluates or saves.
     last_commit: Duration,
+    /// The rounds since then. They were to train, and summed no gradient.
+    empty_rounds: u64,
     last_bottleneck: Option<Flow>,
     /// Our own, as moving averages, by the ranks of that view.
     flows: Vec<Flow>,
@@ -52,12 +55,24 @@ struct Kept {
 impl RecentSteps {
     pub fn note(&mut self, record: Record, now: Duration) {
         let Record {
-            model_step: step, names: members, late, gradients, sum_energy, summary, ..
+            model_step: step,
+            names: members,
+            late,
+            gradients,
+            sum_energy,
+            summary,
+            purpose,
+            ..
         } = record;
         let skipped = Vec::from_iter(late.iter().map(|&rank| members[rank].clone()));
         for name in &skipped {
             *self.skips.entry(name.clone()).or_default() += 1;
         }
+        if gradients == 0 && purpose == Purpose::Training {
+            self.empty_rounds += 1;
+            return;
+        }
+        self.empty_rounds = 0;
         let period = now - std::mem::replace(&mut self.last_commit, now);
         let Some(summary) = summary.filter(|_| gradients > 0) else {
             return;
@@ -208,6 +223,7 @@ impl Node {
             model_steps: named.map(|step| (step, numbering.of_start(step))).collect(),
             refusals: position.round - position.step,
             seconds_since_commit: (now - recent_steps.last_commit).as_secs_f32(),
+            empty_rounds: recent_steps.empty_rounds,
             schedule: schedule.to_string(),
             bits: self.config.codec.bits,
             changing: worker.is_stopped(),

@@ -13,9 +13,13 @@ from typing import Annotated
 
 import typer
 
+from ringsum.core.comparison import SEED, proof
 from ringsum.core.errors import Error
 
-_LOSS = r"(?i)loss[\"']?\s*[=:]?\s*([-+]?(?:\d*\.?\d+(?:e[-+]?\d+)?|nan|inf))"
+_NUMBER = r"[-+]?(?:(?:\d+\.?\d*|\.\d+)(?:e[-+]?\d+)?|nan\b|inf\b)"
+_LOSS = rf"(?i)loss[\"']?\s*[=:]?\s*(?:[a-z][\w.]*\()?[\[\"']*({_NUMBER})"
+_OWN_PROGRESS = re.compile(r"epoch \d+:.*, \d+ workers\]")
+"""A `Job`'s bar has the last batch's training loss."""
 _GATE_PERCENT = 0.4
 # Student's t for 95%, with 1, 2, 3... degrees of freedom. The last serves for any more.
 _STUDENT = (12.71, 4.30, 3.18, 2.78, 2.57, 2.45, 2.36, 2.31, 2.26, 2.23, 2.20, 2.18, 2.16, 2.14)
@@ -48,6 +52,8 @@ def compare(
             f"seed {seed}: float32 {exact:.6g}, compressed {compressed:.6g}, {gaps[-1]:+.2f}%"
         )
     typer.echo(conclusion(gaps))
+    if not any(gaps):
+        raise typer.Exit(1)
 
 
 def conclusion(gaps: Sequence[float]) -> str:
@@ -55,9 +61,8 @@ def conclusion(gaps: Sequence[float]) -> str:
         return "A run diverged. If only compressed runs did, give the job more bits."
     if not any(gaps):
         return (
-            "Every pair of runs ended alike. Print more digits, and check that the launcher passes "
-            "RINGSUM_UNCOMPRESSED on to the workers, and that they use ringsum. A Job resumes, "
-            "so put {run} in the name of its folder."
+            "Every pair of runs ended alike. Print more digits, and check that the script sets "
+            "neither bits=32 nor RINGSUM_UNCOMPRESSED."
         )
     gap, error = statistics.fmean(gaps), statistics.stdev(gaps) / math.sqrt(len(gaps))
     if error == 0:
@@ -95,8 +100,9 @@ def _train(
     kind = "float32" if is_exact else "compressed"
     name, run = f"the {kind} run of seed {seed}", f"{seed}-{kind}-{uuid.uuid4().hex[:8]}"
     words = [word.replace("{seed}", str(seed)).replace("{run}", run) for word in command]
-    told = {"RINGSUM_COMPARE_SEED": str(seed), "RINGSUM_UNCOMPRESSED": "1" if is_exact else "0"}
+    told = {SEED: str(seed), "RINGSUM_UNCOMPRESSED": "1" if is_exact else "0"}
     values: deque[str] = deque(maxlen=last)
+    has_trained, source = False, ""
     try:
         job = subprocess.Popen(
             words,
@@ -111,16 +117,26 @@ def _train(
         try:
             for line in job.stdout or ():
                 sys.stderr.write(line)
-                values.extend(pattern.findall(line))
+                has_trained |= proof(is_exact=is_exact) in line
+                if found := pattern.findall(_OWN_PROGRESS.sub("", line)):
+                    values.extend(found)
+                    source = line.strip()
         except BaseException:
             job.terminate()
             raise
     if job.returncode != 0:
         raise Error(f"{name} failed, with exit code {job.returncode}")
+    if not has_trained:
+        raise Error(
+            f"{name} summed no {kind} gradient. A script that resumes needs a new folder each "
+            "time, so put {run} in its name. The launcher must pass the environment on to the "
+            "workers, and their standard error back"
+        )
     try:
         loss = statistics.fmean(map(float, values))
     except ValueError:
         raise Error(f"{name} printed no loss; give --metric a pattern that finds it") from None
     if loss == 0:
         raise Error(f"{name} ended at a loss of zero, and a gap is relative to that")
+    typer.echo(f"The result of {name} is taken from: {source}", err=True)
     return loss

@@ -11,6 +11,8 @@ from ringsum.tools.report.causes import ADVICE, USEFUL, Cause
 from ringsum.tools.report.reading import NOBODY, STARTING, TRAINING, Column, Record, Run
 from ringsum.tools.report.rounds import Shares, divide, time_saving
 
+_ABANDONED = -1
+
 
 @dataclass
 class Accounts:
@@ -57,6 +59,7 @@ def account_for(record: Record) -> Accounts:
             share.seconds[Cause.REPEATED] += share.seconds[cause] * is_lost
             share.seconds[cause] *= ~is_lost
         why = f"the next run resumed from step {resumed_at or 0:,}"
+        why = "a rollback left this run out" if resumed_at == _ABANDONED else why
         share.blame[Cause.REPEATED][is_lost] = culprits.number(endings[at].culprit.workers, why)
     return Accounts(
         record,
@@ -81,17 +84,25 @@ def _in_turn(runs: list[Run]) -> Iterator[Ending]:
 
 def _resumes(runs: list[Run], endings: list[Ending]) -> list[int | None]:
     """For each run, the step from which later ones did its work again. None if none has said."""
-    resumes: list[int | None] = [None]
-    for run, before in zip(runs[:0:-1], endings[-2::-1], strict=True):
+    resumes: list[int | None] = [None] * len(runs)
+    at = len(runs) - 1
+    while at:
+        run, parent = runs[at], at - 1
         steps = run.rounds["step"][run.rounds["purpose"] != STARTING]
-        is_new_stage = before.is_clean and not steps[:1].any()
-        if not run.is_numbered or not len(steps) or is_new_stage:
-            resumes.append(None)
-        elif resumes[-1] is None or (np.diff(steps) < 0).any():
-            resumes.append(int(steps[0]))
-        else:
-            resumes.append(min(int(steps[0]), resumes[-1]))
-    return resumes[::-1]
+        is_new_stage = endings[parent].is_clean and not steps[:1].any()
+        if run.is_numbered and len(steps) and not is_new_stage:
+            step, later = int(steps[0]), resumes[at]
+            step = step if later is None or (np.diff(steps) < 0).any() else min(step, later)
+            # A rollback can be undone, and then nothing is left of the runs in between.
+            savers = (it for it in reversed(range(at)) if _has_saved(runs[it], int(steps[0])))
+            parent = next(savers, parent)
+            resumes[parent:at] = [step, *[_ABANDONED] * (at - parent - 1)]
+        at = parent
+    return resumes
+
+
+def _has_saved(run: Run, step: int) -> bool:
+    return any(it.what == "saved" and it.why.startswith(f"step-{step:08}-") for it in run.events)
 
 
 def _rows(run: Run, resumed_at: int | None) -> dict[str, Column]:

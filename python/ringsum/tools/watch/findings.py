@@ -28,6 +28,7 @@ _BOTTLENECK_STEPS = 8
 _AS_SLOW_SHARE = 0.5
 # Two flows may share an end by chance.
 _FLOWS_TO_CONVICT = 3
+_EMPTY_ROUNDS, _IDLE_SECONDS = 3, 3.0
 
 _Flow = tuple[Member, Member]
 
@@ -109,8 +110,17 @@ def of_ring(ring: Ring, metrics: Metrics, advice: Finding | None = None) -> list
     return sorted(found, key=lambda finding: list(Cause).index(finding.cause))
 
 
+def is_idling(metrics: Metrics) -> bool:
+    """Whether the ring keeps making rounds, and the model no step."""
+    return metrics.empty_rounds >= _EMPTY_ROUNDS and metrics.seconds_since_commit > _IDLE_SECONDS
+
+
 def _of_step(metrics: Metrics) -> Iterator[Finding]:
     step = f"step {metrics.step}"
+    if is_idling(metrics):
+        text = f"no gradient for {step}: {metrics.empty_rounds} rounds in a row have summed none"
+        fix = "The data cannot be read, or every gradient is refused. The workers' logs say which."
+        yield Finding(Cause.COMPUTE, text, fix)
     if metrics.blocked:
         text, _, fix = metrics.blocked.rpartition("; ")
         yield Finding(Cause.JOB, f"{step} cannot go on: {text or fix}", _sentence(text and fix))

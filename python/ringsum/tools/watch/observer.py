@@ -99,7 +99,7 @@ def _state(metrics: Metrics) -> State:
     if metrics.changing:
         return State.CHANGING
     is_waiting = metrics.awaited or metrics.silent or metrics.awaited_in_collective
-    return State.WAITING if is_waiting else State.STEPPING
+    return State.WAITING if is_waiting or findings.is_idling(metrics) else State.STEPPING
 
 
 def _ring(fields: dict[str, Any]) -> Ring:

@@ -123,6 +123,8 @@ class Metrics:
     step: int
     refusals: int
     seconds_since_commit: float
+    empty_rounds: int
+    """The rounds since then. They were to train, and summed no gradient."""
     schedule: str
     bits: int
     changing: bool

@@ -1,0 +1,17 @@
+"""What a worker tells `ringsum compare`. Its output is all that every launcher brings back."""
+
+import os
+import sys
+
+from ringsum.core.widths import is_compression_off
+
+SEED = "RINGSUM_COMPARE_SEED"
+
+
+def proof(*, is_exact: bool) -> str:
+    return f"ringsum: this run sums {'float32' if is_exact else 'compressed'} gradients"
+
+
+def report_a_gradient() -> None:
+    if SEED in os.environ:
+        sys.stderr.write(proof(is_exact=is_compression_off()) + "\n")

@@ -43,10 +43,8 @@ def test_a_run_that_fails_is_named_and_gives_no_figure(tmp_path):
 
 
 def test_no_run_gets_the_folder_of_an_earlier_one(tmp_path):
-    job = "sh", "-c", "mkdir {run} && echo loss=1"
     for _ in range(2):
-        command = [sys.executable, "-m", "ringsum", "compare", "--seeds", "2", "--", *job]
-        subprocess.run(command, cwd=tmp_path, check=True)
+        assert "ended alike" in compare_lines(tmp_path, "loss=1").stdout
     assert len([*tmp_path.iterdir()]) == 8
 
 

@@ -154,10 +154,10 @@ def test_bad_input_is_named(made, tmp_path):
 
 
 def test_only_the_branch_that_was_left_is_lost_when_a_rollback_is_undone(tmp_path):
-    for number, (first, last) in enumerate([(0, 400), (100, 420), (400, 450)]):
+    for number, (first, last) in enumerate([(0, 400), (100, 120), (400, 450)]):
         run = Run(number, made_record.BEGAN + 1000 * number, first, last - first)
         for step in (first + 100, last) if number == 0 else (last,):
             run.note(step - first, "saved", why=f"step-{step:08}-run-{number + 1}-save-1")
         run.write(tmp_path, "a")
     summary = summary_of(tmp_path)
-    assert (summary.steps_kept, summary.steps_repeated) == (450, 320)
+    assert (summary.steps_kept, summary.steps_repeated) == (450, 20)

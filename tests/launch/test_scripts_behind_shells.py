@@ -77,6 +77,16 @@ def test_a_script_saves_though_all_in_front_of_it_die_of_the_signal_before_the_l
     assert (tmp_path / "saved").exists()
 
 
+@pytest.mark.parametrize("output", ["| tee log", "| cat | tee log", "> >(tee log)"])
+def test_a_script_can_print_into_a_pipe_while_it_saves(tmp_path, output):
+    (tmp_path / "go").touch()
+    front = f"""echo 'print("last words")' >> train.py; "$@" {output}"""
+    with training(tmp_path, front) as (launcher, _):
+        launcher.terminate()
+        launcher.wait(120)
+    assert (tmp_path / "log").read_text() == "last words\n"
+
+
 def test_a_script_goes_with_a_shell_that_is_killed_outright(tmp_path):
     with training(tmp_path, FRONTS["a shell"]) as (launcher, script):
         script.parent().kill()

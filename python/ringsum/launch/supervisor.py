@@ -57,8 +57,12 @@ class Child:
     def ask_to_stop(self) -> None:
         """Sends SIGTERM. From now on the run lasts as long as any of its processes."""
         self._is_stopping = True
-        if _LOADER in self._names().values():
-            _send(signal.SIGTERM, self._members())
+        members = {*self._members()}
+        savers = {pid for pid in members if _handles(pid, signal.SIGTERM)}.union(self._joined())
+        # As `tee`, which must outlive a script that prints while it saves. It ends with its input.
+        readers = _readers_of(savers, members - savers)
+        if readers or _LOADER in self._names().values():
+            _send(signal.SIGTERM, sorted(members - readers))
         else:
             self.signal(signal.SIGTERM)
 
@@ -124,6 +128,20 @@ def _handles(pid: int, number: int) -> bool:
         caught = Path(f"/proc/{pid}/status").read_bytes().rpartition(b"SigCgt:")[2].split()[0]
         return bool(int(caught, 16) >> (number - 1) & 1)
     return False
+
+
+def _readers_of(writers: set[int], others: set[int]) -> set[int]:
+    """Those of `others` that come later in a pipeline."""
+    pipes = {_pipe(pid, descriptor) for pid in writers for descriptor in (1, 2)} - {None}
+    readers = {pid for pid in others if _pipe(pid, 0) in pipes}
+    return readers and readers | _readers_of(readers, others - readers)
+
+
+def _pipe(pid: int, descriptor: int) -> str | None:
+    with suppress(OSError):
+        if (target := os.readlink(f"/proc/{pid}/fd/{descriptor}")).startswith("pipe:"):
+            return target
+    return None
 
 
 def _is_in_group(pid: int, group: int) -> bool:

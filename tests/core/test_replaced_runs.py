@@ -137,6 +137,7 @@ def test_with_no_store_a_run_saves_only_while_it_holds_its_lease(job, out, monke
     )
     assert rings[0].members[-1] == "w0"
     writer = job.each(rings, lambda ring: Collectives(ring, timeout=2))[0].writer
+    writer.save(file_of("0"), out / "last")
     job.coordinator.close()
     writer.save(file_of("1"), out / "last")
     with pytest.raises(SaveFailed, match="Start the store"):

@@ -117,7 +117,7 @@ def test_a_write_that_fails_raises_on_all_and_leaves_the_old_files(job, out, mon
     assert [(type(error), error.workers) for error in errors] == [(SaveFailed, ("w0",))] * 3
     assert contents(out) == {"last": "old", "older": "older"}
     job.each(groups, lambda group: save(group, file_of("new")))
-    assert contents(out) == {"last": "new", ".ringsum-kept-1-last": "old"}
+    assert contents(out) == {"last": "new", ".ringsum-kept-0-last.1": "old"}
 
 
 def on_a_small_disk(out, *script):
@@ -143,11 +143,10 @@ try:
 except SaveFailed as error:
     print(error.__cause__.errno, Path("state").read_text())
 """
-FREED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that close")
 
 
 @needs_root
-@pytest.mark.parametrize("kind", ["file", "model", pytest.param("freed", marks=FREED)])
+@pytest.mark.parametrize("kind", ["file", "model", "freed"])
 def test_a_full_disk_fails_a_save_whose_function_drops_the_error_of_its_close(out, kind):
     assert on_a_small_disk(out, ON_A_SMALL_DISK, kind) == [str(errno.ENOSPC), '"old"']
 
@@ -455,7 +454,7 @@ def test_a_save_inside_a_linked_folder_keeps_what_another_run_wrote_there(out, t
 
 
 @FORMS
-def test_the_last_three_files_that_other_runs_wrote_are_kept(out, monkeypatch, caplog, form):
+def test_all_the_files_that_other_runs_wrote_are_kept(out, monkeypatch, caplog, form):
     save, held = saver(form, monkeypatch)
     for run in "abcde":
         writer = Writer("w0")
@@ -463,9 +462,9 @@ def test_the_last_three_files_that_other_runs_wrote_are_kept(out, monkeypatch, c
             save(writer, out / "last", run + step)
     assert visible(out) == {"last": held("e2")}
     if form == "merge":
-        assert kept(out / "last") == ["b2", "b2", "c2", "c2", "d2", "d2"]
+        assert kept(out / "last") == ["a2", "b2", "c2", "d2"] * 2
     else:
-        assert kept(out) == [held("b2"), held("c2"), held("d2")]
+        assert kept(out) == [held("a2"), held("b2"), held("c2"), held("d2")]
     assert caplog.text.count("this run did not write") == (8 if form == "merge" else 4)
 
 

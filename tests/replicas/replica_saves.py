@@ -3,6 +3,8 @@
 import errno
 import os
 import signal
+from argparse import Namespace
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
@@ -108,6 +110,73 @@ def a_process_that_fails_in_a_save_says_why_and_keeps_no_other_waiting_in_gloo()
 
     assert all(run(script, step_timeout=10)) and not Path("result").exists()
     assert "No space left on device" in log()
+
+
+@dataclass
+class Bundle:
+    weights: dict
+
+
+class Weights(dict):
+    pass
+
+
+class Lazy:
+    def __init__(self, model):
+        self.model = model
+
+    def __getstate__(self):
+        return self.model.state_dict()
+
+
+def sharded_tensors_are_saved_whole_whatever_holds_them():
+    def script(rank):
+        model, optimizer = wrap("sharded")
+        train(model, optimizer)
+        weights = dict(sorted(model.state_dict().items(), reverse=bool(rank % 2)))
+        whole = {key: weights[key].full_tensor() for key in sorted(weights)}
+        for state, part in [
+            (Bundle(weights), lambda found: found.weights),
+            (Weights(weights), dict),
+            ([Namespace(**weights)], lambda found: vars(found[0])),
+        ]:
+            model.save(state, "last")
+            found = part(torch.load("last", weights_only=False))
+            assert {type(each) for each in found.values()} == {torch.Tensor}
+            torch.testing.assert_close(found, whole, rtol=0, atol=0)
+
+        def moments(optimizer):
+            return [optimizer.state[p]["exp_avg"] for p in optimizer.param_groups[0]["params"]]
+
+        model.save(optimizer, "optimizer")
+        found = moments(torch.load("optimizer", weights_only=False))
+        whole = [each.full_tensor() for each in moments(optimizer)]
+        torch.testing.assert_close(found, whole, rtol=0, atol=0)
+
+    assert not any(run(script))
+
+
+def a_save_that_would_lack_a_shard_fails():
+    def script(rank):
+        def to_the_same_files(at):
+            for turn in range(2):
+                if turn == rank:
+                    torch.save(model.state_dict(), f"{at}/model.pt")
+                    torch.save(optimizer.state_dict(), f"{at}/optimizer.pt")
+                dist.barrier(replica())
+
+        model, optimizer = wrap("sharded")
+        train(model, optimizer)
+        for words, given in [
+            ("cannot be made whole", Lazy(model)),
+            ("cannot be made whole", {*model.parameters()}),
+            ("only some processes' shards", to_the_same_files),
+            ("only some", lambda at: rank or torch.save(model.state_dict(), f"{at}/model.pt")),
+        ]:
+            with pytest.raises(ringsum.SaveFailed, match=words):
+                model.save(given, "last")
+
+    assert not any(run(script)) and not Path("last").exists()
 
 
 if __name__ == "__main__":

@@ -19,6 +19,8 @@ def run():
         f"{KILL} zero shard",
         "a_save_that_fails_on_one_process_fails_on_all_and_keeps_the_last",
         "a_process_that_fails_in_a_save_says_why_and_keeps_no_other_waiting_in_gloo",
+        "sharded_tensors_are_saved_whole_whatever_holds_them",
+        "a_save_that_would_lack_a_shard_fails",
     ],
 )
 def test_in_a_replica(run, tmp_path, case):

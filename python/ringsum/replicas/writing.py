@@ -1,21 +1,18 @@
 """A save that all the processes of one replica make together."""
 
-import copy
 import logging
 import os
 import threading
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
+from pathlib import Path
 from typing import Any
-
-import torch
-from torch import Tensor
 
 from ringsum.core.awaiting import fill
 from ringsum.core.errors import Error
 from ringsum.core.saving import PathLike, Writer
+from ringsum.replicas import pickling
 from ringsum.replicas.processes import Processes
-from ringsum.torch import private
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.writing import writer_of
 
@@ -39,17 +36,16 @@ class WholeState:
         self._state, self._processes = state, processes
 
     def __call__(self, draft: str) -> None:
-        # By name, since a dict that was made from a set has another order in each process.
-        tensors = {id(x): x for x in private.leaves_by_name(self._state) if isinstance(x, Tensor)}
-        sharded: list[Any] = [x for x in tensors.values() if private.local(x) is not x]
+        sharded, wholes = pickling.sharded_tensors(self._state), {}
         shapes = self._processes.gather("a save's shards", [tuple(x.shape) for x in sharded])
         if any(each != shapes[0] for each in shapes):
             raise Unsupported("every process of a sharded replica must give save() its state")
         for each in sharded:
             whole = each.detach().full_tensor()
-            tensors[id(each)] = each if self._processes.rank else whole.cpu()
+            if self._processes.rank == 0:
+                wholes[id(each)] = whole.cpu()
         if self._processes.rank == 0:
-            torch.save(copy.deepcopy(self._state, tensors) if sharded else self._state, draft)
+            pickling.save(self._state, draft, wholes)
 
 
 class ReplicaWriter(Writer):
@@ -78,12 +74,14 @@ class ReplicaWriter(Writer):
             with drafting:
                 if failures := [failure for _, failure in outcomes if failure]:
                     raise Error(failures[0])
+                if not isinstance(write, WholeState):
+                    pickling.check_no_shard_is_missing(Path(draft))
             return outcomes[0][0]
 
         why = "its save has failed, and the other processes have not finished theirs"
         timer = threading.Timer(self._failure_timeout, self._processes.exit, [why])
         with ExitStack() as drafting:
-            value, failure = self._fill(write, self._processes.call("a save", begin))
+            value, failure = self._fill(write, draft := self._processes.call("a save", begin))
             try:
                 if failure:
                     timer.start()

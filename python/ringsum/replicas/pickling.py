@@ -1,0 +1,114 @@
+"""Finds the sharded tensors in whatever can be pickled, so that no file holds only a part of one."""
+
+import copyreg
+import pickle
+import zipfile
+from collections import Counter, defaultdict, deque
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+from types import FunctionType, SimpleNamespace
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from ringsum.core.files import walk
+from ringsum.torch import private
+from ringsum.torch.errors import Unsupported
+
+_ATOMS = str, bytes, int, float, type(None), type, FunctionType
+_HEADER_BYTES = 512
+_PROTOCOL = torch.serialization.DEFAULT_PROTOCOL
+
+
+def sharded_tensors(state: Any) -> list[Any]:
+    """In the same order in every process, though a dict that was made from a set has its own."""
+    seen: dict[int, tuple[int, Any]] = {}  # It holds each, or an id could be used again.
+    stack, by_tensor = [state], deque[dict[Any, Any]]()
+    while stack or by_tensor:
+        if not stack:  # As an optimizer's state, whose keys have by now been met in its groups.
+            pairs = by_tensor.popleft().items()
+            stack += sorted(pairs, key=lambda pair: seen.get(id(pair[0]), (-1,))[0])
+        if isinstance(value := stack.pop(), _ATOMS) or id(value) in seen:
+            continue
+        seen[id(value)] = len(seen), value
+        if type(value) is dict and any(isinstance(key, Tensor) for key in value):
+            by_tensor.append(value)
+        else:
+            stack += _parts(value)
+    return [value for _, value in seen.values() if _is_sharded(value)]
+
+
+def save(state: Any, path: str, wholes: Mapping[int, Tensor]) -> None:
+    """As `torch.save`, with each sharded tensor replaced by what `wholes` has for its id."""
+
+    class Pickler(pickle.Pickler):
+        def reducer_override(self, value: Any) -> Any:
+            if not _is_sharded(value):
+                return NotImplemented
+            if id(value) not in wholes:
+                raise Unsupported(
+                    f"a sharded tensor of shape {tuple(value.shape)} is in a set, or is made only "
+                    "as the state is pickled, so it cannot be made whole. Put it in a dict"
+                )
+            return wholes[id(value)].__reduce_ex__(_PROTOCOL)  # type: ignore[no-untyped-call]
+
+    torch.save(state, path, pickle_module=SimpleNamespace(__name__="pickle", Pickler=Pickler))
+
+
+def check_no_shard_is_missing(folder: Path) -> None:
+    """Among the files that a script's function has written there with `torch.save`."""
+    counts: defaultdict[tuple[Any, int], Counter[Any]] = defaultdict(Counter)
+    for path in filter(_holds_shards, walk(folder)):
+        for each in sharded_tensors(torch.load(path, "cpu", weights_only=False, mmap=True)):
+            if not all(placement.is_replicate() for placement in each.placements):
+                mesh = each.device_mesh
+                counts[tuple(each.shape), mesh.size()][tuple(mesh.get_coordinate())] += 1
+    for (shape, processes), shards in counts.items():
+        if len(shards) < processes or len({*shards.values()}) > 1:
+            raise Unsupported(
+                f"the function has saved only some processes' shards of a tensor of shape {shape}. "
+                "Give model.save() the state itself, or have each process write a file of its own"
+            )
+
+
+def _holds_shards(path: Path) -> bool:
+    """Not by `ZipFile.read`, since two that wrote one file at once may have spoilt its checksums."""
+    if path.is_file():
+        with suppress(zipfile.BadZipFile), path.open("rb") as file:
+            for part in zipfile.ZipFile(file).infolist():
+                if part.filename.endswith("/data.pkl"):
+                    file.seek(part.header_offset)
+                    return b"_local_tensor" in file.read(_HEADER_BYTES + part.file_size)
+    return False
+
+
+def _is_sharded(value: Any) -> bool:
+    return isinstance(value, Tensor) and private.local(value) is not value
+
+
+def _parts(value: Any) -> list[Any]:
+    """What pickle would go on to. A set has no order that processes share, so it is not entered."""
+    if type(value) in (list, tuple):
+        return list(value)
+    if type(value) is dict:
+        return [part for key in sorted(value, key=_name) for part in (key, value[key])]
+    is_plain_array = isinstance(value, np.ndarray) and not value.dtype.hasobject
+    if is_plain_array or isinstance(value, Tensor | set | frozenset):
+        return []
+    try:
+        reduce = copyreg.dispatch_table.get(type(value))
+        reduced = reduce(value) if reduce else value.__reduce_ex__(_PROTOCOL)
+    except Exception:  # Only the first process's state must be fit to pickle, and `save` says so.
+        return []
+    if isinstance(reduced, str):
+        return []
+    _, arguments, attributes, items, pairs, *_ = *reduced, None, None, None
+    return [arguments, attributes, list(items or ()), dict(pairs or ())]
+
+
+def _name(key: Any) -> str:
+    """An address differs between processes, so such keys stay in their order."""
+    return "" if " at 0x" in (text := repr(key)) else text

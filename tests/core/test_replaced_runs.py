@@ -101,6 +101,18 @@ def test_a_replaced_run_that_cannot_reach_the_store_saves_nothing(job, out, monk
     new.save(file_of("30"), out / "30")
 
 
+def test_a_run_that_is_cut_off_before_either_run_has_saved_changes_nothing(job, out):
+    (out / "last").write_text("10")
+    with relay(job.coordinator.url) as url:
+        _, old = start(job, 2, coordinator=url)
+    old[0].writer.store_timeout = 1
+    start(job, 1, generation=1, state_dir=out.with_name("new"))
+    for path in out / "last", out / "20":
+        errors = job.errors(old, lambda group, path=path: group.save(file_of("20"), path))
+        assert all(isinstance(error, SaveFailed) for error in errors)
+    assert visible(out) == {"last": "10"}
+
+
 @pytest.mark.parametrize("restart", ["SLURM_RESTART_COUNT", "RINGSUM_GENERATION"])
 def test_a_later_start_fences_a_run_that_the_store_has_forgotten(job, out, monkeypatch, restart):
     monkeypatch.setenv("SLURM_JOB_ID", "7")

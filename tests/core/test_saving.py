@@ -4,6 +4,7 @@ import errno
 import itertools
 import multiprocessing
 import os
+import re
 import subprocess
 import sys
 import threading
@@ -149,6 +150,40 @@ except SaveFailed as error:
 @pytest.mark.parametrize("kind", ["file", "model", "freed"])
 def test_a_full_disk_fails_a_save_whose_function_drops_the_error_of_its_close(out, kind):
     assert on_a_small_disk(out, ON_A_SMALL_DISK, kind) == [str(errno.ENOSPC), '"old"']
+
+
+LEFT_UNCLOSED = """
+import gzip, io, json, lzma, os, pickle, sys, zipfile
+from pathlib import Path
+from ringsum.core.saving import SaveFailed, Writer
+
+def write(to, filler):
+    Path("other").write_bytes(bytes(filler))
+    eval(sys.argv[1], globals(), {"to": to, "data": os.urandom(5000)})
+    Path("other").unlink()
+
+(writer := Writer("w0")).save(lambda to: write(to, 0), "state")
+before, disk = Path("state").read_bytes(), os.statvfs(".")
+try:
+    writer.save(lambda to: write(to, (disk.f_bavail - 1) * disk.f_bsize), "state")
+except SaveFailed as error:
+    print(error.__cause__.errno, Path("state").read_bytes() == before)
+"""
+
+
+@needs_root
+@pytest.mark.parametrize(
+    "line",
+    [
+        "json.dump(data.hex()[:5000], Path(to).open('w'))",
+        "pickle.dump(data, open(to, 'wb', buffering=8192))",
+        "pickle.dump(data, open(to, 'w+b', buffering=8192))",
+        "pickle.dump(data, gzip.open(to, 'wb'))",
+        "pickle.dump(data, lzma.open(to, 'wb'))",
+    ],
+)
+def test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all(out, line):
+    assert on_a_small_disk(out, LEFT_UNCLOSED, line) == [str(errno.ENOSPC), "True"]
 
 
 def test_an_array_that_lacks_its_end_is_not_confirmed_though_the_disk_has_room(out):
@@ -411,6 +446,8 @@ def test_a_job_whose_last_save_of_its_result_failed_has_not_succeeded(job, out, 
         "zip::s3://b/a",
         " S3://b/a",
         os.path.abspath("s3://b/a"),
+        os.path.abspath("lakefs://b/a"),
+        os.path.abspath("simplecache::tos://b/a"),
     ],
 )
 def test_a_url_is_refused_and_the_job_goes_on(job, out, monkeypatch, url, kind):
@@ -425,6 +462,12 @@ def test_a_url_is_refused_and_the_job_goes_on(job, out, monkeypatch, url, kind):
         assert all(isinstance(each, SaveFailed) and "is a URL" in str(each) for each in errors)
     job.each(groups, lambda group: group.save(file_of("1"), "run:12:30"))
     assert contents(out) == {"run:12:30": "1"}
+
+
+def test_a_name_with_two_colons_is_no_url(out, monkeypatch):
+    monkeypatch.chdir(out)
+    Writer("w0").save(file_of("1"), "exp::v1/last")
+    assert contents(out) == {"exp::v1": {"last": "1"}}
 
 
 def test_a_tilde_means_the_home_folder(out, monkeypatch):
@@ -466,6 +509,24 @@ def test_all_the_files_that_other_runs_wrote_are_kept(out, monkeypatch, caplog, 
     else:
         assert kept(out) == [held("a2"), held("b2"), held("c2"), held("d2")]
     assert caplog.text.count("this run did not write") == (8 if form == "merge" else 4)
+
+
+def test_of_its_own_folder_a_run_keeps_only_what_the_script_has_changed(out):
+    (writer := Writer("w0")).save(folder_of(model="1", notes="1"), out / "last")
+    (out / "last/notes").write_text("by hand")
+    writer.save(folder_of(model="2", notes="2"), out / "last")
+    assert kept(out) == [{"notes": "by hand"}]
+
+
+@pytest.mark.parametrize("name", ["model.safetensors.index.json", "last.ckpt", "checkpoint_1"])
+def test_kept_files_and_drafts_match_no_pattern_by_which_frameworks_find_a_save(out, name):
+    for text in "abc":
+        Writer("w0").save(file_of(text), out / name)
+    drafts.Draft(out / name).open()
+    assert len(ours := {*os.listdir(out)} - {name}) == 3
+    for each in ours:
+        assert not each.startswith(name[:4]) and not each.endswith(name[-4:])
+        assert int(re.search(r"\d+", each)[0]) == 0
 
 
 def test_saves_that_fail_push_no_kept_file_out(out, monkeypatch):

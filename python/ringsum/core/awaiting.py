@@ -10,13 +10,15 @@ from multiprocessing.process import BaseProcess
 from typing import Any
 
 from ringsum.core.calls import is_saving
+from ringsum.core.torn_files import raising_dropped_errors
 
 
 def fill(write: Callable[[str], object], draft: str) -> Any:
     """Calls a save's function, and waits for what that has left to write in the background."""
     before = is_saving.set(True)
     try:
-        value = _awaited(write(draft))
+        with raising_dropped_errors(draft):
+            value = _awaited(write(draft))
     finally:
         is_saving.reset(before)
     return pickle.loads(pickle.dumps(value)) if type(value) is dict else None

@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from ringsum.core import files, switches
+from ringsum.core import files, switches, torn_files
 from ringsum.core.files import is_folder, rename, sync
 from ringsum.core.switches import Switch
 
@@ -25,7 +25,7 @@ class Draft:
         self.path, self._merge = path.absolute(), merge
         self._is_inside = merge and self.path.is_dir()  # That folder may be a mount.
         # Without the name itself, since programs find checkpoints by parts of theirs.
-        self._prefix = f".ringsum-{hashlib.sha256(os.fsencode(self.path.name)).hexdigest()[:16]}-"
+        self._key = hashlib.sha256(os.fsencode(self.path.name)).hexdigest()[:16]
         self.folder = self._new_folder(self.path if self._is_inside else self.path.parent)
         name = "folder" if self.path.name in ("", "..") else self.path.name
         self.new, self.whole = self.folder / "new" / name, self.folder / "whole" / name
@@ -41,7 +41,7 @@ class Draft:
     def rivals(self) -> list[Path]:
         """The folders of other attempts at this name."""
         places = [self.path.parent, self.path] if self.path.is_dir() else [self.path.parent]
-        found = (each for place in places for each in place.glob(f"{self._prefix}*.draft"))
+        found = (each for place in places for each in place.glob(f".ringsum-*{self._key}-*.draft"))
         return [each for each in found if each != self.folder]
 
     def fence(self, rival: Path) -> Path:
@@ -79,7 +79,7 @@ class Draft:
             raise OSError(
                 f"{self.new} is still open or changing. Close it, or return a Future to wait for"
             )
-        files.check_arrays(self.new)
+        torn_files.check_ends(self.new)
         rename(self.new.parent, self.whole.parent)
         sync(self.folder)
 
@@ -115,8 +115,10 @@ class Draft:
             switch.replace(source, [*os.listdir(source), *os.listdir(target)])
         sync(target.parent)
 
-    def duplicate(self, source: Path, target: Path) -> None:
+    def duplicate(self, source: Path, target: Path, but: files.Stamp) -> None:
         files.duplicate(source, scratch := self.folder / secrets.token_hex(8))
+        for name, _, _ in files.stamp(scratch) & but:
+            (scratch / name).unlink()
         rename(scratch, target)
         sync(target.parent)
 
@@ -126,7 +128,8 @@ class Draft:
         sync(path.parent)
 
     def _new_folder(self, place: Path) -> Path:
-        return place / f"{self._prefix}{secrets.token_hex(8)}.draft"
+        # Accelerate takes the entry whose first number is highest for the newest checkpoint.
+        return place / f".ringsum-0x{self._key}-{secrets.token_hex(8)}.draft"
 
 
 def is_whole(folder: Path) -> bool:

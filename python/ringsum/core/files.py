@@ -2,7 +2,6 @@
 
 import ctypes
 import errno
-import math
 import os
 import re
 import secrets
@@ -12,13 +11,10 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from numpy.lib import format as npy
-
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 _ROOM_BYTES = 128 << 10
 """A save must leave this much free. It is more than a file's buffer holds."""
-_SCHEMES = "s3[an]?|gc?s|az|azure|adl|abfss?|wasbs?|oss|oci|cos|r2|hf|hdfs|https?|s?ftp"
-_URL = re.compile(rf"^\s*[a-z][a-z0-9+.-]+:[/:]|://|/({_SCHEMES}):/", re.I)
+_URL = re.compile(r"(^|/|::)\s*[a-z][a-z0-9+.-]+:/|://", re.I)
 """`Path` turns "s3://bucket" into "s3:/bucket", and `resolve` puts a folder in front of that.
 fsspec chains schemes with "::"."""
 
@@ -130,22 +126,6 @@ def lacks_room(folder: Path, size: int) -> bool:
     except OSError as error:
         return error.errno in (errno.ENOSPC, errno.EDQUOT)
     return False
-
-
-def check_arrays(path: Path) -> None:
-    """`np.save` drops that error too, and the disk may have room again. Its header has the size."""
-    for each in walk(path):
-        if each.suffix == ".npy" and each.is_file() and each.stat().st_size < _array_bytes(each):
-            raise OSError(errno.ENOSPC, f"{each} lacks its end, as if the disk was full")
-
-
-def _array_bytes(path: Path) -> int:
-    """How long that file's header says that it is, or 0 if it does not."""
-    with path.open("rb") as file:
-        if file.read(npy.MAGIC_LEN) != npy.magic(1, 0):
-            return 0
-        shape, _, dtype = npy.read_array_header_1_0(file, max_header_size=1 << 16)
-        return 0 if dtype.hasobject else file.tell() + math.prod(shape) * dtype.itemsize
 
 
 def is_being_written(path: Path) -> bool:

@@ -20,8 +20,6 @@ logger = logging.getLogger("ringsum")
 
 PathLike = str | os.PathLike[str]
 
-KEPT = 3
-"""How many files of other runs stay beside a name that has been saved over."""
 _POLL_SECONDS = 0.25
 
 
@@ -151,14 +149,11 @@ class Writer:
         moves = draft.moves()
         stamps = {_entry(target): files.stamp(source) for target, source in moves.items()}
         taken = taken + self._fence(draft, [*moves], taken)
-        surplus = [
-            old for each in moves if self._is_anothers(each) for old in self._keep(draft, each)
-        ]
+        for each in filter(self._is_anothers, moves):
+            self._keep(draft, each)
         draft.publish()
         self._written.update(stamps)
         self._last_save = [*moves]
-        for old in surplus:
-            draft.take(old)
         for folder in taken:
             drafts.delete(folder)
 
@@ -205,21 +200,25 @@ class Writer:
     def _is_anothers(self, path: Path) -> bool:
         return os.path.lexists(path) and files.stamp(path) != self._written.get(_entry(path), set())
 
-    def _keep(self, draft: Draft, path: Path) -> list[Path]:
-        """Keeps what is at `path` beside it, and returns the kept files that are now too old."""
-        pattern = re.compile(rf"\.ringsum-kept-(\d+)-{re.escape(path.name)}")
-        found = filter(None, map(pattern.fullmatch, os.listdir(path.parent)))
-        kept = {int(match[1]): path.with_name(match[0]) for match in found}
-        last = max(kept, default=0)
-        # A save that died or failed has kept it already, and must not push the older ones out.
-        if not kept or files.stamp(kept[last]) != files.stamp(path):
+    def _keep(self, draft: Draft, path: Path) -> None:
+        """Keeps beside `path` whatever there this run did not write. Only its owner removes that.
+
+        Frameworks find files by their start, their suffix or their first number, so all differ.
+        """
+        ours = self._written.get(_entry(path), frozenset())
+        if not (theirs := files.stamp(path) - ours):
+            return
+        stem = f".ringsum-kept-0-{path.name}."
+        found = map(re.compile(rf"{re.escape(stem)}([1-9]\d*)").fullmatch, os.listdir(path.parent))
+        last = max((int(match[1]) for match in found if match), default=0)
+        # A save that died or failed has kept it already.
+        if not last or files.stamp(path.with_name(f"{stem}{last}")) != theirs:
             last += 1
-            kept[last] = path.with_name(f".ringsum-kept-{last}-{path.name}")
-            draft.duplicate(path, kept[last])
+            draft.duplicate(path, path.with_name(f"{stem}{last}"), but=ours)
         logger.warning(
-            "%s: this run did not write %s, so that is kept as %s", self.name, path, kept[last].name
+            "%s: this run did not write %s, so that is kept as %s until you remove it",
+            *(self.name, path, f"{stem}{last}"),
         )
-        return [kept[number] for number in sorted(kept)[:-KEPT]]
 
 
 def local_path(path: PathLike) -> str:

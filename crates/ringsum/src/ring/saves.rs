@@ -108,7 +108,8 @@ impl Ring {
     }
 
     /// For the worker that writes this run's saves: once at the start, and before each `is_replaced`
-    /// of a save into `folder`. Returns whether it holds the lease, and so may do without the store.
+    /// of a save into `folder`. Returns whether it may do without the store: it holds the lease,
+    /// and has told the store of a folder, in which a later run would leave its mark.
     pub fn announce_save(&self, folder: Option<PathBuf>) -> bool {
         self.node.update(|state, _| state.worker.hold_the_lease());
         let mut saves = self.saves.lock();
@@ -137,6 +138,7 @@ impl Ring {
         let worker = &self.node.state.lock().worker;
         worker.failure().is_none_or(|failure| matches!(failure, Error::Closed))
             && worker.consensus().holds_the_lease(self.node.now())
+            && matches!(saves.told, Some(Some(_)))
     }
 
     /// Adds the writers that we take over from to `earlier`, unless they are known to have ended.

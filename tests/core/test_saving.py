@@ -523,7 +523,8 @@ def test_kept_files_and_drafts_match_no_pattern_by_which_frameworks_find_a_save(
     for text in "abc":
         Writer("w0").save(file_of(text), out / name)
     drafts.Draft(out / name).open()
-    assert len(ours := {*os.listdir(out)} - {name}) == 3
+    ours = {*os.listdir(out)} - {name}
+    assert len(ours) == 3
     for each in ours:
         assert not each.startswith(name[:4]) and not each.endswith(name[-4:])
         assert int(re.search(r"\d+", each)[0]) == 0

@@ -13,10 +13,10 @@ from typing import Any
 
 from ringsum.checkpoints import background, lease, opening
 from ringsum.checkpoints.errors import Refused, Unavailable
-from ringsum.checkpoints.folder import Folder, name_of
+from ringsum.checkpoints.folder import Folder
 from ringsum.checkpoints.identity import accepted_names, flatten
 from ringsum.checkpoints.layout import digest_of
-from ringsum.checkpoints.log import Checkpoint
+from ringsum.checkpoints.log import Checkpoint, name_of
 from ringsum.checkpoints.opening import Claiming, Comparing, Gathering, Probing
 from ringsum.checkpoints.pool import Pool
 from ringsum.checkpoints.resuming import CARRIER, Loading, carrier_size
@@ -102,7 +102,7 @@ class Checkpoints:
         self._applied_at, self._has_failed = time.monotonic(), False
         self._incoming: dict[str, Any] = {}
         if self._member.leads and not is_restart():
-            background.start(opening.mark, self.folder.storage)
+            background.start(self.folder.mark)
 
     def open(self, ring: Ring) -> None:
         """Call it once, after `join`."""

@@ -1,8 +1,10 @@
 """A folder of checkpoints, as one process sees it. Every call here may block on the storage."""
 
+import logging
 import os
-import re
-from collections.abc import Sequence
+import shlex
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 
 import numpy as np
@@ -10,18 +12,21 @@ import numpy as np
 from ringsum.checkpoints import background, lease
 from ringsum.checkpoints.errors import Damaged, InUse, Refused
 from ringsum.checkpoints.layout import File, Layout, digest_of
-from ringsum.checkpoints.log import LOG, Checkpoint, Entry, Log
+from ringsum.checkpoints.log import LOG, Checkpoint, Entry, Log, place_of
 from ringsum.checkpoints.state import State, Tensor
+from ringsum.checkpoints.stock import Stock
 from ringsum.core.buffers import Buffer
 from ringsum.core.errors import SettingError
-from ringsum.core.storage import Storage, storage_at
+from ringsum.core.storage import Bucket, Storage, storage_at
 
-_NAME = re.compile(r"step-\d{8,}-run-(\d+)-save-(\d+)")
+logger = logging.getLogger("ringsum")
+
+MARK = "_ringsum/README"
+_MARK_TEXT = (
+    b"The checkpoints beside this folder cannot be read without it, so copy it with them.\n"
+)
+"""That of 0.2.0 differs, which tells its folders from later ones."""
 _READERS = 4
-
-
-def name_of(step: int, claim: int, serial: int) -> str:
-    return f"step-{step:08}-run-{claim}-save-{serial}"
 
 
 class Folder:
@@ -46,13 +51,10 @@ class Folder:
     def find(self, which: int | str | None = None) -> Checkpoint:
         """By its step, tag or name, or else the newest. One that is set aside comes last."""
         self.check_log(last := self.log.last())
-        for each in sorted(reversed(last.kept), key=lambda each: each.is_set_aside):
-            if which is None or str(which) in (str(each.step), each.name, *each.tags):
-                return each
-        if not last.kept:
-            raise Refused(f"{self.location} holds no checkpoint")
-        known = ", ".join(" ".join([str(each.step), *each.tags]) for each in last.kept)
-        raise Refused(f"{self.location} has no checkpoint {which}. It has steps {known}")
+        found = self._choose(last.kept, which)
+        if found.is_set_aside and which in found.tags:
+            logger.warning("%s is %s, which a rollback has set aside", which, found.name)
+        return found
 
     def load(self, checkpoint: Checkpoint, state: State) -> None:
         """Reads all of it into a state, which is of no use if this raises."""
@@ -79,15 +81,34 @@ class Folder:
         ]
 
     def rollback(self, which: int | str, skip_batches: int = 0) -> Checkpoint:
-        """Has the next launch resume from that checkpoint. Later ones are set aside, and kept."""
-        last, target = self.log.last(), self.find(which)
+        """Has the next launch resume from that checkpoint. Later ones are set aside, and kept.
+
+        It also mends a backup whose log was copied earlier or later than its checkpoints.
+        """
+        stock = Stock(self.storage, self.log)
+        last = self.log.last(known=stock.highest_entry)
+        revived = [replace(each, tags=()) for each in stock.thinned_but_whole(last)]
+        if newest := last.newest():
+            is_current = self.log.line_of(newest)
+            revived = [replace(each, is_set_aside=not is_current(each)) for each in revived]
+        known = sorted([*last.kept, *revived], key=lambda each: each.entry)
+        target = self._choose(known, which)
         self.check_free(last)
-        entry = self.log.read(target.entry)
+        entry = self.entry_of(target, last)
         background.for_each(lambda file: self.read(target.name, file), entry.files, _READERS)
-        line = {each.name for each in entry.kept if not each.is_set_aside}
-        kept = [replace(each, is_set_aside=each.name not in line) for each in last.kept]
-        self.take(last.child("rollback", "", kept=kept, skip_batches=skip_batches))
-        return replace(target, is_set_aside=False)
+        kept = self._as_of(entry, known)
+        # No later run may have the number of one whose saves are here.
+        for _ in range(last.number, max(stock.highest_number, last.number + 1)):
+            self.take(last := last.child("rollback", "", kept=kept, skip_batches=skip_batches))
+        while (reached := self.log.last().number) < last.number:
+            self.log.append(Entry(reached + 1, "gap"))
+        return next(each for each in kept if each.name == target.name)
+
+    def entry_of(self, checkpoint: Checkpoint, last: Entry) -> Entry:
+        """The one that confirmed it, in the history that leads to `last`."""
+        with self._advising(checkpoint.name):
+            self.log.check_leads_to(entry := self.log.entry_of(checkpoint), last)
+        return entry
 
     def read(self, checkpoint: str, file: File) -> memoryview:
         """One file, which is sure to be as it was saved."""
@@ -96,11 +117,20 @@ class Folder:
             if len(data) == file.size and digest_of([data]) == file.digest:
                 return data
         except FileNotFoundError:
-            fault = "is missing"
-        raise Damaged(
-            f"the checkpoint is damaged: {self.location}/{file.path(checkpoint)} {fault}. Restore "
-            f"that file, or go back to an older one with `ringsum rollback STEP {self.location}`"
-        )
+            fault, kept = "is missing", self.checkpoints()
+            if kept and checkpoint not in (each.name for each in kept):
+                raise Refused(
+                    f"the job has saved again, and removed {checkpoint} from {self.location} "
+                    "while that was being read. Nothing is wrong with the folder, so try again"
+                ) from None
+        with self._advising(checkpoint):
+            where = f"{self.location}/{file.path(checkpoint)}"
+            raise Damaged(f"the checkpoint is damaged: {where} {fault}. Restore that file")
+
+    def mark(self) -> None:
+        """Makes the folder, so that a job which is restarted before its first round finds one."""
+        if self.storage.stat(MARK) is None:
+            self.storage.create(MARK, _MARK_TEXT)
 
     def check_free(self, last: Entry) -> None:
         if lease.is_alive(self.storage, last.run):
@@ -111,13 +141,24 @@ class Folder:
 
     def check_log(self, last: Entry) -> None:
         """A listing never chooses an entry, but it can show that some have been removed."""
-        stems = (name.removesuffix(".json") for name in self.storage.children(LOG))
-        numbers = [int(stem) for stem in stems if stem.isdigit()]
-        numbers += [claim for claim, _ in self._saves().values()]
-        if max(numbers, default=0) > last.number and not self.log.has(last.number + 1):
-            raise Damaged(
-                f"entry {last.number + 1} is missing from {self.location}/{LOG}. Restore it from "
-                "a backup, or give the job a new folder"
+        highest = Stock(self.storage, self.log).highest_number
+        if highest > last.number and not self.log.has(last.number + 1):
+            with self._advising():
+                raise Damaged(
+                    f"entry {last.number + 1} is missing from {self.location}/{LOG}. Restore it "
+                    "from a backup"
+                )
+        if not last.number and isinstance(bucket := storage_at(self.location), Bucket):
+            self._check_not_misread(bucket.as_a_url())
+
+    def name_unknown(self, number: int) -> None:
+        """A save that a kill cut short looks like one that is newer than a restored log."""
+        others = Stock(self.storage, self.log).others(self.log.read(number))
+        if unknown := [name for name, was in others if not was and place_of(name)[0] < number]:
+            logger.warning(
+                "%s holds %d saves that its log does not confirm, and they stay: %s. If the job "
+                "died in them, you may remove them. Otherwise %s is older than they are",
+                *(self.location, len(unknown), ", ".join(unknown[:8]), LOG),
             )
 
     def take(self, entry: Entry) -> None:
@@ -128,21 +169,79 @@ class Folder:
                 "first, or give this one another folder"
             )
 
-    def sweep(self, number: int) -> None:
-        """Removes the saves from before that entry which it does not keep. No later one can."""
-        entry = self.log.read(number)
-        kept, saves = {each.name for each in entry.kept}, self._saves()
-        now = saves.get(entry.kept[-1].name, (0, 0)) if entry.serial else (entry.number, 0)
-        for name, place in saves.items():
-            if place < now and name not in kept:
-                self.storage.remove_folder(name)
+    def _choose(self, among: Sequence[Checkpoint], which: int | str | None) -> Checkpoint:
+        for each in sorted(reversed(among), key=lambda each: each.is_set_aside):
+            if which is None or str(which) in (str(each.step), each.name, *each.tags):
+                return each
+        if not among:
+            self.check_log(self.log.last())
+            raise Refused(f"{self.location} holds no checkpoint")
+        known = ", ".join(" ".join([str(each.step), *each.tags]) for each in among)
+        raise Refused(f"{self.location} has no checkpoint {which}. It has steps {known}")
 
-    def _saves(self) -> dict[str, tuple[int, int]]:
-        matches = filter(None, map(_NAME.fullmatch, self.storage.children("")))
-        return {match[0]: (int(match[1]), int(match[2])) for match in matches}
+    def _as_of(self, entry: Entry, known: Sequence[Checkpoint]) -> list[Checkpoint]:
+        """If the checkpoint that then had a tag has been thinned, no older one inherits it."""
+        then = {each.name: each for each in entry.kept if not each.is_set_aside}
+        holders = {tag: each for each in then.values() for tag in each.tags}
+        names, is_in_line = {each.name for each in known}, self.log.line_of(entry.kept[-1])
+        gone = {tag for tag, holder in holders.items() if holder.name not in names}
+        for tag in sorted(gone):
+            logger.warning("%s was then step %d, which is no longer kept", tag, holders[tag].step)
+        return [
+            replace(then[each.name], tags=tuple(sorted({*then[each.name].tags} - gone)))
+            if each.name in then
+            else replace(each, tags=(), is_set_aside=False)
+            if is_in_line(each)
+            else replace(each, is_set_aside=True)
+            for each in known
+        ]
+
+    @contextmanager
+    def _advising(self, damaged: str = "") -> Iterator[None]:
+        try:
+            yield
+        except Damaged as error:
+            advice = "give the job a new folder"
+            if whole := self._newest_whole(damaged):
+                command = shlex.join(["ringsum", "rollback", whole.name, self.location])
+                advice = f"go on from step {whole.step} with `{command}`"
+            raise Damaged(f"{error}, or {advice}") from None
+
+    def _newest_whole(self, damaged: str) -> Checkpoint | None:
+        """It prefers one from before the damage, and then one that is not set aside."""
+        stock = Stock(self.storage, self.log)
+        last = self.log.last(known=stock.highest_entry)
+        if (newest := last.newest()) is None:
+            return None
+        is_in_line = self.log.line_of(newest)
+
+        def merit(each: Checkpoint) -> tuple[bool, bool, int]:
+            is_older = not damaged or place_of(each.name) < place_of(damaged)
+            return is_older, is_in_line(each), each.entry
+
+        for each in sorted([*last.kept, *stock.thinned_but_whole(last)], key=merit, reverse=True):
+            with suppress(Damaged):
+                if each.name != damaged and stock.has_all_files(each):
+                    self.log.check_leads_to(self.log.entry_of(each), last)
+                    return each
+        return None
+
+    def _check_not_misread(self, other: str | None) -> None:
+        """0.2.0 dropped all after # or ? and decoded %, so its job may lie elsewhere."""
+        if other is None:
+            return
+        with suppress(OSError):  # Our credentials need not reach that far.
+            old = Folder(other)
+            if old.log.has(1) and not (
+                old.storage.stat(MARK) and old.storage.read(MARK) == _MARK_TEXT
+            ):
+                raise Refused(
+                    f"ringsum 0.2.0 took {self.location} to mean {other}, where it has left a "
+                    "job. To go on with that job, give that name. Otherwise choose another"
+                )
 
     def _open(self, checkpoint: Checkpoint) -> tuple[Sequence[File], Layout]:
-        files = self.log.read(checkpoint.entry).files
+        files = self.entry_of(checkpoint, self.log.last()).files
         return files, Layout.from_index(bytes(self.read(checkpoint.name, files[0])))
 
     def _fill(

@@ -74,9 +74,13 @@ class File(NamedTuple):
     size: int
     digest: str
 
-    def path(self, checkpoint: str) -> str:
+    @property
+    def name(self) -> str:
         stem = f"slice-{self.number:05}" if self.number else "index"
-        return f"{checkpoint}/{stem}-{self.digest}.safetensors"
+        return f"{stem}-{self.digest}.safetensors"
+
+    def path(self, checkpoint: str) -> str:
+        return f"{checkpoint}/{self.name}"
 
 
 def digest_of(parts: Iterable[Any]) -> str:

@@ -1,7 +1,9 @@
 """The folder's log. Creating entry n+1 is both the order of events and the fence between runs."""
 
 import json
-from collections.abc import Sequence
+import re
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import asdict, dataclass, field, replace
 from typing import Any
 
@@ -10,6 +12,17 @@ from ringsum.checkpoints.layout import FORMAT, File, digest_of
 from ringsum.core.storage import Storage
 
 LOG = "_ringsum/log"
+NAME = re.compile(r"step-\d{8,}-run-\d+-save-\d+")
+
+
+def name_of(step: int, claim: int, serial: int) -> str:
+    return f"step-{step:08}-run-{claim}-save-{serial}"
+
+
+def place_of(name: str) -> tuple[int, int]:
+    """A save's claim and serial."""
+    *_, claim, _, serial = name.split("-")
+    return int(claim), int(serial)
 
 
 @dataclass(frozen=True)
@@ -40,7 +53,7 @@ class Entry:
 
     number: int = 0
     kind: str = ""
-    """It is a "claim", a "checkpoint" or a "rollback"."""
+    """It is a "claim", a "checkpoint", a "rollback", or a "gap" in place of one that was lost."""
     parent: str = ""
     """The digest of the entry before."""
     run: str = ""
@@ -69,11 +82,11 @@ class Log:
     def __init__(self, storage: Storage, location: str) -> None:
         self._storage, self._location = storage, location
 
-    def last(self) -> Entry:
+    def last(self, known: int = 0) -> Entry:
         """Found by bisecting names, since a listing may lag. Entries are never removed."""
-        present, absent = 0, 1
+        present, absent = known, known + 1
         while self.has(absent):
-            present, absent = absent, 2 * absent
+            present, absent = absent, 2 * absent - known
         while absent - present > 1:
             middle = (present + absent) // 2
             present, absent = (middle, absent) if self.has(middle) else (present, middle)
@@ -102,6 +115,59 @@ class Log:
         fields["kept"] = [Checkpoint(**each) for each in fields["kept"]]
         fields["files"] = [File(*each) for each in fields["files"]]
         return Entry(**fields)
+
+    def entry_of(self, checkpoint: Checkpoint) -> Entry:
+        """The one that confirmed it, and lists its files."""
+        with suppress(FileNotFoundError):
+            entry = self.read(checkpoint.entry)
+            if entry.serial and entry.kept[-1].name == checkpoint.name:
+                return entry
+        raise Damaged(
+            f"{self._location}/{_path(checkpoint.entry)}, which confirmed {checkpoint.name}, is "
+            "missing, or is from another copy of the folder. Restore it"
+        )
+
+    def confirmed_as(self, name: str, last: int) -> Checkpoint | None:
+        """The checkpoint in that folder, even if it has since been thinned."""
+        claim, serial = place_of(name)
+        with suppress(FileNotFoundError, Damaged):
+            for number in range(
+                min(claim + serial, last), claim, -1
+            ):  # Some saves may have failed.
+                entry = self.read(number)
+                if entry.serial and place_of(entry.kept[-1].name) <= (claim, serial):
+                    return entry.kept[-1] if entry.kept[-1].name == name else None
+        return None
+
+    def line_of(self, checkpoint: Checkpoint) -> Callable[[Checkpoint], bool]:
+        """Tells the checkpoints that this one was trained on from, and itself."""
+        serials, each = dict[int, int](), checkpoint
+        with suppress(FileNotFoundError, Damaged):
+            while True:
+                claim, serials[claim] = place_of(each.name)
+                if (before := self.read(claim).newest()) is None:
+                    break
+                each = before
+        return lambda other: (place := place_of(other.name))[1] <= serials.get(place[0], 0)
+
+    def check_leads_to(self, first: Entry, last: Entry) -> None:
+        """Two copies that have each gone on number their entries alike, so a sync mixes them.
+
+        One run writes to one copy, so only the entries at which runs meet need be read.
+        """
+        with suppress(FileNotFoundError):
+            while last.number > first.number:
+                claim = place_of(last.kept[-1].name)[0] if last.serial else last.number - 1
+                before = self.read(max(claim, first.number))
+                if before.kind == "gap":
+                    return
+                if before.run != last.run if last.serial else before.digest != last.parent:
+                    raise Damaged(
+                        f"entries {before.number} and {last.number} of {self._location}/{LOG} are "
+                        "from two copies of the folder that have each gone on. Restore the log "
+                        "of one of them alone"
+                    )
+                last = before
 
     def append(self, entry: Entry) -> Entry:
         """Returns what the log then has in that place, which is another's if the race was lost."""

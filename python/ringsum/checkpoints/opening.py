@@ -8,22 +8,15 @@ from typing import Any, NamedTuple
 
 from ringsum.checkpoints import background, lease
 from ringsum.checkpoints.errors import Changed, Refused, Unavailable
+from ringsum.checkpoints.folder import MARK
 from ringsum.checkpoints.identity import accepted_changes
 from ringsum.checkpoints.layout import digest_of
 from ringsum.checkpoints.resuming import Loading
 from ringsum.checkpoints.stage import LATE, Member, News, Note, Poll, Stage, Start, half_say
 from ringsum.core.launchers import is_restart
-from ringsum.core.storage import Storage
 
 NEW_FOLDER = "new-folder"
-_MARK = "_ringsum/README"
 _PROBES_READ = 3
-
-
-def mark(storage: Storage) -> None:
-    """Makes the folder, so that a job which is restarted before its first round finds one."""
-    if storage.stat(_MARK) is None:
-        storage.create(_MARK, b"The checkpoints beside this folder cannot be read without it.\n")
 
 
 class Sight(NamedTuple):
@@ -71,7 +64,7 @@ class Probing(Survey):
     def perform(self) -> Sight:
         member, storage = self.member, self.member.folder.storage
         last = member.folder.log.last()
-        is_missing = not last.number and is_restart() and storage.stat(_MARK) is None
+        is_missing = not last.number and is_restart() and storage.stat(MARK) is None
         storage.create(probe := _probe(member, member.name), b"first")
         if storage.create(probe, b"second") or bytes(storage.read(probe)) != b"first":
             raise Refused(
@@ -145,7 +138,7 @@ class Claiming(Poll):
             last = later
         resume = None
         if newest := last.newest():
-            saved, where = folder.log.read(newest.entry), f"{folder.location}/{newest.name}"
+            saved, where = folder.entry_of(newest, last), f"{folder.location}/{newest.name}"
             resume = {
                 "checkpoint": asdict(newest),
                 "files": saved.files,
@@ -168,7 +161,7 @@ class Claiming(Poll):
         claimer, (claim, resume) = max(self.answers.items(), key=lambda each: each[1][0])
         member.ledger.claim = member.ledger.last = claim
         if member.name == claimer:
-            member.tidy(member.folder.sweep, claim)
+            member.tidy(member.folder.name_unknown, claim)
         if resume:
             return Loading(member, **resume, done=[0] * len(resume["files"]), crew=sorted(crew))
         news.started = Start()

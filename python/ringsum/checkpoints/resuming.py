@@ -107,6 +107,8 @@ class Loading(Stage):
         self._make_plan({number: name for name, (held, _, _) in said.items() for number in held})
         if not self._owed():
             self._finish()
+            if (member := self.member).name == member.well_first(crew)[0]:
+                member.tidy(member.retention.sweep, member.ledger.claim, member.run)
             checkpoint = Checkpoint(**self.checkpoint)
             news.started = Start(
                 checkpoint, tuple(self.changed), self.skip_batches, tuple(self.accepted)

@@ -213,8 +213,11 @@ class Writing(Stage):
     def _give_up(self, reason: str, crew: Set[str]) -> Stage:
         member = self.member
         self._blame_the_silent()
-        if member.name == member.well_first(crew)[0]:  # Or failed saves would fill the disk.
-            member.tidy(member.folder.storage.remove_folder, self.save["name"])
+        # Or failed saves would fill the disk. One also sees to the shares of those that died.
+        is_first, shares = member.name == member.well_first(crew)[0], self._shares()
+        files = [f for f in member.files if is_first or f.number % len(self.writers) in shares]
+        if files and member.snapshot:
+            member.tidy(member.retention.discard, self.save["name"], files, member.run)
         return _try_again(member, self.save, reason)
 
 
@@ -280,7 +283,7 @@ class Confirming(Poll):
         news.confirmed = Checkpoint(**self.save, nbytes=nbytes, entry=entry, ordinal=ordinal)
         ledger.last, ledger.failures, ledger.trouble = entry, 0, ""
         if member.name in self.answers:
-            member.tidy(member.folder.sweep, entry)
+            member.tidy(member.retention.sweep, entry, member.run)
         return None
 
     def _has_doubter(self, crew: Set[str]) -> bool:
@@ -309,6 +312,7 @@ def _try_again(member: Member, save: Mapping[str, Any], reason: str) -> Stage:
     ledger = member.ledger
     ledger.wanted = sorted({*(ledger.wanted or ()), *save["tags"]})
     ledger.failures += 1
+    member.retention.abandon(save["name"], ledger.serial, member.files)
     member.snapshot = None
     logger.log(
         logging.WARNING if member.leads else logging.DEBUG,

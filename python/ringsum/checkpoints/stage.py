@@ -20,6 +20,7 @@ from ringsum.checkpoints.folder import Folder
 from ringsum.checkpoints.layout import File
 from ringsum.checkpoints.log import Checkpoint
 from ringsum.checkpoints.pool import Pool
+from ringsum.checkpoints.retention import Retention
 from ringsum.checkpoints.snapshot import Snapshot
 from ringsum.checkpoints.state import Replica, State
 
@@ -109,6 +110,9 @@ class Member:
     """All those of the snapshot, once this member has given its hash."""
     probing: Future[bytes] | None = None
     tidying: list[Future[None]] = field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        self.retention = Retention(self.folder)
 
     @property
     def leads(self) -> bool:

@@ -2,15 +2,17 @@
 
 import fcntl
 import os
+import re
 import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple, Protocol
+from urllib.parse import quote
 
 import obstore
-from obstore.exceptions import AlreadyExistsError, BaseError
+from obstore.exceptions import AlreadyExistsError, BaseError, InvalidPathError
 from obstore.store import from_url
 
 from ringsum.core.errors import SettingError
@@ -18,6 +20,12 @@ from ringsum.core.files import is_url, rename, sync
 
 _ATTEMPTS = 6
 _BLOCK_BYTES = 1 << 20
+_DRAFT = re.compile(r"\.draft-[0-9a-f]{32}")
+"""What a writer that was killed leaves of a file. Nothing ever reads one."""
+
+
+class Unlistable(OSError):
+    """obstore lists no folder in which anyone has made a key such as "exp//config.yaml"."""
 
 
 class Stat(NamedTuple):
@@ -37,7 +45,9 @@ class Storage(Protocol):
     def stat(self, name: str) -> Stat | None: ...
     def children(self, folder: str) -> list[str]: ...
     def remove(self, name: str) -> None: ...
-    def remove_folder(self, folder: str) -> None: ...
+
+    def remove_folder(self, folder: str, names: Sequence[str]) -> None:
+        """Removes those of its files, and then it if it is empty. A link to one is left alone."""
 
 
 def storage_at(location: str) -> Storage:
@@ -95,10 +105,19 @@ class Disk:
     def remove(self, name: str) -> None:
         (self._root / name).unlink(missing_ok=True)
 
-    def remove_folder(self, folder: str) -> None:
-        for name in self.children(folder):
-            self.remove(f"{folder}/{name}")
-        with suppress(OSError):  # Another has removed it, or a slow writer is still at work in it.
+    def remove_folder(self, folder: str, names: Sequence[str]) -> None:
+        if (self._root / folder).is_symlink():
+            return
+        errors = []
+        for name in [*names, *filter(_DRAFT.fullmatch, self.children(folder))]:
+            try:
+                if not (self._root / folder / name).is_symlink():
+                    self.remove(f"{folder}/{name}")
+            except OSError as error:
+                errors.append(error)
+        if errors:
+            raise errors[0]
+        with suppress(OSError):
             (self._root / folder).rmdir()
 
     @contextmanager
@@ -117,12 +136,25 @@ class Bucket:
     def __init__(self, url: str) -> None:
         if not url.startswith(("s3://", "gs://", "az://")):
             raise SettingError(f"{url} is no folder. Give a path, or an s3://, gs:// or az:// URL")
+        scheme, _, path = url.partition("://")
+        bucket, _, prefix = path.rstrip("/").partition("/")
+        if not re.fullmatch(r"[\w.@-]+", bucket):
+            raise SettingError(f"{url} cannot be used as a folder: {bucket!r} is no bucket's name")
+        self._url, self._root = url, f"{scheme}://{bucket}"
         try:
             self._store = from_url(
-                url.rstrip("/"), client_options={"allow_http": True, "timeout": "600s"}
+                f"{self._root}/{quote(prefix)}",
+                client_options={"allow_http": True, "timeout": "600s"},
             )
         except (BaseError, ValueError) as error:
             raise SettingError(f"{url} cannot be used as a folder: {_brief(error)}") from None
+
+    def as_a_url(self) -> str | None:
+        """Where its text would lead if # ? and % were special, unless that is here too."""
+        with suppress(BaseError, ValueError):
+            if (prefix := from_url(self._url.rstrip("/")).prefix) != self._store.prefix:  # type: ignore[union-attr]
+                return f"{self._root}/{prefix or ''}"
+        return None
 
     def create(self, name: str, data: bytes | memoryview) -> bool:
         for attempt in range(_ATTEMPTS):
@@ -158,9 +190,12 @@ class Bucket:
         with _as_os_error(), suppress(FileNotFoundError):
             obstore.delete(self._store, name)
 
-    def remove_folder(self, folder: str) -> None:
+    def remove_folder(self, folder: str, names: Sequence[str]) -> None:
         with _as_os_error(), suppress(FileNotFoundError):
-            obstore.delete(self._store, [f"{folder}/{name}" for name in self.children(folder)])
+            return obstore.delete(self._store, [f"{folder}/{name}" for name in names])
+        for name in names:  # Some stores give up at the first that another has removed.
+            self.remove(f"{folder}/{name}")
+        return None
 
 
 def _write_past_cache(descriptor: int, data: memoryview) -> int:
@@ -186,7 +221,9 @@ def _as_os_error() -> Iterator[None]:
     try:
         yield
     except BaseError as error:
-        raise OSError(_brief(error)) from None
+        raise (Unlistable if isinstance(error, InvalidPathError) else OSError)(
+            _brief(error)
+        ) from None
 
 
 def _brief(error: Exception) -> str:

@@ -1,4 +1,4 @@
-"""Finds the sharded tensors in whatever can be pickled, so that no file holds only a part of one."""
+"""Finds the sharded tensors in whatever can be pickled, so that no file holds only a part."""
 
 import copyreg
 import pickle
@@ -75,7 +75,7 @@ def check_no_shard_is_missing(folder: Path) -> None:
 
 
 def _holds_shards(path: Path) -> bool:
-    """Not by `ZipFile.read`, since two that wrote one file at once may have spoilt its checksums."""
+    """Not by `ZipFile.read`, since two that wrote one file at once may spoil its checksums."""
     if path.is_file():
         with suppress(zipfile.BadZipFile), path.open("rb") as file:
             for part in zipfile.ZipFile(file).infolist():

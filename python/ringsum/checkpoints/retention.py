@@ -1,0 +1,87 @@
+"""The only code that removes any part of a save.
+
+A file goes only if a record says that ringsum wrote it and needs it no more: the log, for a
+checkpoint that it has thinned, or this run's memory, for a save of its own that failed. The log is
+believed only once this run has loaded or confirmed a whole checkpoint. No listing chooses anything.
+"""
+
+import logging
+import threading
+from collections.abc import Iterable
+from contextlib import suppress
+
+from ringsum.checkpoints.errors import Damaged
+from ringsum.checkpoints.folder import Folder
+from ringsum.checkpoints.layout import File
+from ringsum.checkpoints.log import place_of
+
+logger = logging.getLogger("ringsum")
+
+
+class Retention:
+    def __init__(self, folder: Folder) -> None:
+        self._storage, self._log, self._location = folder.storage, folder.log, folder.location
+        self._due: dict[str, tuple[int, frozenset[File]]] = {}
+        """By folder: the serial that this run must first confirm, and the files."""
+        self._swept = 0
+        self._lock = threading.Lock()
+
+    def sweep(self, number: int, run: str) -> None:
+        """Removes what is due as of that entry, which is this run's. A failure is tried again."""
+        with self._lock:
+            ours, last = self._log.read(number), self._log.last(known=number)
+            if last.run != run:  # A rollback may have taken up a thinned checkpoint again.
+                return
+            self._note_thinned(number)
+            kept = {each.name for each in last.kept}
+            for name, (serial, files) in [*self._due.items()]:
+                if serial <= ours.serial and (name in kept or self._remove(name, files)):
+                    del self._due[name]
+                    if not serial and name not in kept:
+                        self._name_the_rest(name)
+
+    def abandon(self, name: str, serial: int, files: Iterable[File]) -> None:
+        """A failed save may yet reach the log, until a later one has. So it goes only then."""
+        self._due[name] = serial + 1, frozenset(files)
+
+    def discard(self, name: str, files: Iterable[File], run: str) -> None:
+        """At once, for a save that nobody has tried to confirm. Ours may have been moved away."""
+        if self._log.read(place_of(name)[0]).run == run:
+            self._remove(name, files)
+
+    def _remove(self, name: str, files: Iterable[File]) -> bool:
+        try:
+            self._storage.remove_folder(name, [file.name for file in sorted(files)])
+        except OSError as error:
+            logger.warning("%s/%s could not be removed: %s", self._location, name, error)
+            return False
+        return True
+
+    def _note_thinned(self, number: int) -> None:
+        """A first sweep repeats the last checkpoint's, in case whoever made that one died in it."""
+        entry = self._log.read(number)
+        while entry.number > self._swept and entry.kind != "rollback":
+            try:
+                before = self._log.read(entry.number - 1)
+            except FileNotFoundError:
+                break
+            if before.digest != entry.parent:
+                break
+            kept = {each.name for each in entry.kept}
+            for each in before.kept:
+                with suppress(Damaged):
+                    if each.name not in kept:
+                        self._due[each.name] = 0, frozenset(self._log.entry_of(each).files)
+            if not self._swept and entry.serial and entry.number < number:
+                break
+            entry = before
+        self._swept = max(self._swept, number)
+
+    def _name_the_rest(self, name: str) -> None:
+        with suppress(OSError):
+            if rest := sorted(self._storage.children(name)):
+                logger.warning(
+                    "%s/%s is no longer a checkpoint. It stays, since ringsum removes only what "
+                    "it wrote, and nothing through a link. It holds %s",
+                    *(self._location, name, ", ".join(rest[:4])),
+                )

@@ -46,9 +46,9 @@ def lose_residuals(f, training, exchange, step, *rest):
         exchange.ring.discard(step)
 
 
-def sweep_the_first(f, folder, number):
-    for each in folder.checkpoints()[:1]:
-        folder.storage.remove_folder(each.name)
+def sweep_the_first(f, retention, *_):
+    for each in retention._log.last().kept[:1]:
+        retention._remove(each.name, retention._log.entry_of(each).files)
 
 
 def save_another_rate(f, state):
@@ -109,7 +109,7 @@ PLANTS = {
     "loses_a_score": {f"{JOB}.tasks.Tasks._totals": lose_a_score},
     "skips_a_task": {f"{JOB}.tasks.is_due": lambda f, *a: f(*a) and a[-1] != 20},
     "loses_the_best": {f"{JOB}.job.Job.save": lambda f, s, tag: f(s, tag if s.step > 7 else None)},
-    "removes_a_checkpoint": {f"{SAVES}.folder.Folder.sweep": sweep_the_first},
+    "removes_a_checkpoint": {f"{SAVES}.retention.Retention.sweep": sweep_the_first},
     "keeps_too_few": {f"{SAVES}.saving.thinned": lambda f, kept, *_: kept[-1:]},
     "saves_another_rate": {f"{JOB}.state.State.tensors": save_another_rate},
     "resumes_an_older_one": {f"{SAVES}.log.Entry.newest": resume_from_an_older_one},

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from crews import launch  # noqa: F401
-from job_scripts import Script, check_each_item_once, history, variant
+from job_scripts import Script, check_against_plain_pytorch, check_each_item_once, history, variant
 from ringsum.checkpoints import Folder
 from ringsum.core.errors import LOST
 from ringsum.job import log, requests, watchdog
@@ -126,3 +126,19 @@ def test_sigterms_that_come_steps_apart_add_up_to_a_pause(launch, gap):
     crew = launch(Preempted)
     assert crew.code("w1") == crew.code("w2") == LOST
     assert Folder(crew.folder / "exp").newest().step == history(crew)[-1]["step"] + 1
+
+
+def test_a_worker_that_replays_the_jobs_end_on_a_wrong_state_returns_with_the_checkpoints(launch):
+    class Flipped(Script):
+        steps, options = 8, {"straggler_wait": 0.2}
+
+        def main(self):
+            watchdog._SECONDS_OF_QUIET = 1000.0
+            super().main()
+
+        def at(self, place):
+            if (self.name, place) == ("w0", "loss") and self.job.step >= 3 and self.once("flip"):
+                self.model[4].bias.data[0] = 64
+                until(lambda: Folder("exp").newest("final"))
+
+    check_against_plain_pytorch(launch(Flipped).ends())

@@ -109,11 +109,14 @@ class Catalogue:
         return len(self._units(source, epoch))
 
     def unit(self, batch: BatchId) -> Any:
-        """The batch's indices, or its shard. One that is repeated as a control may be of an epoch
-        that was longer than it would now be, and another then stands for it."""
+        """The batch's indices, or its shard."""
         place, source = divmod(batch.unit, len(self.data.sources))
-        units = self._units(source, batch.epoch)
-        return units[place % len(units)]
+        return self._units(source, batch.epoch)[place]
+
+    def as_control(self, batch: BatchId) -> BatchId:
+        """A batch that was good, or the first if the data has since shrunk and so lacks it."""
+        place, source = divmod(batch.unit, len(self.data.sources))
+        return batch if place < self.count(source, batch.epoch) else BatchId(batch.epoch, source, 0)
 
     def describe(self, batch: BatchId) -> str:
         if self.data.is_indexed:

@@ -65,7 +65,7 @@ class Failures:
         self._in_a_row = 0
         self._last = ""
         # This worker's own, and no part of the state.
-        self._repeat_a_good_one: dict[str, Callable[[], object]] = {}
+        self._repeat_a_good_one: dict[str, tuple[BatchId, Callable[[BatchId], object]]] = {}
         self._failing_since: float | None = None
         self._failed_alone, self._worker = 0, ""
 
@@ -83,8 +83,9 @@ class Failures:
             return Read(None)
         if key in self._suspects:
             try:
-                if repeat := self._repeat_a_good_one.get(data):
-                    repeat()
+                good, repeat = self._repeat_a_good_one.get(data, (None, None))
+                if good and repeat:
+                    repeat(loaders.catalogue.as_control(good))
                 known = self._readable(data, batch.unit % loaders.sources)
                 if known is Readable.ALL_ITEMS:
                     loaders.check_items(
@@ -132,9 +133,12 @@ class Failures:
         why = failed.why[-_TRACEBACK_CHARACTERS:]
         return [failed.batch, failed.is_unreadable, failed.is_blameless, why]
 
-    def note_own_success(self, data: str, repeat: Callable[[], object]) -> None:
-        """`repeat` reads that batch anew, and does the work on it."""
-        self._repeat_a_good_one[data], self._failing_since, self._failed_alone = repeat, None, 0
+    def note_own_success(
+        self, data: str, batch: BatchId, repeat: Callable[[BatchId], object]
+    ) -> None:
+        """`repeat` reads a batch anew, and does the work on it."""
+        self._repeat_a_good_one[data] = batch, repeat
+        self._failing_since, self._failed_alone = None, 0
 
     # ---- Apply
 

@@ -61,7 +61,7 @@ class Loaders:
         is_signalled: Callable[[], bool] = bool,
     ) -> None:
         self._forking, self.is_signalled = forking, is_signalled
-        self._catalogue, self.sources = catalogue, len(catalogue.data.sources)
+        self.catalogue, self.sources = catalogue, len(catalogue.data.sources)
         self._reader = _Reader(catalogue)
         self._processes: list[_Process] = []
         self._retired: list[_Process] = []
@@ -80,7 +80,7 @@ class Loaders:
             self._retired += self._processes
             begun = [BatchId(*unit, at) for unit, at in self._held.items() if at]
             self.hold(begun if keeps_shards else [], [])
-            count = self._catalogue.data.num_workers
+            count = self.catalogue.data.num_workers
             self._processes = [_Process(self._reader, self._forking) for _ in range(count)]
 
     def hold(self, fronts: Sequence[BatchId], coming: Sequence[BatchId]) -> None:
@@ -108,9 +108,9 @@ class Loaders:
                 return read
             for other in [each for each in self._reads if each[:2] == batch[:2] and each >= batch]:
                 self._reads.pop(other).cancel()
-        if read is _DIED and not self._catalogue.data.is_indexed:
+        if read is _DIED and not self.catalogue.data.is_indexed:
             # The next batch may be the cause, since the reader stays one ahead.
-            only = self.read(batch, self._catalogue.unit(batch), looks_ahead=False)
+            only = self.read(batch, self.catalogue.unit(batch), looks_ahead=False)
             if only.result().pickled is not None:
                 self._reads[batch] = only
                 return only.result()
@@ -122,9 +122,9 @@ class Loaders:
 
         They are drawn at random, since a cache may have those that were last read.
         """
-        count, dice, errors = self._catalogue.count(0, batch.epoch), random.Random(), list[str]()
+        count, dice, errors = self.catalogue.count(0, batch.epoch), random.Random(), list[str]()
         for unit in {*dice.sample(range(count), min(count, _ITEMS_TRIED))} - {batch.unit, *dropped}:
-            indices = [*self._catalogue.unit(batch._replace(unit=unit))]
+            indices = [*self.catalogue.unit(batch._replace(unit=unit))]
             some = [*map(plain, dice.sample(indices, min(1, len(indices))))]
             errors += filter(None, [self.read(BatchId(-1, 0, 0), some).result().error])
             if len(errors) > _MOST_BAD_ITEMS:
@@ -133,7 +133,7 @@ class Loaders:
 
     def check_source(self, batch: BatchId) -> None:
         """Raises if none of a few units from all over that batch's source can be read now."""
-        catalogue, source = self._catalogue, batch.unit % self.sources
+        catalogue, source = self.catalogue, batch.unit % self.sources
         count = catalogue.count(source, batch.epoch)
         places = sorted({at * count // _UNITS_TRIED for at in range(_UNITS_TRIED)})
         others = (batch._replace(unit=place * self.sources + source) for place in places)
@@ -160,7 +160,7 @@ class Loaders:
 
     def _ask(self, batch: BatchId) -> "Future[Read]":
         if batch not in self._reads:
-            self._reads[batch] = self.read(batch, self._catalogue.unit(batch))
+            self._reads[batch] = self.read(batch, self.catalogue.unit(batch))
         return self._reads[batch]
 
     def _process_for(self, unit: _Unit) -> "_Process":

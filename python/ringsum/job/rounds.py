@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, closing
 from typing import TYPE_CHECKING, Any, cast
 
-from ringsum.checkpoints import Checkpoints, News, Refused, Unavailable
+from ringsum.checkpoints import Checkpoint, Checkpoints, News, Refused, Unavailable
 from ringsum.core.buffers import Buffer
 from ringsum.core.coordinator import Coordinator
 from ringsum.core.errors import LOST, Cancelled, Error
@@ -74,6 +74,9 @@ class Rounds:
         self._copies = 0
         self._save_began = time.monotonic()
         self._ending: str | None = None
+        self._last_saved: Checkpoint | None = None
+        self._is_unchecked = False
+        """It was late for the last save, so nobody may have compared its state with that."""
         self._ends_for_all = False
         self.is_applying = False
 
@@ -98,6 +101,8 @@ class Rounds:
                 "the job in %s has ended already, at step %d", folder.location, final.step
             )
             folder.load(final, self._machine.state)
+        elif self._is_unchecked and self._last_saved:
+            self._checkpoints.folder.load(self._last_saved, self._machine.state)
         report_finished()
 
     def _take_part(self, quorum_timeout: float, options: Mapping[str, Any]) -> None:
@@ -218,6 +223,7 @@ class Rounds:
         notes = Notes(self._format, outcome.notes)
         crew = frozenset((*outcome.members, *outcome.skipped))
         is_held, self._is_new = self._is_held, self._is_new and ring.name not in notes.names
+        self._is_unchecked |= machine.is_done and ring.name not in notes.names
         sums = outcome.sums if isinstance(outcome, Step) else {}
         # A pause may have little time, and its checkpoint matters more than the log.
         is_put_off = course.pause_at is None and bool(notes.details("holds save"))
@@ -308,6 +314,7 @@ class Rounds:
     def _follow_saves(self, news: News) -> None:
         course = self._course
         if saved := news.confirmed:
+            self._last_saved = saved
             self._machine.log.add(step=saved.step, saved=saved.name, tags=saved.tags)
             self._ending = next((tag for tag in (FINAL, PAUSED) if tag in saved.tags), None)
             self._ends_for_all = self._ending is not None

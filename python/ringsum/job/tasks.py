@@ -150,7 +150,7 @@ class Tasks:
         finally:
             self.batch = None
             self._buffers.put_back()
-        self._failures.note_own_success(name, partial(self._score_one, name, loaders, batch))
+        self._failures.note_own_success(name, batch, partial(self._score_one, name, loaders))
         return scores
 
     # ---- Apply

@@ -173,8 +173,8 @@ class Training:
                 if batches:
                     seconds = (time.monotonic() - began) / (len(batches) - bool(carried))
                     note.paces = [self._pace.mark(seconds) | CARRIED * bool(carried)]
-                    repeat = partial(self._repeat, loaders, max(batches))
-                    self._failures.note_own_success(self._catalogue.name, repeat)
+                    repeat = partial(self._repeat, loaders)
+                    self._failures.note_own_success(self._catalogue.name, max(batches), repeat)
                 if not (kinds := self.sums.unannounced()):
                     note.flags |= Flag.PLAYED
                     if self._recipe.carry and self._may_carry(exchange, batches):

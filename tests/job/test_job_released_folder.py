@@ -1,0 +1,25 @@
+"""A folder that the last release left in the middle of an evaluation resumes."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+RELEASED = Path(__file__).parent / "released"
+
+
+@pytest.mark.parametrize(("rate", "accept"), [(0.1, ""), (0.3, "hyperparameters.optimizer.0.lr")])
+def test_each_item_counts_once_in_its_epochs_and_in_its_evaluations(tmp_path, rate, accept):
+    shutil.copytree(RELEASED / "paused", tmp_path / "paused")
+    command = [sys.executable, RELEASED / "paused.py", str(rate)]
+    environment = os.environ | {"RINGSUM_ACCEPT": accept}
+    assert json.loads(subprocess.check_output(command, cwd=tmp_path, env=environment)) == {
+        "counts": [2] * 20,
+        "scored": [[*range(20)]] * 2,
+        "rate": pytest.approx(rate / 2**10),
+        "is_thawed": True,
+    }

@@ -218,3 +218,12 @@ def test_a_rollback_passes_over_the_very_batches_that_had_followed_its_step(laun
     ringsum("rollback", 10, crew.folder / "exp", "--skip-batches", len(suspects))
     crew = launch(variant(Streaming, options={"straggler_wait": 0.2})).ends()
     assert not suspects & batches(crew)
+
+
+@pytest.mark.xfail(strict=True, reason="a stream's control is the shard that it last read")
+def test_an_outage_costs_no_shard_though_a_cache_has_those_that_were_last_read(launch):
+    def data(_):
+        shards = [(first, first + 4) for first in range(0, 40, 4)]
+        return Stream(shards, functools.cache(lambda shard: stored(in_pairs(shard))), key=list)
+
+    assert not dropped(through_an_outage(launch(variant(Unmounting, data=data, epochs=1), 1)))

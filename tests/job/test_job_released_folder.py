@@ -19,7 +19,7 @@ def test_each_item_counts_once_in_its_epochs_and_in_its_evaluations(tmp_path, ra
     environment = os.environ | {"RINGSUM_ACCEPT": accept}
     assert json.loads(subprocess.check_output(command, cwd=tmp_path, env=environment)) == {
         "counts": [2] * 20,
-        "scored": [[*range(20)]] * 2,
-        "rate": pytest.approx(rate / 2**10),
+        "scored": [[*range(20)]] * 4,
+        "rate": pytest.approx(rate / 2**16),
         "is_thawed": True,
     }

@@ -102,3 +102,9 @@ def test_a_later_launch_may_score_other_items(launch):
     launch(scoring(lambda *_: 1, steps=2), 2).ends()
     crew = launch(scoring(lambda *_: 2, steps=4), 2).ends()
     assert [e["valid"]["sum"] for e in crew.events("log") if "valid" in e] == [ITEMS, 2 * ITEMS]
+
+
+@pytest.mark.xfail(strict=True, reason="only a few files are read, so this needs a version=")
+def test_one_changed_file_is_refused():
+    with pytest.raises(JobError, match="other items"):
+        check(lambda index: index, lambda index: index + (index == 3))

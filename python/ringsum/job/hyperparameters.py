@@ -102,7 +102,8 @@ class Hyperparameters:
                 raise refusal(optimizer, f"{name} holds it, and is no LRScheduler of PyTorch's")
             now, first = dict(_numbers(state_of(each), name)), self._saved.get("own", {}).get(name)
             for path, value in self._numbers[name].items():
-                is_new = value in rates or (is_its and (first or {}).get(path, value) != value)
+                is_new = isinstance(value, float) and value in rates
+                is_new |= is_its and (first or {}).get(path, value) != value
                 if is_new and now.get(path, value) != value:
                     raise refusal(optimizer, f"the checkpoint sets {path} back to {now[path]}")
 

@@ -52,7 +52,7 @@ class Log:
         self._whole_from = self._followed = self._confirmed = self._queued = 0
         self._writer: _Writer | None = None
         self._former_writers: list[_Writer] = []
-        self._rests_until = 0.0
+        self._rests_until, self._has_warned = 0.0, False
         self._saved_round, self._save_began = 0, 0.0
         self._stepped_at = time.monotonic()
 
@@ -94,10 +94,14 @@ class Log:
             return False
         return bool(writer.done) or time.monotonic() - self._save_began < _SECONDS_TO_WRITE
 
-    @property
-    def is_far_behind(self) -> bool:
+    def holds_training(self) -> bool:
         writer = self._writer
-        return bool(writer and writer.seconds_behind > _SECONDS_BEHIND and not writer.is_stuck)
+        if not writer or writer.seconds_behind <= _SECONDS_BEHIND or writer.is_stuck:
+            return False
+        if not self._has_warned:
+            self._has_warned = True
+            logger.warning("log= is slower than the steps, so training waits for it")
+        return True
 
     @contextmanager
     def between_records(self) -> Iterator[None]:

@@ -212,7 +212,7 @@ class Rounds:
         """After the work, by when a quick log has written all of the last round."""
         if self._machine.log.holds_save:
             note.details["holds save"] = True
-        if self._machine.log.is_far_behind:
+        if self._machine.log.holds_training():
             note.details["far behind"] = True
             time.sleep(_SECONDS_FOR_THE_LOG)
 

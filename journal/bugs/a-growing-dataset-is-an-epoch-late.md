@@ -1,0 +1,18 @@
+# A dataset that a task grew was an epoch late
+
+**Fixed.**
+
+**Found by.** A model that tried `Job` as a user would.
+
+**How it showed.** Epochs of 40, 80, 120 and 160 items trained on 40, 40, 80 and 120, and their checkpoints did not resume. An evaluation kept its
+first length for ever.
+
+**Cause.** The ledger listed the next epoch before this one's tasks had run, and each list was kept.
+
+**Fix.** `Batches` lists an epoch once the tasks have run, and the ledger saves the length that it had then. An evaluation lists its data each time. A
+stream's next epoch has begun by then, so a list of shards that a task has changed is refused at that epoch's end.
+
+**Cost.** The first epoch is listed twice in a launch. The ledger has a new key, `items`. After the first epoch a step has the same batches as before,
+on other workers.
+
+**Test.** `test_an_epoch_has_the_items_that_the_last_ones_tasks_left_and_resumes`.

@@ -1,0 +1,16 @@
+# SIGTERM cut a shard short in silence
+
+**Fixed.**
+
+**Found by.** A model that read the code.
+
+**How it showed.** A signal to the whole job killed a `read`'s decoder. The shard then seemed to end, and the pause's checkpoint lacked the rest of
+it.
+
+**Cause.** A signalled worker's failures were distrusted, but not its shards' ends or its scores.
+
+**Fix.** A signalled worker reports neither.
+
+**Cost.** It sits out a round of the pause in which one of its shards ends. A script with its own handler is not protected.
+
+**Test.** `test_a_shard_does_not_end_where_sigterm_has_killed_its_decoder`.

@@ -283,7 +283,11 @@ class Ledger:
         others = others[is_afar] if is_afar.any() else others
         others = np.roll(others, -np.searchsorted(others, seats[0]))[-len(seats) :]
         seats = np.concatenate([seats, others])
-        self.hands[seats] = self.hands[np.roll(seats, max(1, len(others)))]
+        givers, workers = np.roll(seats, max(1, len(others))), np.unique(seats // self.processes)
+        if len(workers) > 1 and (givers // self.processes == seats // self.processes).any():
+            seats = (workers[:, None] * self.processes + np.arange(self.processes)).reshape(-1)
+            givers = np.roll(seats, self.processes)  # Or a hand might never leave its replica.
+        self.hands[seats] = self.hands[givers]
 
     def deal(self, *, vacated: int | None = None, may_list: bool = True) -> None:
         """Fills every hand, slot by slot, so that a healthy step takes an epoch's next batches.

@@ -1,0 +1,13 @@
+# SIGTERM kills a `tee`, and with it the save
+
+**Fixed.** An independent check on real processes found it at a7a2fd91.
+
+**How it showed.** Under `bash -c 'python train.py | tee log'`, the script's next `print` raised, and 40 steps were not saved.
+
+**Cause.** The launcher signalled the whole process group.
+
+**Fix.** It spares what reads, through a pipe, from a process that has joined or handles SIGTERM. A scheduler that signals every process still kills a `tee`.
+
+**Cost.** None.
+
+**Test.** `test_a_script_can_print_into_a_pipe_while_it_saves`.

@@ -2,11 +2,14 @@
 
 import os
 import sys
+from datetime import timedelta
 
 import pytest
 import ringsum.torch
 import torch
 import torch.distributed as dist
+from ringsum.torch.group import Group
+from torch.distributed.tensor import DeviceMesh, DTensor, Partial, Shard
 
 RANK = int(os.environ["RANK"])
 
@@ -37,6 +40,16 @@ def calls():
     dist.scatter(results.setdefault("scatter", torch.zeros(2)), [*mine()] if RANK == 1 else None, 1)
     dist.reduce_scatter_tensor(results.setdefault("reduce_scatter", torch.zeros(1, 2)), mine())
     dist.all_to_all_single(results.setdefault("all_to_all", torch.zeros(3, 2)), mine())
+    work = dist.all_to_all_single(torch.zeros(3, 2), mine(), async_op=True)
+    assert work.wait(timedelta(seconds=60)) and work.is_completed()
+    results["future"] = work.get_future().wait()
+    dist.all_gather_coalesced(
+        results.setdefault("coalesced", [[mine(), mine()[0]] for _ in range(3)]),
+        [mine(), mine()[1]],
+    )
+    mesh = DeviceMesh.from_group(dist.group.WORLD, "cpu")
+    partial = DTensor.from_local(mine(), mesh, [Partial()])
+    results["DTensor"] = partial.redistribute(mesh, [Shard(0)]).to_local() + 0
     pair = dist.new_group([0, 2])
     if RANK != 1:
         dist.all_reduce(results.setdefault("pair's sum", mine()), group=pair)
@@ -73,6 +86,14 @@ for _ in range(2):  # Before there is a model, and with one.
         model(torch.ones(2)).sum().backward()
 dist.all_reduce(mean := torch.tensor(float(RANK)), dist.ReduceOp.AVG)
 assert mean == 1
+dist.all_reduce(mean := torch.tensor(2**60 + RANK), dist.ReduceOp.AVG)
+assert mean.item() == 2**60 + 1
+gives_work = {k for k, v in vars(dist.ProcessGroup).items() if "-> c10d::Work" in (v.__doc__ or "")}
+assert "allreduce" in gives_work
+assert gives_work - vars(Group).keys() <= {"_end_coalescing", "reconfigure"}
+whole = torch.zeros(3) if RANK == 1 else None
+dist.gather_single(torch.tensor([1.0 + RANK]), whole, 1)
+assert RANK != 1 or whole.tolist() == [1, 2, 3]
 with pytest.raises(ringsum.torch.Unsupported, match="no send or recv"):
     dist.send(torch.ones(1), (RANK + 1) % 3)
 gloo, sent = dist.new_group(backend="gloo"), torch.tensor(RANK)

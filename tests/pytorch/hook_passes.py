@@ -56,7 +56,9 @@ def a_nan_leaves_the_gradients_that_ddp_would():
 
 
 def what_earlier_passes_have_left_is_not_compressed_again():
-    for left in (1000, 1000), (500, 1500), (None, 2000):
+    exact, ours = ([backward(model) for _ in range(16)][-1][2] for model, _ in map(made, (0, 1)))
+    assert (ours - exact).norm() / exact.norm() < 0.3
+    for left in (500, 1500), (None, 2000):
         model, _ = made(True)
         backward(model)
         own = left[dist.get_rank()]

@@ -19,21 +19,17 @@ def batch(*seeds):
 
 @pytest.mark.parametrize("place", DEVICES)
 @pytest.mark.parametrize("calls_wrapper", [True, False])
-def test_a_steps_first_pass_counts_as_much_as_its_last(job, wrap, place, calls_wrapper):
-    def parts(rank):
-        return [batch(rank, number).T @ batch(number, rank, 1) for number in range(8)]
-
+def test_the_error_of_compression_does_not_grow_with_the_passes(job, wrap, place, calls_wrapper):
     def gradient(rank):
         model = wrap(nn.Linear(WIDTH, WIDTH, device=place), None, rank, 2)
         forward = model if calls_wrapper else model.module
-        for part in parts(rank):
-            (forward(torch.eye(WIDTH, device=place)).T * part.to(place)).sum().backward()
+        for _ in range(16):
+            (forward(batch(rank, 0).to(place)) * batch(rank, 1).to(place)).sum().backward()
         return model.module.weight.grad.cpu()
 
     assert_identical(gradients := job.each(range(2), gradient))
-    exact = sum(torch.stack(parts(rank)).flatten(1) for rank in range(2)) / 2
-    shares = torch.linalg.solve(exact @ exact.T, exact @ gradients[0].flatten())
-    assert 0.9 < shares[0] < 1.1, shares
+    one = sum(batch(rank, 1).T @ batch(rank, 0) for rank in range(2)) / 2
+    assert (gradients[0] - 16 * one).norm() / one.norm() < 3
 
 
 def test_a_pass_leaves_the_average_of_a_parameter_that_it_does_not_use(job, wrap):

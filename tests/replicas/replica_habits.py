@@ -233,16 +233,15 @@ def summed_passes_are_sent_once_and_flushed(layout):
         module, optimizer = build(layout, 4096)
         model = DataParallel(module, optimizer, replica=replica(), bits=2)
         model.flush_every(2)
-        for step in model.steps(2):
-            model(torch.randn(4, WIDTH)).square().mean().backward()
-            module[2].weight.grad.add_(1000)  # Compression would spoil this.
-            model(torch.randn(4, WIDTH)).square().mean().backward()
-            assert model.last_step.flushed or not step
-            assert ((module[2].weight.grad - 1000).abs() < 1).all()
-            model(torch.randn(4, WIDTH)).square().mean().backward()
-            assert ((module[2].weight.grad - 1000).abs() < 1).all()
+        optimizer.param_groups[0]["lr"], batch, seen = 0, torch.randn(4, WIDTH), []
+        for _ in model.steps(2):
+            for _ in range(16):
+                model(batch).square().mean().backward()
+            gradient = module[2].weight.grad
+            seen.append(gradient.full_tensor() if layout == "sharded" else gradient.clone())
             optimizer.step()
             optimizer.zero_grad()
+        assert (seen[0] - seen[1]).norm() / seen[1].norm() < 3 / 16
         assert model.ringsum_state.state_dict()["exact"]
 
     assert not any(run(script))

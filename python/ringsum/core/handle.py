@@ -1,6 +1,5 @@
 """The native worker as one process owns it: one call at a time, and an end at exit or in a fork."""
 
-import atexit
 import gc
 import os
 import sys
@@ -11,6 +10,8 @@ from typing import NoReturn, cast
 
 from ringsum import _core
 from ringsum.core.errors import Error
+from ringsum.core.exits import at_exit
+from ringsum.core.exits import is_failure as is_failure
 from ringsum.core.record import Scribe
 from ringsum.core.reporting import report_failure
 from ringsum.core.settings import Settings
@@ -66,10 +67,6 @@ class Handle:
             self._scribe.finish()
 
 
-def is_failure(error: BaseException | None) -> bool:
-    return error is not None and not (isinstance(error, SystemExit) and not error.code)
-
-
 _open: "weakref.WeakSet[Handle]" = weakref.WeakSet()
 
 
@@ -84,7 +81,7 @@ def _seat(settings: Settings) -> tuple[str, ...]:
     return settings.coordinator, settings.job, settings.name
 
 
-@atexit.register
+@at_exit
 def _close_at_exit() -> None:
     """A script that crashes leaves its residual for its restart. One that ends frees it."""
     crashed = hasattr(sys, "last_value")

@@ -3,7 +3,6 @@
 They talk over Unix sockets, which unlike a process group tell at once of a death, and carry memory.
 """
 
-import atexit
 import logging
 import math
 import mmap
@@ -25,6 +24,7 @@ import torch.distributed as dist
 
 from ringsum import _core
 from ringsum.core.errors import LOST, Error, WorkerLost
+from ringsum.core.exits import at_exit
 from ringsum.replicas.place import Place
 from ringsum.torch.errors import Unsupported
 
@@ -67,7 +67,7 @@ class Processes:
         self._sending = threading.Lock()
         _open.add(self)
         _kept.append((place, self.group))
-        atexit.register(_end_all)  # Now, so that it runs before whatever the set-up registered.
+        at_exit(_end_all)  # Now, so that it runs before whatever the set-up registered.
         for rank in self._links:
             threading.Thread(target=self._listen, args=(rank,), daemon=True).start()
         watched = {rank: psutil.Process(pids[rank]) for rank in self._links}

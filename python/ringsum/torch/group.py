@@ -9,7 +9,6 @@ from typing import Any, NoReturn
 import torch
 import torch.distributed as dist
 from torch import Tensor
-from torch._C._distributed_c10d import _create_work_from_future
 
 from ringsum.core.calls import PIECE_BYTES, Op
 from ringsum.core.collectives import Collectives
@@ -30,15 +29,33 @@ _OPS: dict[Any, Op] = {
 }
 
 
+class _Finished(dist.Work):
+    def __init__(self, tensors: list[Tensor]) -> None:
+        super().__init__()
+        self._tensors = tensors
+
+    def wait(self, timeout: timedelta | None = None) -> bool:
+        return True
+
+    def is_completed(self) -> bool:
+        return True
+
+    def result(self) -> list[Tensor]:
+        return self._tensors
+
+    def get_future(self) -> torch.futures.Future[list[Tensor]]:
+        future: torch.futures.Future[list[Tensor]] = torch.futures.Future()
+        future.set_result(self._tensors)
+        return future
+
+
 def _collective(method: Callable[..., Sequence[Tensor]]) -> Any:
     """Gives the tensors that `method` has filled as the finished `Work` that PyTorch expects."""
 
     @functools.wraps(method)
     def call(self: "Group", *args: Any, **kwargs: Any) -> Any:
-        future: torch.futures.Future[list[Tensor]] = torch.futures.Future()
         with self.collectives.calls.or_end_the_run():
-            future.set_result(list(method(self, *args, **kwargs)))
-        return _create_work_from_future(future)
+            return _Finished(list(method(self, *args, **kwargs)))
 
     return call
 
@@ -113,8 +130,15 @@ class Group(dist.ProcessGroup):
             _fill(output, reduced.split([part.numel() for part in parts])[self.rank()])
         return outputs
 
+    def reduce_scatter_single_coalesced(
+        self, outputs: list[Tensor], inputs: list[Tensor], opts: Any = None
+    ) -> Any:
+        return self.reduce_scatter(outputs, [self._split(x.contiguous()) for x in inputs], opts)
+
+    reduce_scatter_tensor_coalesced = reduce_scatter_single_coalesced
+
     def reduce_scatter_single(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Any:
-        return self.reduce_scatter([output], [self._split(tensor.contiguous())], opts)
+        return self.reduce_scatter_single_coalesced([output], [tensor], opts)
 
     _reduce_scatter_base = reduce_scatter_single  # type: ignore[assignment]
 
@@ -140,6 +164,13 @@ class Group(dist.ProcessGroup):
             self._share("all_gather", tensor, dict(zip(range(self.size()), places, strict=True)))
         return outputs[0]
 
+    @_collective
+    def allgather_coalesced(
+        self, by_rank: list[list[Tensor]], inputs: list[Tensor], opts: Any = None
+    ) -> list[Tensor]:
+        self.allgather([*map(list, zip(*by_rank, strict=True))], inputs)
+        return [*itertools.chain(*by_rank)]
+
     def all_gather_single(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Any:
         return self.allgather_into_tensor_coalesced([output], [tensor])
 
@@ -162,6 +193,14 @@ class Group(dist.ProcessGroup):
         return outputs[0] if outputs else []
 
     @_collective
+    def gather_single(self, output: Tensor, tensor: Tensor, opts: Any) -> list[Tensor]:
+        is_root = self.rank() == opts.rootRank
+        self.gather([self._split(output)] if is_root else [], [tensor], opts)
+        return [output] if is_root else []
+
+    gather_into_tensor = gather_single
+
+    @_collective
     def alltoall(
         self, outputs: list[Tensor], inputs: list[Tensor], opts: Any = None
     ) -> list[Tensor]:
@@ -171,13 +210,15 @@ class Group(dist.ProcessGroup):
             _fill(output, _values(parts[name][self.rank()], output.dtype))
         return outputs
 
+    @_collective
     def all_to_all_single(
         self, output: Tensor, tensor: Tensor, into: list[int], out_of: list[int], opts: Any = None
-    ) -> Any:
+    ) -> list[Tensor]:
         outputs = output.split(into) if into else self._split(output)
-        return self.alltoall(outputs, tensor.split(out_of) if out_of else self._split(tensor))
+        self.alltoall(outputs, tensor.split(out_of) if out_of else self._split(tensor))
+        return [output]
 
-    alltoall_base = all_to_all_single  # type: ignore[assignment]
+    alltoall_base = all_to_all_single
 
     def _refuse(self, *_: Any, **__: Any) -> NoReturn:
         raise Unsupported(
@@ -207,7 +248,8 @@ class Group(dist.ProcessGroup):
             lambda piece: flat[piece].to("cpu", wide, copy=True).numpy(),
             self.collectives.timeout,
         ):
-            result[piece] = torch.from_numpy(values / self.size() if is_mean else values)
+            total, rounding = torch.from_numpy(values), None if is_float else "trunc"
+            result[piece] = total.div(self.size(), rounding_mode=rounding) if is_mean else total
         return result
 
     def _share(self, call: str, tensor: Tensor, places: dict[int, Tensor | None]) -> None:

@@ -71,6 +71,13 @@ both.wait(["a", "b"], datetime.timedelta(seconds=60))"""
         assert_trained_together(ends)
 
 
+def test_a_sum_of_two_shapes_is_a_mismatch(job):
+    init = "dist.init_process_group('ringsum', 'ringsum://', rank=rank, world_size=2)"
+    ends = two_ranks(job, f"{init}\ndist.all_reduce(torch.ones(2 + rank, 3 - rank))")
+    assert all(each.returncode for each in ends)
+    assert "CallMismatch" in ends[0].stderr + ends[1].stderr
+
+
 def test_a_job_takes_its_place_from_the_scripts_process_group(job, tmp_path):
     script = f"""
 dist.init_process_group("gloo", "file://{tmp_path}/store", rank=rank, world_size=2)

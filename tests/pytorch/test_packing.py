@@ -85,3 +85,11 @@ def test_entries_that_are_one_tensor_on_both_workers_stay_so():
     state = unpack(pack(theirs), ours)
     assert state["a"] is state["b"] is ours["a"]
     assert_identical([theirs, state])
+
+
+@pytest.mark.parametrize("layout", [torch.sparse_coo, torch.sparse_csr, torch.sparse_csc])
+@pytest.mark.filterwarnings("ignore:Sparse")
+def test_a_sparse_tensor_keeps_its_layout(layout):
+    back = unpack(pack([sparse := torch.eye(3).to_sparse(layout=layout)]))[0]
+    assert (back.layout, back.dense_dim()) == (layout, 0)
+    assert_identical([sparse, back])

@@ -149,3 +149,54 @@ def test_no_update_is_made_of_the_gradients_that_stand_for_an_overflow(wrap, men
 )
 def test_under_the_hook(case, device):
     launching.run(2, "hook_passes.py", case, RINGSUM_SIMULATED_DEVICE=device)
+
+
+def test_a_script_that_keeps_discarding_gradients_resumes_bit_for_bit(job, wrap):
+    def run(rank, saved=None):
+        maker, critic = module = nn.Sequential(*(nn.Linear(WIDTH, WIDTH) for _ in range(2)))
+        optimizers = [torch.optim.SGD(each.parameters(), 0.1) for each in (critic, maker)]
+        model, saves = wrap(module, optimizers, rank, 2, job=f"j{bool(saved)}"), {}
+        if saved:
+            model.load_state_dict(saved[0])
+            model.ringsum_state.load_state_dict(saved[1])
+        model.flush_every(5)
+        for step in model.steps(8):
+            for optimizer, forward in zip(optimizers, (critic, module), strict=True):
+                optimizer.zero_grad()
+                forward(batch(rank, step)).square().mean().backward()
+                optimizer.step()
+            saves[model.step] = copy.deepcopy(model.state_dict()), model.ringsum_state.state_dict()
+        return saves
+
+    whole = job.each(range(2), run)[0]
+    assert_identical([whole[8][0], job.each(range(2), lambda r: run(r, whole[5]))[0][8][0]])
+
+
+def test_an_optimizer_that_is_made_after_wrapping_ends_steps_too(job, wrap):
+    def run(rank):
+        model = wrap(nn.Linear(WIDTH, WIDTH), None, rank, 2)
+        later = torch.optim.SGD(model.parameters(), 0.01)
+        for step in model.steps(8):
+            model(batch(rank, step)).square().mean().backward()
+            (later if step > 1 else model.optimizer).step()
+            model.zero_grad()
+        return model.ring.write_offs, model.last_step.flushed
+
+    assert job.each(range(2), run) == [([], False)] * 2
+
+
+def test_a_second_scaler_may_replace_the_first_but_not_join_it(wrap):
+    first, second = (torch.amp.GradScaler("cpu") for _ in range(2))
+    model = wrap(nn.Linear(WIDTH, WIDTH), scaler=first, bits=2)
+
+    def step(scaler):
+        scaler.scale(model(batch(0)).mean()).backward()
+        scaler.step(model.optimizer)
+        scaler.update()
+        model.zero_grad()
+
+    model.track(second)
+    for scaler in second, second, first:
+        step(scaler)
+    with pytest.raises(Unsupported, match="Use one for all"):
+        step(second)

@@ -20,7 +20,7 @@ import torch.distributed as dist
 from ringsum.replicas import DataParallel
 from ringsum.torch import Unsupported
 from torch import nn
-from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.optim import ZeroRedundancyOptimizer
 from torch.utils.data import DataLoader, DistributedSampler
@@ -230,18 +230,21 @@ def a_resumed_zero_goes_on_through_several_loops():
 
 def summed_passes_are_sent_once_and_flushed(layout):
     def script(rank):
-        module, optimizer = build(layout, 4096)
+        module = nn.Sequential(nn.Linear(WIDTH, 256), nn.Tanh(), nn.Linear(256, 256))
+        if layout == "sharded":
+            fully_shard(module, mesh=DeviceMesh.from_group(replica(), "cpu"))
+        optimizer = torch.optim.SGD(module.parameters(), lr=0)
         model = DataParallel(module, optimizer, replica=replica(), bits=2)
-        model.flush_every(2)
-        optimizer.param_groups[0]["lr"], batch, seen = 0, torch.randn(4, WIDTH), []
-        for _ in model.steps(2):
-            for _ in range(16):
+        batch, seen = torch.randn(64, WIDTH), []
+        for step in model.steps(3):
+            model.flush_every(min(step, 1))
+            for _ in range(2 if step else 16):
                 model(batch).square().mean().backward()
             gradient = module[2].weight.grad
             seen.append(gradient.full_tensor() if layout == "sharded" else gradient.clone())
             optimizer.step()
             optimizer.zero_grad()
-        assert (seen[0] - seen[1]).norm() / seen[1].norm() < 3 / 16
+        assert (error := (seen[0] / 8 - seen[2]).norm() / seen[2].norm()) < 3 / 16, error
         assert model.ringsum_state.state_dict()["exact"]
 
     assert not any(run(script))

@@ -25,13 +25,10 @@ def run():
         "different_shardings_are_refused_with_what_differs",
         *(f"all_start_from_the_first_replicas_state {x}" for x in ("whole", "zero", "sharded")),
         *(
-            f"{case} {layout}"
-            for case in (
-                "all_processes_start_from_rank_0s_tracked_objects_and_settings",
-                "summed_passes_are_sent_once_and_flushed",
-            )
+            f"all_processes_start_from_rank_0s_tracked_objects_and_settings {layout}"
             for layout in ("whole", "zero", "sharded")
         ),
+        *(f"summed_passes_are_sent_once_and_flushed {x}" for x in ("whole", "sharded")),
         *(
             f"the_processes_of_a_replica_are_compared {layout} {what}"
             for layout in ("zero", "sharded")

@@ -17,6 +17,7 @@ from ringsum.core.files import put_in_place
 from ringsum.core.ring import Ring
 from ringsum.core.saving import local_path
 from ringsum.torch import private
+from ringsum.torch.discards import Discards
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.progress import Progress
 from ringsum.torch.weak import WeakHook
@@ -43,8 +44,9 @@ class RingsumState:
         progress: Progress | None,
         is_mid_step: Callable[[], bool],
         weights_digest: Callable[[], int],
+        discards: Discards,
     ) -> None:
-        self._ring, self._progress = ring, progress
+        self._ring, self._progress, self._discards = ring, progress, discards
         self._is_mid_step, self._digest = is_mid_step, weights_digest
         self._owner: int | None = None
         """The digest of the weights that the residuals go with, if those may have been replaced."""
@@ -63,17 +65,20 @@ class RingsumState:
                 "interrupted, first do `if model.replay(): optimizer.step()`"
             )
         state = self._ring.state_dict()
+        # As text, since not every `torch.load` accepts bytes. The discards have no key of their
+        # own, which `torch.distributed.checkpoint` would demand of older files.
+        words = base64.b64encode(state["codec"]).decode(), *map(str, self._discards.recent())
         return {
             "step": self._progress.steps_applied if self._progress else self._ring.model_step,
             "weights": self._digest(),
-            # As text, since not every `torch.load` accepts bytes.
-            "codec": base64.b64encode(state["codec"]).decode(),
+            "codec": " ".join(words),
             "exact": state["exact"],
         }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Before or after the weights."""
-        codec = base64.b64decode(state["codec"])
+        text, *discards = state["codec"].split(" ")
+        codec = base64.b64decode(text)
         try:
             self._ring.load_state_dict({**state, "codec": codec})
         except Error:
@@ -82,6 +87,7 @@ class RingsumState:
                 raise
             self._ring.load_state_dict({**state, "codec": fitted})
         self._ring.set_model_step(state["step"])
+        self._discards.resume([*map(int, discards)])
         self._owner, self._awaits_state = state["weights"], False
         self._awaits_weights = self._has_other_weights()
         if self._progress:

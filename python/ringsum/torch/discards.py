@@ -6,7 +6,7 @@ same, and so would what a GAN's generator leaves in the critic's `.grad`.
 
 import logging
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 
 import torch
 from torch import Tensor
@@ -43,7 +43,9 @@ class Discards:
         """Some optimizer has applied a step. A script may also use `.grad` by hand, unseen."""
         self._earlier = self._latest = -math.inf
         """The last two steps that were thrown away."""
-        self._has_warned = False
+        self._asked = -1
+        """The last step that has been asked to flush."""
+        self._owes_flush = self._has_warned = False
 
     def watch(self, optimizer: Optimizer) -> None:
         """Also after its update, since its closure may have made the step."""
@@ -104,12 +106,33 @@ class Discards:
             self._earlier, self._latest = self._latest, self._step.number
             self._write_off(cleared)
 
-    def request_flush(self) -> None:
+    def recent(self) -> list[int]:
+        """For a checkpoint: whether the next step flushes, and the ages of the last two discards.
+
+        It is empty unless they matter to what follows.
+        """
+        now = self._ring.next_step
+        ages = [int(min(now - each, _RECENT_STEPS + 1)) for each in (self._earlier, self._latest)]
+        is_due = self._owes_flush or self._asked == now
+        return [int(is_due), *ages] if is_due or ages[1] <= _RECENT_STEPS else []
+
+    def resume(self, recent: Sequence[int]) -> None:
+        if recent:
+            self._owes_flush = bool(recent[0])
+            self._earlier, self._latest = (self._ring.next_step - age for age in recent[1:])
+
+    def request_flush(self, make_empty_step: Callable[[], None]) -> None:
         """While it keeps happening, nothing may be put off at all."""
         ring = self._ring
+        if self._owes_flush:
+            self._owes_flush = False
+            self._earlier, self._latest = self._earlier + 1, self._latest + 1
+            ring.request_flush(ring.next_step + 1)
+            make_empty_step()
         if ring.next_step > self._earlier + _RECENT_STEPS:
             return
-        ring.request_flush(ring.next_step + 1)
+        self._asked = ring.next_step + 1
+        ring.request_flush(self._asked)
         if not self._has_warned:
             self._has_warned = True
             logger.warning(

@@ -135,7 +135,7 @@ class Group(dist.ProcessGroup):
     ) -> Any:
         return self.reduce_scatter(outputs, [self._split(x.contiguous()) for x in inputs], opts)
 
-    reduce_scatter_tensor_coalesced = reduce_scatter_single_coalesced
+    reduce_scatter_tensor_coalesced = reduce_scatter_single_coalesced  # type: ignore[assignment]
 
     def reduce_scatter_single(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Any:
         return self.reduce_scatter_single_coalesced([output], [tensor], opts)
@@ -242,7 +242,7 @@ class Group(dist.ProcessGroup):
         flat, wide = tensor.detach().flatten(), torch.float64 if is_float else torch.int64
         result = torch.empty_like(flat)
         for piece, values in self.collectives.calls.reduce(
-            f"{call} by {op.name} of {tensor.dtype}[{flat.numel()}]",
+            f"{call} by {op.name} of {_form(tensor)}",
             _OPS[op],
             flat.numel(),
             lambda piece: flat[piece].to("cpu", wide, copy=True).numpy(),
@@ -256,7 +256,7 @@ class Group(dist.ProcessGroup):
         """The ranks in `places` each send their `tensor`, which lands in that place, if any."""
         if not places.keys() <= set(range(self.size())):
             raise ValueError(f"a {call} is outside a group of {self.size()}")
-        kind, flat = f"{call} of {tensor.dtype}[{tensor.numel()}]", tensor.detach().flatten()
+        kind, flat = f"{call} of {_form(tensor)}", tensor.detach().flatten()
         wanted = {rank: place for rank, place in places.items() if place is not None}
         for place in wanted.values():
             if (place.dtype, place.numel()) != (tensor.dtype, tensor.numel()):
@@ -273,6 +273,11 @@ class Group(dist.ProcessGroup):
         for rank, place in wanted.items():
             if place.data_ptr() != landing[rank].data_ptr():  # Flattening it made a copy.
                 _fill(place, landing[rank])
+
+
+def _form(tensor: Tensor) -> str:
+    """What the ranks' tensors must share. A scalar is as good as a tensor of one value."""
+    return f"{tensor.dtype}{[size for size in tensor.shape if size != 1] or [1]}"
 
 
 def _joined(parts: Sequence[Tensor]) -> Tensor:

@@ -96,6 +96,7 @@ class HookState:
             None,
             self._discards.is_update_due,
             partial(digest, [*parameters.values()]),
+            self._discards,
         )
         self._gradient_hooks = GradientHooks(parameters.values(), WeakHook(self._on_gradient))
         self._hooks: list[Any] = [self._gradient_hooks, self._discards, self._scaling]
@@ -183,7 +184,7 @@ class HookState:
         if bucket.index() == 0:
             self._buckets, self._loss_scale = [], self._scaling.loss_scale()
             self.ringsum_state.check_weights()
-            self._discards.request_flush()
+            self._discards.request_flush(self._make_empty_step)
             self._accumulation.begin_pass()
             self._weight, self._guard.objection = private.weight_in_join(self._model()), None
             self._exchange.begin(self._weight, self._loss_scale)
@@ -203,6 +204,11 @@ class HookState:
             self._views = {at: each for at, each in self._views.items() if at <= bucket.index()}
             self._finish()
         return future
+
+    def _make_empty_step(self) -> None:
+        step = self.ring.model_step
+        self._exchange.abstain()
+        self.ring.set_model_step(step)
 
     def _views_of(self, bucket: GradBucket, buffer: Tensor) -> _Views:
         """They keep their buffer, so a new one has another address."""

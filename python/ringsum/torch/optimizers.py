@@ -56,8 +56,8 @@ def holds_any(gradients: Iterable[Tensor]) -> bool:
 
 
 def before_any_update(method: Callable[[Optimizer], None]) -> None:
-    """For a hook that was given no optimizer. It lasts for as long as the method's object."""
-    _listeners[:] = [*(each for each in _listeners if each()), weakref.WeakMethod(method)]
+    """For optimizers that ringsum was not given. It lasts for as long as the method's object."""
+    _listeners.append(weakref.WeakMethod(method, _listeners.remove))
     _listen()
 
 

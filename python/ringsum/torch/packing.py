@@ -22,6 +22,7 @@ from ringsum.torch.tensor_bytes import buffer_of
 _PLAIN = {type(None), bool, int, float, str}
 _MAPPINGS = {kind.__name__: kind for kind in (dict, OrderedDict, Counter)}
 _SEQUENCES = {kind.__name__: kind for kind in (list, tuple, set, frozenset, torch.Size)}
+_SPARSE = {str(each): each for each in (torch.sparse_coo, torch.sparse_csr, torch.sparse_csc)}
 _BASES: dict[type, Any] = {Mapping: dict, list: list, tuple: tuple}
 
 
@@ -77,12 +78,13 @@ class Packer:
             return ["shard", self.encode(shard, path), *private.sharding_of(value)]
         if isinstance(value, np.ndarray):
             kind, tensor = "array", torch.from_numpy(np.require(value, requirements=["C", "W"]))
-        elif value.is_sparse:
+        elif value.layout in _SPARSE.values():
             kind, tensor = "sparse", value.detach().to_dense()
         else:
             kind, tensor = "tensor", value.to_dense()
         self.tensors[path] = tensor
-        return [kind, dtype_name(tensor), tensor.shape, tensor.is_cpu]
+        layout = [str(value.layout), value.dense_dim()] if kind == "sparse" else []
+        return [kind, dtype_name(tensor), tensor.shape, tensor.is_cpu, *layout]
 
 
 def pack(state: object) -> tuple[bytes, list[Buffer]]:
@@ -136,9 +138,9 @@ class Unpacking:
         if kind == "shard":
             return self._as_shard(self._decode(content, path), *rest)
         if path not in self._rooms:
-            self._rooms[path] = self._room(path, getattr(torch, content), *rest)
+            self._rooms[path] = self._room(path, getattr(torch, content), *rest[:2])
         if kind == "sparse":
-            return self._rooms[path].to_sparse(1)
+            return _as_sparse(self._rooms[path], *rest[2:])
         return self._rooms[path].numpy() if kind == "array" else self._rooms[path]
 
     def _room(self, path: str, dtype: torch.dtype, shape: list[int], is_cpu: bool) -> Tensor:
@@ -160,6 +162,13 @@ class Unpacking:
 
 def dtype_name(tensor: Tensor) -> str:
     return str(tensor.dtype).removeprefix("torch.")
+
+
+def _as_sparse(dense: Tensor, layout: str | None = None, dense_dim: int = 0) -> Tensor:
+    """0.2.0 saved no layout, and meant that of an embedding's gradient."""
+    if layout is None:
+        return dense.to_sparse(1)
+    return dense.to_sparse(layout=_SPARSE[layout], dense_dim=dense_dim)
 
 
 def _in(path: str, key: object) -> str:

@@ -30,7 +30,7 @@ from ringsum.torch.exchange import Exchange, Outcome, ring_names
 from ringsum.torch.flushes import Flushes
 from ringsum.torch.follower import Follower
 from ringsum.torch.guard import NOT_SUMMED, NOT_SYNCHRONIZED, Guard
-from ringsum.torch.optimizers import as_list, parameters_of
+from ringsum.torch.optimizers import as_list, before_any_update, parameters_of, with_inner
 from ringsum.torch.placing import placed
 from ringsum.torch.progress import Progress
 from ringsum.torch.replica import Replica, Stateful, Tracked
@@ -269,8 +269,8 @@ class DataParallel(nn.Module):
     def close(self) -> None:
         """Ends this worker, and leaves `module` an ordinary model. Exiting does it too."""
         self.progress.detach()
-        for hook in self._hooks:
-            hook.remove()
+        while self._hooks:
+            self._hooks.pop().remove()
         self.ring.close()
 
     def __getstate__(self) -> NoReturn:
@@ -308,7 +308,7 @@ class DataParallel(nn.Module):
 
     def _attach(self) -> None:
         self.ringsum_state = state = checkpoint.RingsumState(
-            self.ring, self.module, self.progress, self._is_mid_step, self.digest
+            self.ring, self.module, self.progress, self._is_mid_step, self.digest, self._discards
         )
         self.progress.before_loop = self._before_loop
         self.progress.is_update_due = self._is_update_due
@@ -316,11 +316,28 @@ class DataParallel(nn.Module):
         self._hooks: list[Any] = [self._gradient_hooks, self._discards, self._scaling, state.hook]
         self._hooks += [self._accumulation, *self.progress.attach()]
         for optimizer in self._optimizers:
-            self._hooks.append(optimizer.register_step_pre_hook(self._guard.before_update))
-            self._hooks.append(optimizer.register_step_post_hook(self._after_update))
-            self._discards.watch(optimizer)
-            self._accumulation.watch(optimizer)
-            self._scaling.guard(optimizer)
+            self._watch(optimizer)
+        before_any_update(self._meet)
+
+    def _watch(self, optimizer: Optimizer) -> None:
+        self._hooks.append(optimizer.register_step_pre_hook(self._guard.before_update))
+        self._hooks.append(optimizer.register_step_post_hook(self._after_update))
+        self._discards.watch(optimizer)
+        self._accumulation.watch(optimizer)
+        self._scaling.guard(optimizer)
+
+    @torch.compiler.disable
+    def _meet(self, optimizer: Optimizer) -> None:
+        """One that was made after wrapping, before its first update of these weights."""
+        if not self._hooks or optimizer in self._optimizers:
+            return
+        known = {inner for each in self._optimizers for inner in with_inner(each)}
+        if known.isdisjoint(with_inner(optimizer)) and {*self._summed} & {
+            *parameters_of(optimizer)
+        }:
+            self._optimizers.append(optimizer)
+            self._hooks += self.progress.watch(optimizer)
+            self._watch(optimizer)
 
     def _loaded_by_rank_0(self) -> Sequence[Any]:
         """Its state replaces the others', so it must not be of an earlier checkpoint."""
@@ -413,8 +430,10 @@ class DataParallel(nn.Module):
             return
         weight = self.follower.before_step(is_applied=bool(self._updated or not self.last_step))
         self.ringsum_state.check_weights()
+        if self.ring.bits < 32:
+            self._scaling.check_alone()
         self._flushes.before_pass(self.ring, self.progress, self._make_empty_step)
-        self._discards.request_flush()
+        self._discards.request_flush(self._make_empty_step)
         self._tell_step()
         given = self._step_weight if self._weight is None else self._weight
         if weight and given is not None:

@@ -57,15 +57,15 @@ class Progress:
 
     def attach(self) -> list[RemovableHandle]:
         """Returns its hooks. Until now it has changed nothing, so wrapping can be tried again."""
-        hooks = []
-        for optimizer in self._optimizers:
-            _forget_steps(optimizer)
-            hooks += [
-                optimizer.register_state_dict_post_hook(self._after_saving),
-                optimizer.register_load_state_dict_post_hook(self._after_loading),
-                optimizer.register_step_post_hook(self._after_update),
-            ]
-        return hooks
+        return [hook for optimizer in self._optimizers for hook in self.watch(optimizer)]
+
+    def watch(self, optimizer: Optimizer) -> list[RemovableHandle]:
+        _forget_steps(optimizer)
+        return [
+            optimizer.register_state_dict_post_hook(self._after_saving),
+            optimizer.register_load_state_dict_post_hook(self._after_loading),
+            optimizer.register_step_post_hook(self._after_update),
+        ]
 
     def detach(self) -> None:
         """Leaves the step in the optimizers, for a script that saves them after this."""

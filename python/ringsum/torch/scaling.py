@@ -27,6 +27,8 @@ class Scaling:
     def __init__(self, scaler: GradScaler | Untold | None, advice: str) -> None:
         self._told, self._refusal = scaler, _Refusal(advice)
         self._guarded: dict[Optimizer, object] = {}
+        self._replaced: dict[GradScaler, object] = {}
+        """Each with the state that it had then."""
 
     @property
     def scaler(self) -> GradScaler | None:
@@ -42,8 +44,19 @@ class Scaling:
         return 1.0 if (scaler := self.scaler) is None else scaler.get_scale()
 
     def tell(self, scaler: GradScaler | None) -> None:
+        if (old := self.scaler) is not None and old is not scaler:
+            self._replaced[old] = old.state_dict()
         self._told = scaler
         self.remove()
+
+    def check_alone(self) -> None:
+        """Residuals can follow only one scale."""
+        others = (item for item in self._replaced.items() if item[0] is not self._told)
+        if any(scaler.state_dict() != then for scaler, then in others):
+            raise Unsupported(
+                "the script still uses a GradScaler that another has replaced. Use one for all "
+                "losses and optimizers, and call its update() once in each turn"
+            )
 
     def guard(self, optimizer: Optimizer) -> None:
         """Until `tell`, a GradScaler that steps this optimizer raises."""

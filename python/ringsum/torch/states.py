@@ -194,7 +194,9 @@ def _undo_casts(
             loaded = optimizer.state.get(parameter, {}).get(key)
             if isinstance(value, deque):
                 optimizer.state[parameter][key] = value  # It would lose its `maxlen`.
-            if not isinstance(value, Tensor) or not isinstance(loaded, Tensor) or value.is_sparse:
+            if not isinstance(value, Tensor) or not isinstance(loaded, Tensor):
+                continue
+            if value.layout is not torch.strided:
                 continue
             is_count = key == "step" or value.dim() == 0 < parameter.dim()
             follows = value.dtype == former.get(parameter) and not is_count

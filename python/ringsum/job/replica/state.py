@@ -125,7 +125,7 @@ class _WholeUnpacking(Unpacking):
         super().__init__(header, ours, device)
 
     def _decode_tensor(self, path: str, kind: str, content: Any, *rest: Any) -> Any:
-        shape, is_cpu = rest
+        shape, is_cpu, *_ = rest
         if (like := self._like(path, shape)) is None:
             self.sharded[path] = None
             return super()._decode_tensor(path, kind, content, *rest)

@@ -1,0 +1,13 @@
+# A load overwrote a script's constant
+
+**Found by.** A comparison of a resumed job with an unbroken one.
+
+**How it showed.** A curriculum's `state_dict` named one of two constant tensors. A resume wrote the other's values into it, and later stages trained with the wrong class weights.
+
+**Cause.** Any tensor that a `state_dict` gave was taken for the object's own, and written in place. The wrapper's first copy did the same.
+
+**Fix.** `rooms_of` gives only the tensors of modules and optimizers, and declared ones. Other objects, and a layer's extra state, get new tensors, as from `torch.load`. The first copy also keeps a `defaultdict` or a named tuple.
+
+**Test.** `test_a_constant_that_an_objects_state_names_is_not_overwritten`, `test_a_constant_in_a_layers_extra_state_is_not_overwritten`, `test_the_first_copy_keeps_the_types_of_tracked_containers`.
+
+**Cost.** During a load, such an object's tensors are held twice, on the model's device if they lie there. An average that is an `nn.Module` is still held once.

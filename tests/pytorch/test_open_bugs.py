@@ -1,0 +1,53 @@
+"""Bugs that are known and not fixed. Each has a file in the journal."""
+
+import pytest
+import torch
+from ringsum.torch import Loader, Unsupported
+from torch import nn
+from torch.utils.data import DataLoader
+
+
+def is_open(name, error):
+    return pytest.mark.xfail(strict=True, raises=error, reason=f"journal/bugs/{name}.md")
+
+
+@is_open("a-kept-exception-holds-a-pass-open", Unsupported)
+def test_a_pass_follows_one_whose_exception_is_kept(wrap):
+    model = wrap(nn.Linear(1, 1))
+
+    class Reentrant(torch.autograd.Function):
+        @staticmethod
+        def forward(_, x):
+            return x.clone()
+
+        @staticmethod
+        def backward(_, gradient):
+            with torch.enable_grad():
+                model.module(gradient).backward()
+            raise MemoryError
+
+    with pytest.raises(MemoryError) as kept:
+        Reentrant.apply(torch.ones(1, requires_grad=True)).backward()
+    model.zero_grad()
+    model.module(torch.ones(1)).backward()
+    assert kept and model.step == 1
+
+
+@is_open("own-shards-resume-inexactly-on-other-workers", AssertionError)
+def test_a_ranks_own_sampler_resumes_exactly_on_fewer_workers(job, wrap):
+    def train(rank, workers, saved=None):
+        model, seen = wrap(nn.Linear(1, 1), None, rank, workers, job=f"j{workers}"), []
+        own = torch.arange(8).chunk(workers)[rank].tolist()
+        loader = Loader(model, DataLoader(torch.ones(8, 1), sampler=own), is_whole=False)
+        if saved:
+            loader.load_state_dict(saved)
+        for batch in loader:
+            model(batch).backward()
+            model.optimizer.step()
+            seen += loader.samples
+            if not saved:
+                break
+        return seen, loader.state_dict()
+
+    (first, saved), (second, _) = job.each(range(2), lambda rank: train(rank, 2))
+    assert sorted(first + second + train(0, 1, saved)[0]) == [*range(8)]

@@ -23,6 +23,15 @@ def parameters_of(*optimizers: Optimizer) -> Iterator[Tensor]:
     return (p for each in optimizers for group in each.param_groups for p in group["params"])
 
 
+def with_inner(each: object) -> list[Optimizer]:
+    """An optimizer and those that it holds, as ZeRO does, or those that another object holds."""
+    found = [each]
+    for outer in found:
+        held = getattr(outer, "__dict__", {}).values()
+        found += {x: x for x in held if isinstance(x, Optimizer) and x not in found}
+    return [x for x in found if isinstance(x, Optimizer)]
+
+
 def is_zero_redundancy(optimizer: Optimizer) -> bool:
     """Such an optimizer has another part of its state in each process."""
     return hasattr(optimizer, "consolidate_state_dict")
@@ -47,8 +56,8 @@ def holds_any(gradients: Iterable[Tensor]) -> bool:
 
 
 def before_any_update(method: Callable[[Optimizer], None]) -> None:
-    """For a hook that was given no optimizer. It lasts for as long as the method's object."""
-    _listeners[:] = [*(each for each in _listeners if each()), weakref.WeakMethod(method)]
+    """For optimizers that ringsum was not given. It lasts for as long as the method's object."""
+    _listeners.append(weakref.WeakMethod(method, _listeners.remove))
     _listen()
 
 

@@ -15,8 +15,8 @@ from numpy.typing import NDArray
 
 from ringsum import _core
 from ringsum.core.names import by_number
-from ringsum.job.data import BatchId, Catalogue
-from ringsum.job.errors import JobError
+from ringsum.job.data import BatchId, Catalogue, alone
+from ringsum.job.errors import JobError, blaming
 from ringsum.job.order import Checksums
 from ringsum.job.seeds import Integers, Permutation, number_of
 
@@ -74,6 +74,8 @@ class Ledger:
         """For the progress bar."""
         self.fewer: Mapping[str, int] = {}
         """How many batches slow seats have drawn, in the round that is being applied."""
+        self.withheld: Sequence[BatchId] = ()
+        """Their cards stay in the pool in this round's deal."""
 
     def _set_seats(self, seats: list[str]) -> None:
         self.seats, self._seat_of = seats, {name: seat for seat, name in enumerate(seats)}
@@ -82,16 +84,23 @@ class Ledger:
         self._looked_up: tuple[list[str], Integers] = [], np.zeros(0, np.int64)
 
     def state_dict(self) -> dict[str, Any]:
-        return {key: getattr(self, key) for key in (*_SAVED, "_seats_each", "_unread")}
+        own = {key: getattr(self, key) for key in (*_SAVED, "_seats_each", "_unread")}
+        return own | {"items": self._catalogue.items}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        vars(self).update(state)
+        vars(self).update({key: each for key, each in state.items() if key != "items"})
+        self._catalogue.items = state.get("items")
         self.hands = np.require(self.hands, np.int64, ["C", "ALIGNED", "WRITEABLE"])
         self._set_seats(self.seats)
 
     def marks(self) -> list[Any]:
         """What workers compare in every round."""
         return [self.hands, self.pool, self.cursors, b"%d %d" % (self.lineage, self.to_skip)]
+
+    @property
+    def has_other_turns(self) -> bool:
+        """Before `resume`: the checkpoint is of a script with another number of losses."""
+        return bool(self.pool.shape[-1] != self._shape[-1])
 
     def resume(self, *, has_new_data: bool) -> None:
         """Fits a checkpoint's ledger to this launch. With new data, the epoch starts again."""
@@ -107,6 +116,8 @@ class Ledger:
         elif self.hands.shape[1:] != self._shape:
             self._give_back(self.hands)
             self.hands = np.full((len(self.seats), *self._shape), _NONE)
+        if self.has_other_turns:  # A batch has all of the new turns, or none.
+            self.pool = self.pool.take([*range(_POSITIONS), *[-1] * self._turns], axis=1)
         beyond = self.hands[..., _EPOCH] > self._last_epoch
         self._give_back(self.hands[beyond])
         self.hands[beyond] = _NONE
@@ -207,8 +218,34 @@ class Ledger:
         if len(seats) and not self._is_indexed:
             self._note_unread(seats)
         self.to_skip = max(0, self.to_skip - len(drawn))
-        self.epoch = min(map(self._oldest_epoch, self._finite), default=0)
+        self.end_epoch()
         return drawn
+
+    def end_epoch(self) -> bool:
+        """Moves on by one if the epoch has counted in full. A round may complete several."""
+        has_ended = min(map(self._oldest_epoch, self._finite), default=0) > self.epoch
+        self.epoch += has_ended
+        return has_ended
+
+    def list_again(self) -> None:
+        """After an epoch's tasks. A stream's later epochs have begun, and must not have changed."""
+        for source in range(self._shape[0]):
+            self._catalogue.forget(source)
+        for source, epoch in self.orders:
+            if epoch >= self._oldest_epoch(source):
+                self._check_order(source, epoch)
+
+    def is_due(self, batch: BatchId) -> bool:
+        """It has been dealt, and has yet to count."""
+        for cards in self.hands.reshape(-1, self._shape[-1]), self.pool:
+            is_its = (cards[:, _EPOCH] == batch.epoch) & (cards[:, _UNIT] == batch.unit)
+            if (cards[is_its, -1] <= batch.position).any():
+                return True
+        return False
+
+    def is_over(self, batch: BatchId) -> bool:
+        """At an epoch's end. A mix's batch has its own source's epoch, and not the job's."""
+        return batch.epoch < self.epoch if self._shape[0] == 1 else not self.is_due(batch)
 
     def seat(self, crew: Iterable[str], present: Iterable[str]) -> None:
         """Takes back the cards of those who have left the ring, and seats those who have come."""
@@ -233,10 +270,12 @@ class Ledger:
         seats = np.concatenate([seats, others])
         self.hands[seats] = self.hands[np.roll(seats, max(1, len(others)))]
 
-    def deal(self, *, is_shuffled: bool = False) -> None:
+    def deal(self, *, vacated: int | None = None, may_list: bool = True) -> None:
         """Fills every hand, slot by slot, so that a healthy step takes an epoch's next batches.
 
-        Shuffle after a loss, or workers that are lost in order would all be holding the same card.
+        After a loss, give the seat that it has `vacated`. The cards are then shuffled, and if they
+        are few go far from it. Or workers that are lost in order would all hold the same card.
+        Unless it `may_list`, it begins no epoch: a task that is due may yet change the data.
         """
         if stuck := [name for name, count in self._unread.items() if count >= _MOST_ROUNDS_UNREAD]:
             self._unread = {k: v for k, v in self._unread.items() if k not in stuck}
@@ -245,14 +284,20 @@ class Ledger:
         for source in range(self._shape[0]):
             if empty := _core.survey_hands(self.hands, source)[1]:
                 self._tidy(self.hands, source)
-                cards = self._take(source, empty)
-                if is_shuffled:
+                cards = self._take(source, empty, may_list=may_list)
+                if vacated is not None:
                     order = Permutation(len(cards), self.cursors.tolist())
                     cards = cards[order.between(0, len(cards))]
-                _core.fill_hands(self.hands, source, cards.ravel())
+                first = self.epoch if vacated is None else vacated + len(self.seats) // 2
+                self._fill(source, cards, first if 0 < len(cards) < empty else 0)
         if self._shape[0] == 1:  # The sources of a mix never run out.
             self._tidy(self.hands, 0)
             self._share_the_last(self.hands[:, 0])
+
+    def _fill(self, source: int, cards: Integers, first_seat: int) -> None:
+        hands = np.roll(self.hands, -first_seat, axis=0) if first_seat else self.hands
+        _core.fill_hands(hands, source, cards.ravel())
+        self.hands = np.roll(hands, first_seat, axis=0) if first_seat else hands
 
     def _turn(self, step: int, turn: int) -> dict[str, Any]:
         return {
@@ -317,16 +362,18 @@ class Ledger:
         if not len(self.pool):
             return self.pool
         is_ours = self.pool[:, _UNIT] % self._shape[0] == source
+        for epoch, unit, _ in self.withheld:
+            is_ours &= (self.pool[:, _EPOCH] != epoch) | (self.pool[:, _UNIT] != unit)
         rows = np.flatnonzero(is_ours & (self.pool[:, _EPOCH] <= last_epoch))[:most]
         cards, self.pool = self.pool[rows], np.delete(self.pool, rows, axis=0)
         return cards
 
-    def _take(self, source: int, most: int) -> Integers:
+    def _take(self, source: int, most: int, *, may_list: bool) -> Integers:
         """Cards that came back, and then new ones."""
-        last_epoch = min(self._last_epoch, self._playable_epoch + 1)
+        last_epoch = min(self._last_epoch, self._playable_epoch)
         taken, sources = [self._from_pool(source, most, last_epoch)], self._shape[0]
         epoch, place = self.cursors[source].tolist()
-        while (most := most - len(taken[-1])) and epoch <= last_epoch:
+        while (most := most - len(taken[-1])) and epoch <= last_epoch and (place or may_list):
             if not place:
                 self._open(source, epoch)
             self._check_order(source, epoch)
@@ -345,6 +392,9 @@ class Ledger:
         return cards
 
     def _open(self, source: int, epoch: int) -> None:
+        if (dataset := self._catalogue.data.sources[source].dataset) is not None:
+            with alone(), blaming("the dataset's len()"):
+                self._catalogue.items = len(dataset)
         self.orders[source, epoch] = digest = self._catalogue.digest(source, epoch)
         self.lineage = number_of(self.lineage, digest)
 
@@ -353,11 +403,14 @@ class Ledger:
         self._catalogue.forget(source, before)
 
     def _check_order(self, source: int, epoch: int) -> None:
+        if self.orders[source, epoch] == self._catalogue.digest(source, epoch):
+            return
+        self._catalogue.forget(source)  # Our list may be older than the state that we have loaded.
         if self.orders[source, epoch] != self._catalogue.digest(source, epoch):
             raise JobError(
                 f"this worker lists other batches or shards for epoch {epoch} than the job did. "
                 "The function that lists them must depend only on its seed and epoch, and not on "
-                "a rank, the model or a generator of its own"
+                "a rank, the model, what a task changes or a generator of its own"
             )
 
     def _share_the_last(self, hands: Integers) -> None:

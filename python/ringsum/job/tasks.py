@@ -2,7 +2,7 @@
 
 import json
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from itertools import compress, count
 from typing import Any
@@ -59,6 +59,9 @@ class Tasks:
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._results = dict(json.loads(state["results"]))
         self._occasion = None  # What this worker has scored may be of a state that was wrong.
+        for task in self._tasks.values():
+            if task.catalogue:
+                task.catalogue.forget(0)
 
     def resume(self) -> None:
         """This launch may have other tasks, or other data, so an evaluation starts again."""
@@ -178,13 +181,17 @@ class Tasks:
                 if len(self._results) < task.catalogue.count(0, 0):
                     return
                 arguments.append(totals := self._totals())
+                task.catalogue.forget(0)
                 self._failures.end_evaluation(name, has_good_ones=bool(totals))
                 self._log.add(**{name: totals})
             del agenda[0]
             if task.then:
-                seed_everything(self._seed, "task", name, self._course.step)
-                with blaming(f"the task {name}, at step {self._course.step},"):
-                    task.then(*arguments)
+                self._run(name, partial(task.then, *arguments))
+
+    def _run(self, name: str, then: Callable[[], object]) -> None:
+        seed_everything(self._seed, "task", name, self._course.step)
+        with blaming(f"the task {name}, at step {self._course.step},"):
+            then()
 
     def _totals(self) -> dict[str, Any]:
         """In the data's order, so that they do not depend on who scored what."""

@@ -30,6 +30,7 @@ from ringsum.job.course import Course
 from ringsum.job.data import BatchFailed, BatchId
 from ringsum.job.errors import JobError, blaming
 from ringsum.job.failures import Failures, trying
+from ringsum.job.hyperparameters import optimizers_in
 from ringsum.job.ledger import Ledger, seat_of
 from ringsum.job.loaders import Loaders, Read
 from ringsum.job.log import Log
@@ -42,6 +43,7 @@ from ringsum.job.seeds import Integers, seed_everything
 from ringsum.job.sums import Sums
 from ringsum.torch import private
 from ringsum.torch.exchange import Exchange
+from ringsum.torch.optimizers import parameters_of
 
 logger = logging.getLogger("ringsum")
 
@@ -56,6 +58,10 @@ class _Overflow(Exception):
 
 class _NotFinite(BatchFailed):
     """The gradient is not, after this batch. An earlier one of the step may be the cause."""
+
+
+class _CutShort(BatchFailed):
+    """Its shard has ended after a signal, which may have killed the program that decodes it."""
 
 
 class _Outweighed(Exception):
@@ -107,8 +113,17 @@ class Training:
         """The one that the script's loss is working on."""
         self.update: Update | None = None
         """While the script's update runs."""
-        self._all_parameters = [p for each in recipe.modules.values() for p in each.parameters()]
-        self._not_summed = {*self._all_parameters} - {*recipe.parameters.values()}
+        summed = {*recipe.parameters.values()}
+        self._unsummed = {
+            parameter: name
+            for name, each in recipe.objects.items()
+            for parameter in parameters_of(*optimizers_in(each))
+            if parameter not in summed
+        }
+        """What the optimizers in `state=` have besides. Only an update or a task may train it."""
+        self._all_parameters: list[Tensor] = [*self._unsummed]
+        self._all_parameters += [p for each in recipe.modules.values() for p in each.parameters()]
+        self._not_summed = {*self._all_parameters} - summed
         self._graph: Tensor | None = None
         """A loss. Its graph is slow to free, so it outlives the update, as in a plain loop."""
         self._modes, self._pace = modes, Pace(recipe.micro_batches)
@@ -136,8 +151,9 @@ class Training:
             if self._draws > 1 and self._may_sit_out(exchange):
                 # A stream's last draw cannot be put off, since no other may come to its shard.
                 most = self._draws - (not self._catalogue.data.is_indexed)
-                draw = partial(self.ledger.draw, name, course.step, 0, lambda _: False, most)
-                self._draws -= self._failures.repeats(self._catalogue.name, lambda: draw()[0])
+                peek = partial(self._peek, name, most)
+                self._draws -= self._failures.repeats(self._catalogue.name, peek)
+        self._draws = self._draws_apart(name, self._draws)
         if self._draws < self._recipe.micro_batches:
             note.details["draws"] = self._draws
         carried, self.carried, self._to_carry = self.carried, None, list
@@ -152,7 +168,7 @@ class Training:
                 ):
                     carried = None
                 exact = self._compute(exchange, batches, carried)
-                self._is_wary = False
+                self._is_wary, note.finished = False, [*batches]
                 if batches:
                     seconds = (time.monotonic() - began) / (len(batches) - bool(carried))
                     note.paces = [self._pace.mark(seconds) | CARRIED * bool(carried)]
@@ -167,6 +183,8 @@ class Training:
                     exact |= {**self._buffers.changes, **self.sums.pages()}
                     return {key: each.reshape(-1).cpu().numpy() for key, each in exact.items()}
                 note.details["kinds"] = kinds
+        except (_CutShort, _Outweighed):
+            pass
         except BatchFailed as failed:
             if isinstance(failed, _NotFinite) and not self._is_wary:
                 logger.warning("%s sits out step %d: %s", name, course.step, failed.why)
@@ -175,10 +193,27 @@ class Training:
                 note.details["failed"] = self._failures.report(name, self._catalogue, failed)
         except _Overflow:
             note.details["overflow"] = True
-        except _Outweighed:
-            pass
         exchange.begin(None)
         return {}
+
+    def next_batches(self, seat: str) -> list[BatchId]:
+        """What a seat has in this round, as far as the state tells."""
+        return self._peek(seat, self._draws_apart(seat, self._recipe.micro_batches))
+
+    def _peek(self, seat: str, draws: int) -> list[BatchId]:
+        course = self._course
+        return self.ledger.draw(seat, course.step, course.turn, lambda _: False, draws)[0]
+
+    def _draws_apart(self, seat: str, most: int) -> int:
+        """A batch that may be deadly has its worker's step to itself, so that no other is blamed.
+
+        A stream's cannot be put off until it is first, since no other draw may come to its shard.
+        """
+        if most > 1 and (feared := self._failures.feared()):
+            for draws in range(1, most + 1):
+                if feared.intersection(batches := self._peek(seat, draws)):
+                    return draws - (len(batches) > 1 and self._catalogue.data.is_indexed)
+        return most
 
     def work_ahead(self, loaders: Loaders) -> None:
         """While the sum travels. A batch that fails here does so again when it is due."""
@@ -234,6 +269,8 @@ class Training:
         due, note.ended = ledger.draw(*when, lambda batch: read(batch).is_last, self._draws)
         if not due:
             return None
+        if loaders.is_signalled() and note.ended.any():
+            raise _CutShort(due[-1], "a signal came while its shard was read")
         known, note.checksums = ledger.checksums(name), np.zeros(len(note.ended), np.int64)
         for at, batch in enumerate(due):
             if batch in seen and (checksums := seen[batch].checksums):
@@ -253,7 +290,6 @@ class Training:
         self._begin_sums()
         if carried:
             losses[carried.batch] = carried.loss
-            self._buffers.changes.update(carried.changes)
             self.sums.begin(carried.added)
             for parameter in [*carried.gradients]:
                 parameter.grad = carried.gradients.pop(parameter)
@@ -271,6 +307,8 @@ class Training:
             self._begin(exchange, weight, scale)
             for parameter in exchange.lacking():
                 exchange.add(parameter, parameter.grad)
+        if carried:
+            self._buffers.add_earlier(carried.changes)
         total, unweighed = _total(losses), carried.weight if carried else 0.0
         if unweighed > 2 * weight:
             raise _Outweighed
@@ -297,11 +335,20 @@ class Training:
                         raise
                     _total({batch: loss})
                     raise _NotFinite(batch, str(error) or repr(error)) from None
+                self._check_unsummed()
                 self._graph = loss if exchange else None
                 return loss.detach(), weight
         finally:
             self.batch = None
             self._buffers.put_back()
+
+    def _check_unsummed(self) -> None:
+        if name := next((k for each, k in self._unsummed.items() if each.grad is not None), None):
+            raise JobError(
+                f"the loss uses a parameter of {name} that the model lacks, so its gradient would "
+                "not be summed. Put all that the loss trains in one nn.ModuleDict, and give Job "
+                "that, with a list of the optimizers"
+            )
 
     def _may_sit_out(self, exchange: Exchange) -> bool:
         """Whether the ring finds a NaN in time is a race, so a job that must repeat itself waits
@@ -361,7 +408,7 @@ class Training:
         course, ledger, epoch = self._course, self.ledger, self.ledger.epoch
         counted = self._count(outcome, notes) if isinstance(outcome, Step) else None
         has_counted = counted is not None and len(counted) > 0
-        if counted is not None and isinstance(outcome, Step) and outcome.sums["(weight)"][0]:
+        if counted is not None and isinstance(outcome, Step) and has_counted:
             self._update(exchange, outcome, epoch, counted, notes)
         self._clear_gradients()
         self._follow_paces(exchange, notes)
@@ -435,12 +482,13 @@ class Training:
             parameter.grad = None
         carriers, is_spike = counted[:0, 0], False
         if self._recipe.carry:
-            is_spike = self._stand_in(step, averages, weight)
+            is_spike = bool(weight) and self._stand_in(step, averages, weight)
             carriers = self.ledger.all_seats_of(notes.having(Flag.PLAYED))[notes.paces() >= CARRIED]
         exchange.set_gradients(averages)
         seed_everything(self._recipe.seed, "update", course.step, course.turn)
         sums = self.sums.read(step.sums)
-        update = Update(epoch, self.ledger.seats, counted, carriers, sums, total / weight, weight)
+        loss = total / (weight or 1.0)  # As the ring has divided the gradients.
+        update = Update(epoch, self.ledger.seats, counted, carriers, sums, loss, weight)
         self.update, update.is_spike = update, is_spike
         try:
             with blaming(f"update(), at step {course.step},"):
@@ -450,9 +498,13 @@ class Training:
         if update.is_discarded:
             exchange.ring.discard(step)
             self._buffers.restore(moved)
+        is_first = not (course.step or course.has_updated)
+        course.lacks_weight = not weight and (is_first or course.lacks_weight)
         course.has_updated = True
         has_new_epoch = self._catalogue.data.is_indexed and self.ledger.epoch > epoch
-        course.carries = self._recipe.carry and not (update.is_discarded or has_new_epoch)
+        course.carries = self._recipe.carry and not (
+            update.is_discarded or has_new_epoch or not weight
+        )
         figures = {"workers": len(step.members), "batches": len(counted)}
         figures |= {"late": len(step.members) + len(step.skipped) - len(step.notes)}
         values = {f"loss{course.turn or ''}": update.loss, "epoch": epoch}
@@ -502,5 +554,5 @@ def _loss_and_weight(result: Any) -> tuple[Tensor, float]:
 
 def are_finite(tensors: Iterable[Tensor | None]) -> bool:
     """So must their squares be, for the codec."""
-    dense = (each.to_dense() for each in tensors if each is not None)
+    dense = (private.local(each).to_dense() for each in tensors if each is not None)
     return all(each.float().square().sum().isfinite() for each in dense)

@@ -44,10 +44,12 @@ behind_each = pytest.mark.parametrize("front", FRONTS.values(), ids=FRONTS)
 
 
 @contextmanager
-def training(folder, front):
+def training(folder, front, *options):
     (folder / "train.py").write_text(SCRIPT)
     (folder / "front.sh").write_text(front)
-    with launch(folder, f"exec bash front.sh {sys.executable} train.py", "-n1") as launcher:
+    with launch(
+        folder, f"exec bash front.sh {sys.executable} train.py", "-n1", *options
+    ) as launcher:
         wait_for(folder / "ready", launcher)
         yield launcher, psutil.Process(int((folder / "ready").read_text()))
 
@@ -85,6 +87,16 @@ def test_a_script_can_print_into_a_pipe_while_it_saves(tmp_path, output):
         launcher.terminate()
         launcher.wait(120)
     assert (tmp_path / "log").read_text() == "last words\n"
+
+
+def test_a_replicas_script_can_print_while_it_saves_though_its_shell_has_died(tmp_path):
+    (tmp_path / "go").touch()
+    front = """echo 'print("last words"); open("printed", "w")' >> train.py
+        unset RINGSUM_REPLICA; "$@"; exit $?"""
+    with training(tmp_path, front, "--processes=1") as (launcher, _):
+        launcher.terminate()
+        launcher.wait(120)
+    assert (tmp_path / "printed").exists()
 
 
 def test_a_script_goes_with_a_shell_that_is_killed_outright(tmp_path):

@@ -15,6 +15,7 @@ import sys
 import threading
 import time
 from contextlib import suppress
+from pathlib import Path
 
 _GRACE_SECONDS = 5.0
 _LAST_LINES_SECONDS = 1.0
@@ -56,6 +57,9 @@ def main(processes: int, command: list[str]) -> int:
                 time.sleep(0.01)
     for pid in running:
         os.kill(pid, signal.SIGKILL)
+    # The signal may have killed only the shells in front of a script, which prints as it saves.
+    while heard and any(relay.is_alive() for relay in relays) and _has_a_live_script():
+        time.sleep(0.1)
     deadline = time.monotonic() + _LAST_LINES_SECONDS
     for relay in relays:
         relay.join(deadline - time.monotonic())
@@ -66,6 +70,12 @@ def main(processes: int, command: list[str]) -> int:
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         signal.raise_signal(-min(codes))
     return min(codes, key=lambda code: (code != _BROKEN, code == _LOST), default=0)
+
+
+def _has_a_live_script() -> bool:
+    """By the files of `ringsum.core.reporting`."""
+    joined = Path(os.environ.get("_RINGSUM_REPORTS", ""), f"joined-{os.getpgrp()}")
+    return any(Path("/proc", each.name, "exe").exists() for each in joined.glob("*"))
 
 
 def _spawn(command: list[str], env: dict[str, str], relays: list[threading.Thread]) -> int:

@@ -2,10 +2,12 @@
 
 import json
 import os
+from collections.abc import Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import numpy as np
+import torch
 
 from ringsum.core.launchers import DRILL, DRILL_AWAITS_A_JOB
 from ringsum.job.sinks import Record
@@ -37,4 +39,13 @@ class Drill:
     def write(self, record: Record) -> None:
         values = {key: each for key, each in record.items() if key not in _OF_THE_RUN}
         with self._log.open("a") as file:
-            print(json.dumps(values, default=str, skipkeys=True), file=file)
+            print(json.dumps(_in_full(values), default=str), file=file)
+
+
+def _in_full(value: object) -> object:
+    """A tensor's text has only its corners, to four decimals. JSON takes few kinds of key."""
+    if isinstance(value, torch.Tensor | np.ndarray | np.generic):
+        return value.tolist()
+    if isinstance(value, Mapping):
+        return {str(key): _in_full(each) for key, each in value.items()}
+    return [*map(_in_full, value)] if isinstance(value, list | tuple) else value

@@ -18,7 +18,7 @@ from ringsum.core.launchers import DRILL, DRILL_AWAITS_A_JOB
 
 _FEWEST_STEPS = 2
 _CACHES = "HF_HOME", "TORCH_HOME", "TORCHINDUCTOR_CACHE_DIR", "XDG_CACHE_HOME"
-_LINES_SHOWN = 20
+_LINES_SHOWN, _CHARACTERS_SHOWN = 20, 200
 
 
 class Outcome(NamedTuple):
@@ -68,7 +68,7 @@ class Trial:
         firsts: dict[str, tuple[int, str, str, str]] = {}
         for key in sorted({key for key, _ in one.log.items() ^ other.log.items()}):
             if key[0] > self.resumed_at and key[1] not in self._ignored:
-                values = one.log.get(key, "absent"), other.log.get(key, "absent")
+                values = _apart(one.log.get(key, "absent"), other.log.get(key, "absent"))
                 firsts.setdefault(key[1], (*key, *values))
         return Differences(state + ["the last step"] * (one.step != other.step), [*firsts.values()])
 
@@ -111,6 +111,13 @@ class Trial:
             {name: digest_of(each) for name, each in parts.items() if not name.startswith("(")},
             {key: ", ".join(each) for key, each in values.items()},
         )
+
+
+def _apart(one: str, other: str) -> tuple[str, str]:
+    """Of two long values, the parts around their first difference."""
+    start = max(0, len(os.path.commonprefix([one, other])) - _CHARACTERS_SHOWN // 2)
+    shown = slice(start, start + _CHARACTERS_SHOWN)
+    return "..." * bool(start) + one[shown], "..." * bool(start) + other[shown]
 
 
 def sandbox(scratch: Path, writable: Iterable[Path]) -> list[str]:

@@ -115,7 +115,8 @@ class Trial:
 
 def _apart(one: str, other: str) -> tuple[str, str]:
     """Of two long values, the parts around their first difference."""
-    start = max(0, len(os.path.commonprefix([one, other])) - _CHARACTERS_SHOWN // 2)
+    alike = os.path.commonprefix([one, other])  # noqa: RUF071 (they are no paths)
+    start = max(0, len(alike) - _CHARACTERS_SHOWN // 2)
     shown = slice(start, start + _CHARACTERS_SHOWN)
     return "..." * bool(start) + one[shown], "..." * bool(start) + other[shown]
 

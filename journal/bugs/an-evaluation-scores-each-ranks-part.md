@@ -8,7 +8,8 @@
 
 **Cause.** A dataset of the script's class was compared only by its length.
 
-**Fix.** Its items are sampled too, and compared when a worker takes a copy. A later launch may still change them.
+**Fix.** Its items are sampled too, and compared when a worker takes a copy. A later launch may still change them. If the job has loader processes,
+one of those reads the sample: a trial of the first fix found that a file which it had opened in the worker was then shared by all loaders.
 
 **Cost.** Reading that sample at each launch.
 

@@ -8,8 +8,8 @@
 
 **Cause.** Only the model's gradients are summed. The rest were cleared in silence.
 
-**Fix.** The first backward pass that reaches such a parameter is refused. So is an optimizer that no turn of a GAN gives a gradient. A task may still
-train such a parameter itself.
+**Fix.** The job ends when `update` steps that optimizer with no gradient for a parameter that a loss has reached. Refusing in the backward pass came
+first, and stopped a sound script whose `update` trains a multiplier itself. An optimizer that no turn of a GAN gives a gradient is refused at once.
 
 **Cost.** One look at each such parameter for each batch.
 

@@ -61,16 +61,26 @@ class WithHead(Script):
 
 def test_a_loss_that_uses_what_only_an_optimizer_in_the_state_has_is_refused(launch):
     script = variant(WithHead, loss=lambda self, items: self.head(self.model(self.x[items])).sum())
-    crew = launch(script, 2).ends(BROKEN, BROKEN)
-    assert "a parameter of second" in crew.output() and not crew.events("update")
+    crew = launch(variant(script, update=lambda self: self.second.step()), 2).ends(BROKEN, BROKEN)
+    assert "a parameter of second" in crew.output()
+    assert {event["step"] for event in crew.events("update")} == {0}
 
 
-def test_a_task_may_train_what_only_an_optimizer_in_the_state_has(launch):
+def test_batches_with_neither_loss_nor_weight_make_no_step(launch):
+    class Masked(Unlabelled, Script):
+        def loss(self, items):
+            loss, weight = super().loss(items)
+            return loss * weight, weight
+
+    assert [event["found"][1] for event in launch(Masked, 1).ends().events("step")] == [1, 1]
+
+
+def test_an_update_may_itself_train_what_only_an_optimizer_in_the_state_has(launch):
     class Probing(WithHead):
-        def add_tasks(self):
-            self.job.every(self.fit, steps=1)
+        def loss(self, items):
+            return (self.model(self.x[items]) * self.head.bias).sum()
 
-        def fit(self):
+        def update(self):
             self.second.zero_grad()
             self.head.bias.sum().backward()
             self.second.step()
@@ -143,3 +153,17 @@ def test_what_a_checkpointed_block_adds_counts_once(launch, is_reentrant):
             self.record("sums", items=self.job.sums["items"])
 
     assert [each["items"] for each in launch(Recomputing, 1).ends().events("sums")] == [8, 8]
+
+
+def test_a_buffer_whose_start_would_swallow_its_new_value_is_refused(launch):
+    class Least(Script):
+        def make_model(self):
+            (model := super().make_model()).register_buffer("least", torch.tensor(1e9))
+            return model
+
+        def loss(self, items):
+            self.model.least.clamp_(max=3.5)
+            return super().loss(items)
+
+    crew = launch(Least, 1).ends(BROKEN)
+    assert "at infinity" in crew.output() and not crew.events("update")

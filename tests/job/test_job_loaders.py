@@ -84,12 +84,14 @@ def test_a_shard_does_not_end_where_sigterm_has_killed_its_decoder(launch, proce
         epochs = 1
 
         def data(self):
+            self.worker = os.getpid()
             return Stream([0], self.read, key=list, num_workers=processes)
 
         def read(self, _):
             with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as decoder:
                 for batch in torch.arange(40).split(2):
                     if 10 in batch and self.once("signal"):
+                        os.kill(self.worker, signal.SIGTERM)
                         os.killpg(0, signal.SIGTERM)
                         decoder.wait(10)
                         return
@@ -97,3 +99,49 @@ def test_a_shard_does_not_end_where_sigterm_has_killed_its_decoder(launch, proce
 
     launch(Decoding, 1).ends(LOST)
     check_each_item_once(launch(Decoding, 1).ends(), 1, range(40))
+
+
+def test_a_loader_process_reads_again_what_a_signal_may_have_cut_short(tmp_path):
+    def decode(_):
+        if (mark := tmp_path / "signalled").exists():
+            return "whole"
+        mark.touch()
+        signal.raise_signal(signal.SIGTERM)
+        return "half"
+
+    with loaders_of(decode) as loaders:
+        assert loaders.get(FIRST).batch() == ["whole"]
+
+
+def test_a_loader_process_may_ask_the_job_to_stop(launch):
+    class Asking(Script):
+        steps, epochs = 200, None
+
+        def data(self):
+            return Stream.endless(self.read, num_workers=1)
+
+        def read(self, _):
+            self.job.request("stop")
+            return torch.arange(40).split(2)
+
+    assert launch(Asking, 1).ends().result()["step"] == 1
+
+
+def test_an_evaluations_sample_opens_no_file_that_loader_processes_would_share(launch):
+    class Lazy(Script):
+        steps, opener = 2, None
+
+        def item(self, index):
+            self.opener = self.opener or os.getpid()
+            assert self.opener == os.getpid()
+            return index
+
+        def data(self):
+            return Batches(Items(self.item), 4, num_workers=2)
+
+        def add_tasks(self):
+            self.job.evaluate("valid", lambda _: {"n": 1}, Batches(Items(self.item), 50), steps=2)
+
+    crew = launch(Lazy, 1)
+    crew.wait_for(lambda: "has failed" in crew.output() or crew.events("update"))
+    assert "has failed" not in crew.output() and crew.ends()

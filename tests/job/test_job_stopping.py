@@ -142,3 +142,16 @@ def test_a_worker_that_replays_the_jobs_end_on_a_wrong_state_returns_with_the_ch
                 until(lambda: Folder("exp").newest("final"))
 
     check_against_plain_pytorch(launch(Flipped).ends())
+
+
+def test_sigterm_in_a_jobs_last_step_stops_the_scripts_next_job(launch):
+    class Staged(Script):
+        steps, faults = 3, [("w0", "update", 2, signal.SIGTERM)]
+
+        def main(self):
+            super().main()
+            self.steps, self.options = 50, {"checkpoints": "second"}
+            super().main()
+
+    assert (crew := launch(Staged, 1)).code("w0") in (LOST, 128 + signal.SIGTERM)
+    assert len(crew.events("update")) == 3

@@ -16,10 +16,12 @@ class _Handler(partial[None]):
     """A type by which we know our own."""
 
 
-def catch(handler: Callable[..., None]) -> bool:
+def catch(handler: Callable[..., None], *, replaces_ours: bool = False) -> bool:
     """False if the script has a handler of its own, or if this is not the main thread."""
     is_main = threading.current_thread() is threading.main_thread()
-    if is_free := is_main and signal.getsignal(signal.SIGTERM) is signal.SIG_DFL:
+    present = signal.getsignal(signal.SIGTERM)
+    is_free = present is signal.SIG_DFL or (replaces_ours and isinstance(present, _Handler))
+    if is_free := is_free and is_main:
         signal.signal(signal.SIGTERM, _Handler(handler))
     return is_free
 
@@ -45,10 +47,10 @@ def catching_first_interrupt(handler: Callable[[], None]) -> Iterator[None]:
             signal.signal(signal.SIGINT, usual)
 
 
-def outlive() -> None:
+def outlive(handler: Callable[..., None]) -> None:
     """SIGTERM and Ctrl-C leave this process be. If it ignored them, so would its children."""
-    signal.signal(signal.SIGTERM, _Handler(lambda *_: None))
-    signal.signal(signal.SIGINT, lambda *_: None)
+    signal.signal(signal.SIGTERM, _Handler(handler))
+    signal.signal(signal.SIGINT, handler)
     for each in signal.SIGTERM, signal.SIGINT:
         signal.siginterrupt(each, False)
 

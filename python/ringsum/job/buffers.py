@@ -18,6 +18,7 @@ from ringsum.torch.memory import as_resizable_array
 from ringsum.torch.private import buffer_of, flatten, unflatten_into
 from ringsum.torch.tensor_bytes import bytes_of
 
+_LARGE, _MOST_FALL = 1e6, 1e4
 _MOST_VALUES_GROUPED = 4096
 """A larger buffer travels alone, so that a constant table costs no bytes when BatchNorm moves."""
 
@@ -92,6 +93,8 @@ class _Group:
         self._shapes = [each.shape for each in self._tensors]
         self._kept = flatten(self._tensors).clone()
         self._digest, self.size = _digest(self._kept), len(self._kept)
+        is_large = self._kept.is_floating_point() and (_finite(self._kept).abs() >= _LARGE).any()
+        self._large_start = self._kept if is_large else None
 
     def current(self) -> list[Tensor]:
         return [buffer_of(layer, key) for _, layer, key in self._slots]
@@ -119,11 +122,24 @@ class _Group:
                     "changed, and is complex, so it cannot be averaged. Keep it in view_as_real()"
                 )
             change = torch.where(is_same, 0.0, new.double() - _finite(self._kept)).float()
+            self._check_start(new)
             unflatten_into(self._tensors, self._kept)
         for slot, now, before in zip(self._slots, current, self._tensors, strict=True):
             if now is not before:
                 setattr(slot.layer, slot.key, before)
         return change
+
+    def _check_start(self, new: Tensor) -> None:
+        """A change travels as float32, which would lose a value that is far below the old one."""
+        if self._large_start is None:
+            return
+        start = torch.where(self._kept == self._large_start, _finite(self._kept).abs(), 0.0)
+        if ((start >= _LARGE) & (new != 0) & (new.abs() * _MOST_FALL < start)).any():
+            raise JobError(
+                f"the buffer {' or '.join(slot.name for slot in self._slots):.300} starts at "
+                f"{start.max():g}, so its far smaller new value would be lost in rounding. Start "
+                "a running minimum or maximum at infinity"
+            )
 
     def _differs(self, values: Tensor) -> bool:
         if values.is_cpu:

@@ -253,9 +253,9 @@ class Ledger:
     def is_due(self, batch: BatchId) -> bool:
         """It has been dealt, and has yet to count."""
         for cards in self.hands.reshape(-1, self._shape[-1]), self.pool:
-            is_its = (cards[:, _EPOCH] == batch.epoch) & (cards[:, _UNIT] == batch.unit)
-            if (cards[is_its, -1] <= batch.position).any():
-                return True
+            for row in (cards[:, _UNIT] == batch.unit).nonzero()[0].tolist():
+                if cards[row, _EPOCH] == batch.epoch and cards[row, -1] <= batch.position:
+                    return True
         return False
 
     def is_over(self, batch: BatchId) -> bool:

@@ -20,6 +20,7 @@ from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 from typing import Any, NamedTuple
 
+import psutil
 import torch
 
 from ringsum.core import sigterm
@@ -176,7 +177,7 @@ class _Reader:
 
     def __init__(self, catalogue: Catalogue) -> None:
         self._sources, self._key = catalogue.data.sources, (catalogue.seed, catalogue.name)
-        self._is_indexed = catalogue.data.is_indexed
+        self.is_indexed = catalogue.data.is_indexed
         self._open: dict[_Unit, tuple[int, Iterator[Read]]] = {}
 
     def read(self, batch: BatchId, unit: Any, held: Set[_Unit], looks_ahead: bool) -> Read:
@@ -197,7 +198,7 @@ class _Reader:
         source = self._sources[first.unit % len(self._sources)]
         ahead, error, checksum = None, None, 0
         try:
-            for position in range(1) if self._is_indexed else count():
+            for position in range(1) if self.is_indexed else count():
                 seed_everything(*self._key, first.epoch, first.unit, position, "read")
                 if not position:
                     batches = iter(source.read(unit))
@@ -282,6 +283,8 @@ class _Process:
 
 
 def _serve(reader: _Reader, pipe: Connection, dismissal: Connection, parent: int) -> None:
+    is_spoilt = False
+
     def end_when_needless() -> None:
         while os.getppid() == parent and not dismissal.poll(0.2):
             pass
@@ -290,8 +293,14 @@ def _serve(reader: _Reader, pipe: Connection, dismissal: Connection, parent: int
             reader.close()
             os._exit(0)
 
-    # A signal to the whole job reaches us too, and the worker needs batches until it has paused.
-    sigterm.outlive()
+    def on_signal(*_: object) -> None:
+        nonlocal is_spoilt
+        is_spoilt |= reader.is_indexed or bool(psutil.Process().children())
+
+    # The worker needs batches until it has paused. So a signal to its group must not reach our
+    # decoders, and after one to all processes we read again whatever those may have cut short.
+    sigterm.outlive(on_signal)
+    os.setsid()
     torch.set_num_threads(1)
     reading = threading.Lock()
     threading.Thread(target=end_when_needless, daemon=True).start()
@@ -299,6 +308,10 @@ def _serve(reader: _Reader, pipe: Connection, dismissal: Connection, parent: int
         request = pickle.loads(pipe.recv_bytes())
         with reading:
             read = reader.read(*request)
+            while is_spoilt:
+                is_spoilt = False
+                reader.close()
+                read = reader.read(*request)
         pipe.send(read[1:])
         pipe.send_bytes(read.pickled or b"")
 

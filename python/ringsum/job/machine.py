@@ -65,7 +65,7 @@ class Machine:
         scored = {
             name: task.catalogue.data for name, task in recipe.tasks.items() if task.catalogue
         }
-        self._scored_samples = ScoredSamples(scored, recipe.accept)
+        self._scored_samples = ScoredSamples(scored, recipe.accept, recipe.catalogue.data)
         self._codec: dict[str, Any] = {}
         """The ring's own state, as of the last save."""
         own = {

@@ -3,11 +3,13 @@
 It also asks for what `ringsum save` and `ringsum pause` have ordered, and answers them.
 """
 
+import mmap
 import os
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from typing import ClassVar
 
 from ringsum import _core
 from ringsum.checkpoints import Checkpoint
@@ -21,9 +23,14 @@ _SECONDS_FOR_A_SIGNAL_TO_SPREAD = 3.0
 
 
 class Requests:
+    _left_over: ClassVar[set[Flag]] = set()
+    """A signal or an order to pause that came as a job finished. It holds for the script's next."""
+
     def __init__(self) -> None:
         self._asked: list[Flag] = []
         """It only grows, so a signal's handler or another thread needs no lock."""
+        self._process, self._of_loaders = os.getpid(), mmap.mmap(-1, max(_FLAGS.values()) + 1)
+        """A byte for each flag, which a forked process may set."""
         self._sent = self._heard = 0
         self._signalled_at: float | None = None
         self.desk = _core.Desk()
@@ -34,6 +41,8 @@ class Requests:
         if what not in _FLAGS:
             raise JobError(f'job.request() takes "save", "pause" or "stop", and not {what!r}')
         self._asked.append(_FLAGS[what])
+        if os.getpid() != self._process:
+            self._of_loaders[_FLAGS[what]] = 1
 
     @property
     def seconds_since_signal(self) -> float:
@@ -47,6 +56,10 @@ class Requests:
 
     def flags(self) -> int:
         """For the next note. A request is repeated until a round has acted on it."""
+        for flag in _FLAGS.values():
+            if self._of_loaders[flag]:
+                self._of_loaders[flag] = 0
+                self._asked.append(flag)
         self._sent = len(self._asked)
         flags: int = sum(set(self._asked[self._heard : self._sent]))
         if self._signalled_at is not None:
@@ -73,6 +86,8 @@ class Requests:
     def answer_saved(self, saved: Checkpoint, location: str, ending: str | None) -> None:
         """A job's last checkpoint answers every order."""
         text = f"has saved step {saved.step}, as {saved.name} in {location}"
+        if ending == "finished" and any(what == "pause" for what, _ in self._carried.values()):
+            self._left_over.add(Flag.PAUSE)
         if ending:
             self.answer_all(True, f"{text}, and has {ending}")
         for number, (what, step) in list(self._carried.items()):
@@ -86,12 +101,18 @@ class Requests:
         self._carried.clear()
 
     @contextmanager
-    def hearing_signals(self) -> Iterator[None]:
+    def hearing_signals(self, is_pausing: Callable[[], bool]) -> Iterator[None]:
         """A script that has a handler of its own keeps it, and may call `job.request` there."""
-        is_ours = sigterm.catch(self._on_signal)
+        is_ours = sigterm.catch(self._on_signal, replaces_ours=True)
+        if Flag.SIGNALLED in self._left_over:
+            self._on_signal()
+        self._asked += self._left_over & {Flag.PAUSE}
+        self._left_over.clear()
         try:
             with sigterm.catching_first_interrupt(self._on_interrupt):
                 yield
+            if self._signalled_at is not None and not is_pausing():
+                self._left_over.add(Flag.SIGNALLED)
         finally:
             if is_ours and self._signalled_at is None:  # Or a second would cut the exit short.
                 signal.signal(signal.SIGTERM, signal.SIG_DFL)

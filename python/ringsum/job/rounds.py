@@ -134,7 +134,7 @@ class Rounds:
             self._machine.absences.step_timeout = settings.step_timeout
             stack.push(self._answer_orders)
             stack.callback(lambda: self._checkpoints.close(is_over=self._ends_for_all))
-            stack.enter_context(self._requests.hearing_signals())
+            stack.enter_context(self._requests.hearing_signals(lambda: self._ending == PAUSED))
             if replica:
                 stack.enter_context(replica.failing_together())
             self._watchdog.cancel = exchange.ring.cancel

@@ -12,6 +12,7 @@ import time
 from collections.abc import Mapping, Sequence
 from concurrent import futures
 from contextlib import closing, suppress
+from copy import copy
 from itertools import compress
 from typing import Any
 
@@ -107,8 +108,12 @@ class Sample:
 class ScoredSamples:
     """The same for evaluations, among the workers of one run. A later launch may change those."""
 
-    def __init__(self, data: Mapping[str, Data], accept: Sequence[str]) -> None:
-        self._data, self._is_accepted = data, _is_accepted(accept)
+    def __init__(self, data: Mapping[str, Data], accept: Sequence[str], training: Data) -> None:
+        self._data, self._is_accepted = {k: copy(v) for k, v in data.items()}, _is_accepted(accept)
+        # A file that a first read opened in this process would be shared by all later loaders.
+        has_loaders = any(each.num_workers for each in (training, *data.values()))
+        for each in self._data.values():
+            each.num_workers = int(has_loaders)
         self._ours = {name: _read(each) for name, each in self._data.items()}
         self._runs = self._loaded = self._ours
 

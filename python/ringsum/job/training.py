@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor
+from torch.optim import Optimizer
 
 from ringsum.checkpoints.resuming import CARRIER
 from ringsum.core.errors import BadInput
@@ -122,6 +123,11 @@ class Training:
             if parameter not in summed
         }
         """What the optimizers in `state=` have besides. Only an update or a task may train it."""
+        self._reached: set[Tensor] = set()
+        """Those of them that a loss has given a gradient."""
+        for optimizer in {one for each in recipe.objects.values() for one in optimizers_in(each)}:
+            if not summed.issuperset(parameters_of(optimizer)):
+                optimizer.register_step_pre_hook(self._check_unsummed)
         self._all_parameters: list[Tensor] = [*self._unsummed]
         self._all_parameters += [p for each in recipe.modules.values() for p in each.parameters()]
         self._not_summed = {*self._all_parameters} - summed
@@ -336,19 +342,21 @@ class Training:
                         raise
                     _total({batch: loss})
                     raise _NotFinite(batch, str(error) or repr(error)) from None
-                self._check_unsummed()
+                self._reached.update(each for each in self._unsummed if each.grad is not None)
                 self._graph = loss if exchange else None
                 return loss.detach(), weight
         finally:
             self.batch = None
             self._buffers.put_back()
 
-    def _check_unsummed(self) -> None:
-        if name := next((k for each, k in self._unsummed.items() if each.grad is not None), None):
+    def _check_unsummed(self, optimizer: Optimizer, *_: object) -> None:
+        """Before it steps. An update may give such a parameter a gradient of its own."""
+        lost = (p for p in parameters_of(optimizer) if p in self._reached and p.grad is None)
+        if self.update and (name := next(map(self._unsummed.get, lost), None)):
             raise JobError(
-                f"the loss uses a parameter of {name} that the model lacks, so its gradient would "
-                "not be summed. Put all that the loss trains in one nn.ModuleDict, and give Job "
-                "that, with a list of the optimizers"
+                f"the loss uses a parameter of {name} that the model lacks, so its gradient is "
+                "not summed. Put all that the loss trains in one nn.ModuleDict, and give Job "
+                "that, with a list of the optimizers. If the loss is not to train it, detach() it"
             )
 
     def _may_sit_out(self, exchange: Exchange) -> bool:
@@ -411,7 +419,7 @@ class Training:
         course, ledger, epoch = self._course, self.ledger, self.ledger.epoch
         counted = self._count(outcome, notes) if isinstance(outcome, Step) else None
         has_counted = counted is not None and len(counted) > 0
-        if counted is not None and isinstance(outcome, Step) and has_counted:
+        if counted is not None and isinstance(outcome, Step) and not _is_all_masked(outcome):
             self._update(exchange, outcome, epoch, counted, notes)
         self._clear_gradients()
         self._follow_paces(exchange, notes)
@@ -541,6 +549,10 @@ class Training:
             course.loss_scale = min(max(scale, _LEAST_SCALE), _MOST_SCALE)
             course.scaled_at = course.step
             self._log.add(loss_scale=course.loss_scale)
+
+
+def _is_all_masked(step: Step) -> bool:
+    return not (step.sums["(weight)"][0] or step.sums["(loss)"][0])
 
 
 def _total(losses: Mapping[BatchId, Tensor]) -> float:

@@ -1,5 +1,7 @@
 """An epoch is one event: its tasks run, and then the next epoch is listed."""
 
+from pathlib import Path
+
 import pytest
 import torch
 from crews import launch  # noqa: F401
@@ -125,3 +127,23 @@ def test_a_job_that_has_stopped_and_is_given_a_later_end_stops_again_when_asked(
 
     assert launch(variant(Script, steps=20, at=asking_from(3)), 1).ends().result()["step"] == 4
     assert launch(variant(Script, steps=40, at=asking_from(8)), 1).ends().result()["step"] == 9
+
+
+def test_a_shard_that_arrives_in_a_streams_folder_counts_in_a_later_epoch(launch):
+    class Arriving(Script):
+        epochs = 4
+
+        def data(self):
+            return Stream(lambda *_: range(0, 64 + 8 * self.has_arrived, 8), in_pairs, key=list)
+
+        @property
+        def has_arrived(self):
+            return Path("once-arrived").exists()
+
+        def at(self, place):
+            return self.job.step == 15 and self.once("arrived")
+
+        def add_tasks(self):
+            self.job.every(lambda: None, epochs=1)
+
+    assert counts(launch(Arriving, 1).ends())[3, 64] == 1

@@ -147,7 +147,10 @@ def test_what_a_checkpointed_block_adds_counts_once(launch, is_reentrant):
 
         def loss(self, items):
             inputs = self.x[items].requires_grad_()
-            return checkpoint(self.block, inputs, use_reentrant=is_reentrant).sum(), len(items)
+            loss = checkpoint(self.block, inputs, use_reentrant=is_reentrant).sum()
+            if not is_reentrant:
+                loss = loss + torch.autograd.grad(loss, inputs, create_graph=True)[0].sum()
+            return loss, len(items)
 
         def update(self):
             self.record("sums", items=self.job.sums["items"])

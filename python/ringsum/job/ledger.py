@@ -242,13 +242,19 @@ class Ledger:
         self.epoch += has_ended
         return has_ended
 
-    def list_again(self) -> None:
-        """After an epoch's tasks. A stream's later epochs have begun, and must not have changed."""
-        for source in range(self._shape[0]):
+    def list_afresh(self) -> list[str]:
+        """The digests that the epochs which have begun would have if they were listed now."""
+        kept = self._catalogue
+        fresh = Catalogue(kept.data, kept.seed, kept.name, is_training=True)
+        return [] if self._is_indexed else [fresh.digest(*key) for key in self._begun()]
+
+    def forget_lists(self) -> None:
+        """Of the sources with no epoch under way, whose next list is to show the present data."""
+        for source in {*range(self._shape[0])} - {source for source, _ in self._begun()}:
             self._catalogue.forget(source)
-        for source, epoch in self.orders:
-            if epoch >= self._oldest_epoch(source):
-                self._check_order(source, epoch)
+
+    def _begun(self) -> list[tuple[int, int]]:
+        return sorted(key for key in self.orders if key[1] >= self._oldest_epoch(key[0]))
 
     def is_due(self, batch: BatchId) -> bool:
         """It has been dealt, and has yet to count."""

@@ -87,6 +87,8 @@ class Machine:
         self._changed_ahead: str | None = None
         self._listed_in: int | None = None
         """The epoch in which this worker last listed the data afresh."""
+        self._lists_before: list[str] = []
+        """The tasks of an epoch's end."""
         self._optimized = self._count_optimized()
         summed = set(recipe.parameters.values())
         self._named = dict(recipe.objects["model"].named_parameters())
@@ -168,6 +170,7 @@ class Machine:
     def adopt_copy(self) -> None:
         """A copy has replaced the state."""
         self.training.carried = self._changed_ahead = None
+        self._lists_before = []
         self._scored_samples.adopt_copy()
 
     def apply(
@@ -196,11 +199,19 @@ class Machine:
         if restarted:
             ledger.pass_on(restarted)
         if not course.agenda and self._listed_in != ledger.epoch:
-            self._listed_in = ledger.epoch
-            ledger.list_again()
+            self._after_epochs_tasks()
         self.absences.forget(ledger.is_due)
         ledger.withheld = self._failures.nearly_condemned(self.recipe.catalogue, self.absences.away)
         ledger.deal(vacated=vacated, may_list=not course.agenda)
+
+    def _after_epochs_tasks(self) -> None:
+        before, self._lists_before, self._listed_in = self._lists_before, [], self.ledger.epoch
+        self.ledger.forget_lists()
+        if before and before != self.ledger.list_afresh():
+            raise JobError(
+                "a stream's next epoch begins before the last one's tasks run, so the function "
+                "that lists its shards must not follow what a task changes. Use its epoch"
+            )
 
     def _judge_absences(self, notes: Notes, lost: list[str], *, has_worked: bool) -> None:
         ledger, absences, catalogue = self.ledger, self.absences, self.recipe.catalogue
@@ -239,6 +250,8 @@ class Machine:
                 )
             if ledger.epoch > epoch:
                 self._failures.forget(self.recipe.catalogue.name, ledger.is_over)
+                if any(self.recipe.tasks[name].then for name in course.agenda):
+                    self._lists_before = ledger.list_afresh()
         self._run_tasks()
         self._check_parameters()
         if self.is_done and not course.step:

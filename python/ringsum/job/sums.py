@@ -15,6 +15,7 @@ from torch import Tensor
 
 from ringsum.core.step import Array
 from ringsum.job.errors import JobError
+from ringsum.torch import private
 
 _FIRST_PAGE = 256
 _DIGIT_BITS, _DIGITS = 11, 6
@@ -35,7 +36,6 @@ class Sums:
         """For each name: its shape, whether it is an integer, and whether it is on the CPU."""
         self.added: dict[str, Tensor] = {}
         self._in_forward: set[str] = set()
-        self._is_in_backward = False
 
     def state_dict(self) -> dict[str, Any]:
         return {"kinds": self._kinds}
@@ -49,13 +49,10 @@ class Sums:
         self.added = dict(added)
 
     def begin_forward(self) -> None:
-        self._in_forward, self._is_in_backward = set(), False
-
-    def begin_backward(self) -> None:
-        self._is_in_backward = True
+        self._in_forward = set()
 
     def add(self, name: str, value: Any) -> None:
-        if not self._is_in_backward:
+        if private.running_pass() < 0:
             self._in_forward.add(name)
         elif name in self._in_forward:
             return  # Activation checkpointing is running that line again.

@@ -375,7 +375,6 @@ class Training:
         before = marks_of_gradients(turn.parameters)
         self.sums.begin_forward()
         result = _loss_and_weight(turn.loss(values))
-        self.sums.begin_backward()
         if marks_of_gradients(turn.parameters) != before:
             raise JobError(
                 "loss() has changed a .grad, where the job adds up its micro-batches. Take "

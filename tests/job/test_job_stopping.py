@@ -117,6 +117,7 @@ def test_sigterms_that_come_steps_apart_add_up_to_a_pause(launch, gap):
     class Preempted(Script):
         """Its steps are longer than the time that a signal is given to spread."""
 
+        options = {"bits": 2}  # So a worker that leaves first hands in its residual.
         epochs, faults = None, [(f"w{at}", "loss", 3 + gap * at, signal.SIGTERM) for at in range(2)]
 
         def main(self):

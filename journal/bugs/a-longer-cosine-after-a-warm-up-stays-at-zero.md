@@ -8,8 +8,8 @@
 
 **Cause.** Two schedulers were replayed one after the other, and the second overwrote the first's rate.
 
-**Fix.** Each is replayed alone. With several on one optimizer, only a change that scales all of them alike is followed, since only the script knows
-when it steps which. Any other is refused before a step.
+**Fix.** Each is replayed alone. With several on one optimizer, a change is followed if it scales all of them alike, or if stepping them together
+gives the saved rate. Otherwise only the script knows when it steps which. Any other is refused before a step.
 
 **Cost.** Such a script must use `SequentialLR`, or set its rate from `job.step`, to change its schedule's shape.
 

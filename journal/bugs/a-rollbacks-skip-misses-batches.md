@@ -12,6 +12,6 @@ sources.
 **Fix.** A round skips only if every worker that has batches took part, and the draws move on as steps would. A worker that dies in the skip, or
 another number of workers, still changes which batches those are.
 
-**Cost.** A skip waits for late workers.
+**Cost.** A skip waits for late workers, so a slow reader makes it several times longer.
 
 **Test.** `test_a_rollback_passes_over_the_very_batches_that_had_followed_its_step`.

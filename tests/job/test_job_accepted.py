@@ -97,6 +97,10 @@ FOLLOWED = {
     "another class": [one(ExponentialLR, gamma=0.5), one(CosineAnnealingLR, T_max=20)],
     "no scheduler": [one(CosineAnnealingLR, T_max=RESUMED), NONE],
     "the rate of two schedulers": [warming(20), warming(20, rate=0.03)],
+    "one of two that are stepped together": [
+        variant(Scheduled, schedulers={"up": LinearLR, "down": partial(ExponentialLR, gamma=each)})
+        for each in (0.5, 0.9)
+    ],
     "a decay beside its own class": [one(Own), variant(one(Own), decay=0.1)],
 }
 REFUSED = {

@@ -2,13 +2,14 @@
 
 Most schedulers compute each rate from the last, so a cosine that had reached 0 and is then made
 longer would stay at 0. Each is therefore stepped again from its start, with the old settings and
-with the new. That shows what the change does, but not how a script combines several schedulers.
+with the new. Several can be followed only if the script has stepped them together.
 """
 
 import math
 import warnings
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from copy import deepcopy
+from itertools import permutations
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -21,6 +22,7 @@ from ringsum.job.errors import JobError, blaming
 Settings = Mapping[str, Any]
 """The first states of a launch's optimizers and schedulers, by name."""
 
+_MOST_TOGETHER = 3
 _DERIVED = {"params", "param_names", "initial_lr", "base_lrs", "_last_lr"}
 
 
@@ -59,7 +61,7 @@ class Schedule:
             return
         for name, each in self._schedulers.items():
             if name in old and not isinstance(each, ReduceLROnPlateau):
-                self._replays[name] = self._replay(name, old), self._replay(name, new)
+                self._replays[name] = self._replay([name], old), self._replay([name], new)
         groups = self._optimizer.param_groups
         rates = [self._rate(at, group) for at, group in settings_of(self._optimizer).items()]
         before, after = old[self._name], new[self._name]
@@ -112,8 +114,7 @@ class Schedule:
             factor = 1.0 if is_same else base_rate(new) / base_rate(old) / scale
             return self._above_floors(at, rate, rate * factor)
         if len(self._schedulers) > 1:
-            names = " and ".join(self._schedulers)
-            raise refusal(self._name, f"only the script knows when it has stepped {names}")
+            return self._joint_rate(at, rate)
         if not self._replays:
             was, should = base_rate(old), base_rate(new)
         if rate and not was:
@@ -129,20 +130,41 @@ class Schedule:
                 raise refusal(self._name, f"the min_lr of {name} hides how often it cut the rate")
         return scaled
 
-    def _replay(self, name: str, first: Settings) -> _Replay:
-        optimizer, scheduler = self._optimizer, self._schedulers[name]
-        real, now = optimizer.param_groups, deepcopy(scheduler.state_dict())
-        places = _place(first[name]), _place(now)
-        if places[0] is None or places[1] is None:
+    def _joint_rate(self, at: int, rate: float) -> float:
+        """If stepping all the schedulers together leads to the present rate, and to one new one."""
+        names, found = [*self._schedulers], []
+        if len(names) == len(self._replays) <= _MOST_TOGETHER and rate:
+            is_level = len({self._steps(name, self._old) for name in names}) == 1
+            for order in permutations(names) if is_level else ():
+                if _is_close(self._replay(order, self._old).groups[at]["lr"], rate):
+                    found.append(float(self._replay(order, self._new).groups[at]["lr"]))
+        if not found or not _is_close(min(found), max(found)):
+            why = f"only the script knows when it has stepped {' and '.join(names)}"
+            raise refusal(self._name, why)
+        return found[0]
+
+    def _steps(self, name: str, first: Settings) -> int:
+        start, now = _place(first[name]), _place(self._schedulers[name].state_dict())
+        if start is None or now is None:
             raise refusal(self._name, f"the state of {name} has no last_epoch")
+        return now - start
+
+    def _replay(self, names: Sequence[str], first: Settings) -> _Replay:
+        """Steps those together, up to the first one's place, whose state it returns."""
+        optimizer, schedulers = self._optimizer, {name: self._schedulers[name] for name in names}
+        real, steps = optimizer.param_groups, self._steps(names[0], first)
+        now = {name: deepcopy(each.state_dict()) for name, each in schedulers.items()}
         optimizer.param_groups = deepcopy([*first[self._name].values()])
-        with blaming(f"stepping {name} to the job's place"), warnings.catch_warnings():
+        with blaming(f"stepping {names[0]} to the job's place"), warnings.catch_warnings():
             warnings.simplefilter("ignore")  # That the optimizer has not been stepped.
-            scheduler.load_state_dict(deepcopy(first[name]))
-            for _ in range(places[1] - places[0]):
-                scheduler.step()
-            replay = _Replay(settings_of(optimizer), settings_of(scheduler))
-            scheduler.load_state_dict(now)
+            for name, each in schedulers.items():
+                each.load_state_dict(deepcopy(first[name]))
+            for _ in range(steps):
+                for each in schedulers.values():
+                    each.step()
+            replay = _Replay(settings_of(optimizer), settings_of(schedulers[names[0]]))
+            for name, each in schedulers.items():
+                each.load_state_dict(now[name])
         optimizer.param_groups = real
         return replay
 

@@ -416,7 +416,9 @@ class Training:
 
     def apply(self, exchange: Exchange, outcome: Step | BadInput, notes: Notes) -> None:
         course, ledger, epoch = self._course, self.ledger, self.ledger.epoch
-        counted = self._count(outcome, notes) if isinstance(outcome, Step) else None
+        counted = (
+            self._count(outcome, notes, exchange.ring.name) if isinstance(outcome, Step) else None
+        )
         has_counted = counted is not None and len(counted) > 0
         if counted is not None and isinstance(outcome, Step) and not _is_all_masked(outcome):
             self._update(exchange, outcome, epoch, counted, notes)
@@ -442,13 +444,13 @@ class Training:
             if is_last_turn and course.has_updated:
                 course.step, course.has_updated = course.step + 1, False
 
-    def _count(self, step: Step, notes: Notes) -> Integers:
+    def _count(self, step: Step, notes: Notes, worker: str) -> Integers:
         ledger, is_skipping = self.ledger, self.ledger.to_skip > 0
         played = notes.having(Flag.PLAYED)
         is_same = tuple(played) == step.members or set(played) == set(step.members)
         assert is_same, "a note and a gradient count together"
         if is_skipping and self._lacks_any(played):
-            time.sleep(_SECONDS_FOR_THE_LATE)
+            time.sleep(_SECONDS_FOR_THE_LATE * (worker in notes.names))
             played = []  # Or the others' good batches would be passed over in place of its own.
         seats = ledger.all_seats_of(played)
         when = self._course.step, self._course.turn

@@ -1,6 +1,6 @@
 # A dataset that a task grew was an epoch late
 
-**Fixed.**
+**Fixed in part, and open.**
 
 **Found by.** A model that tried `Job` as a user would.
 
@@ -9,9 +9,9 @@ first length for ever.
 
 **Cause.** The ledger listed the next epoch before this one's tasks had run, and each list was kept.
 
-**Fix.** `Batches` lists an epoch once the tasks have run, and the ledger saves the length that it had then. An evaluation lists its data each time. A
-stream's next epoch has begun by then, so a list of shards that a task has changed is refused at that epoch's end. The lists from before and after the
-tasks are compared, since at first a shard that merely arrived in the folder ended the job too. One that arrives during those tasks still does.
+**Fix.** `Batches` lists an epoch once the tasks have run, and the ledger saves the length that it had then. An evaluation lists its data each time.
+**Still open** for a stream, whose next epoch has begun by then, and which only warns. A refusal was tried, and ended jobs in mid-run when a shard
+merely arrived in their folder. `test_a_streams_epoch_has_the_shards_that_the_last_ones_tasks_left` is its expected failure.
 
 **Cost.** The first epoch is listed twice in a launch. The ledger has a new key, `items`. After the first epoch a step has the same batches as before,
 on other workers.

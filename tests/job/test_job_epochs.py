@@ -96,12 +96,13 @@ def test_each_epoch_has_its_tasks_though_a_stream_ends_several_in_one_step(launc
     assert launch(FewShards).ends().result()["ends"] == [*range(1, 8)]
 
 
-def test_shards_that_follow_a_task_are_refused_since_their_epoch_has_begun(launch):
+@pytest.mark.xfail(strict=True, reason="a stream's next epoch begins before the last one's tasks")
+def test_a_streams_epoch_has_the_shards_that_the_last_ones_tasks_left(launch):
     def data(self):
         return Stream(lambda *_: range(0, len(self), 8), in_pairs, key=list)
 
     crew = launch(variant(Growing, add_tasks=growing_in_a_task, data=data), 2)
-    assert "what a task changes" in crew.ends(BROKEN, BROKEN).output()
+    assert counts(crew.ends()) == once_each(32, 48, 64)
 
 
 @pytest.mark.parametrize(("most", "code"), [(8, 0), (2, BROKEN)])

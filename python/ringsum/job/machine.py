@@ -208,9 +208,9 @@ class Machine:
         before, self._lists_before, self._listed_in = self._lists_before, [], self.ledger.epoch
         self.ledger.forget_lists()
         if before and before != self.ledger.list_afresh():
-            raise JobError(
-                "a stream's next epoch begins before the last one's tasks run, so the function "
-                "that lists its shards must not follow what a task changes. Use its epoch"
+            logger.warning(
+                "the list of shards has changed during this epoch's tasks. The epochs that have "
+                "begun keep the old one, and until they end a restart or a resume is refused"
             )
 
     def _judge_absences(self, notes: Notes, lost: list[str], *, has_worked: bool) -> None:

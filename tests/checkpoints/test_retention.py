@@ -6,7 +6,9 @@ import shutil
 import pytest
 from ringsum.checkpoints import Folder, Refused
 from ringsum.core.storage import storage_at
+from ringsum.tools.cli import app
 from simulated_run import assert_readable, warnings_in
+from typer.testing import CliRunner
 
 both_kinds = pytest.mark.parametrize("location", ["disk", "s3"], indirect=True)
 in_s3 = pytest.mark.parametrize("location", ["s3"], indirect=True)
@@ -86,3 +88,18 @@ def test_a_name_that_an_earlier_release_cut_short_does_not_start_its_job_again(l
     launch(1).start().save(10).close()
     with pytest.raises(Refused, match=f"to mean {location}, "):
         launch(1, at=f"{location}#1").start()
+
+
+def test_an_export_whose_checkpoint_is_thinned_meanwhile_takes_the_next(
+    launch, location, tmp_path, monkeypatch
+):
+    run, usual = launch(**ONE).start().save(10), Folder.tensors
+
+    def tensors(*arguments):
+        if run.workers:
+            run.save(20).close()
+        return usual(*arguments)
+
+    monkeypatch.setattr(Folder, "tensors", tensors)
+    result = CliRunner().invoke(app, ["export", str(location), str(tmp_path / "model.pt")])
+    assert "of step 20" in result.output, result.exception

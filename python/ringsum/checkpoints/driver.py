@@ -109,6 +109,7 @@ class Checkpoints:
         if ring.tensor_bits.get(CARRIER) != 32:
             raise ValueError("give join() checkpoints.shapes among its shapes, and in exact=")
         self._ring, self._applied_at = ring, time.monotonic()
+        self._member.is_closed.clear()
         self._member.name, self._member.run = ring.name, f"{ring.run_id:016x}"
 
     @property
@@ -241,6 +242,7 @@ class Checkpoints:
         """With `is_over`, the whole run has ended, so the next need not wait for its lease."""
         if self._ring and isinstance(self._stage, _UNCLAIMED) and self._has_failed:
             opening.remove_probe(self._member)
+        self._member.is_closed.set()
         if self._renewal:
             self._renewal.stop(release=is_over or self._has_failed)
         futures.wait(self._member.tidying, self._member.deadline)

@@ -23,6 +23,10 @@ class Damaged(Refused):
     """A file that the log vouches for is missing, or has other bytes."""
 
 
+class Thinned(Refused):
+    """A live job has removed the checkpoint that was being read."""
+
+
 class NotFinite(Refused):
     """The weights to be saved hold a NaN or an infinity."""
 

@@ -10,7 +10,7 @@ from dataclasses import replace
 import numpy as np
 
 from ringsum.checkpoints import background, lease
-from ringsum.checkpoints.errors import Damaged, InUse, Refused
+from ringsum.checkpoints.errors import Damaged, InUse, Refused, Thinned
 from ringsum.checkpoints.layout import File, Layout, digest_of
 from ringsum.checkpoints.log import LOG, Checkpoint, Entry, Log, place_of
 from ringsum.checkpoints.state import State, Tensor
@@ -56,9 +56,13 @@ class Folder:
             logger.warning("%s is %s, which a rollback has set aside", which, found.name)
         return found
 
+    def open(self, checkpoint: Checkpoint) -> tuple[Sequence[File], Layout]:
+        files = self.entry_of(checkpoint, self.log.last()).files
+        return files, Layout.from_index(bytes(self.read(checkpoint.name, files[0])))
+
     def load(self, checkpoint: Checkpoint, state: State) -> None:
         """Reads all of it into a state, which is of no use if this raises."""
-        files, layout = self._open(checkpoint)
+        files, layout = self.open(checkpoint)
         buffers = layout.buffers_in(state)
         files = [file for file in files if layout.concerns(file.number, buffers)]
         self._fill(checkpoint, layout, files, buffers)
@@ -66,7 +70,7 @@ class Folder:
 
     def tensors(self, checkpoint: Checkpoint, prefix: str = "") -> tuple[bytes, list[Tensor]]:
         """Its header, and the tensors with a name that starts so. Their buffers are bytes."""
-        files, layout = self._open(checkpoint)
+        files, layout = self.open(checkpoint)
         wanted = {
             at: spec
             for at, spec in enumerate(layout.specs)
@@ -119,7 +123,7 @@ class Folder:
         except FileNotFoundError:
             fault, kept = "is missing", self.checkpoints()
             if kept and checkpoint not in (each.name for each in kept):
-                raise Refused(
+                raise Thinned(
                     f"the job has saved again, and removed {checkpoint} from {self.location} "
                     "while that was being read. Nothing is wrong with the folder, so try again"
                 ) from None
@@ -239,10 +243,6 @@ class Folder:
                     f"ringsum 0.2.0 took {self.location} to mean {other}, where it has left a "
                     "job. To go on with that job, give that name. Otherwise choose another"
                 )
-
-    def _open(self, checkpoint: Checkpoint) -> tuple[Sequence[File], Layout]:
-        files = self.entry_of(checkpoint, self.log.last()).files
-        return files, Layout.from_index(bytes(self.read(checkpoint.name, files[0])))
 
     def _fill(
         self, checkpoint: Checkpoint, layout: Layout, files: Sequence[File], into: Sequence[Buffer]

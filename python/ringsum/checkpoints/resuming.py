@@ -70,9 +70,8 @@ class Loading(Stage):
         if self.member.leads and self.member.name in readers:
             place = readers.index(self.member.name)
             ours = [file for file in owed if (place - file.number) % len(readers) < self.copies]
-        read, name = self.member.folder.read, self.checkpoint["name"]
         self._reads = {
-            file.number: self._reads.get(file.number) or background.start(read, name, file)
+            file.number: self._reads.get(file.number) or self._read(file)
             for file in ours[:_READ_AHEAD]
         }
 
@@ -181,10 +180,13 @@ class Loading(Stage):
                 layout.scatter(file, 0, self._fetch(file), buffers)
         self.member.state.loaded()
 
+    def _read(self, file: File) -> futures.Future[memoryview]:
+        member = self.member
+        return background.start(member.patiently, member.folder.read, self.checkpoint["name"], file)
+
     def _fetch(self, file: File) -> memoryview:
-        read = background.start(self.member.folder.read, self.checkpoint["name"], file)
         try:
-            return read.result(10 * self.deadline)
+            return self._read(file).result(10 * self.deadline)
         except (OSError, Damaged, futures.TimeoutError) as error:
             raise Unavailable(
                 f"{self.member.name} joined during a resume, and cannot read what it missed: "

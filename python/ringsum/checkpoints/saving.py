@@ -226,6 +226,7 @@ class Confirming(Poll):
     """Whoever confirms a save writes the same entry, so any number may try."""
 
     save: dict[str, Any]
+    is_patient = False  # The whole save is made again.
 
     def __post_init__(self) -> None:
         super().__post_init__()

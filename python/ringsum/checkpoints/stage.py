@@ -7,12 +7,13 @@ and the results of I/O, which reach the others through that member's note.
 
 import json
 import logging
+import threading
 import time
 from collections import Counter
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Callable, Mapping, Sequence, Set
 from concurrent.futures import Future
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 from ringsum.checkpoints import background
 from ringsum.checkpoints.errors import REFUSALS, Refused
@@ -23,12 +24,16 @@ from ringsum.checkpoints.pool import Pool
 from ringsum.checkpoints.retention import Retention
 from ringsum.checkpoints.snapshot import Snapshot
 from ringsum.checkpoints.state import Replica, State
+from ringsum.core.storage import may_pass
 
 logger = logging.getLogger("ringsum")
 
 LATE, OVERDUE, WELL, WROTE, NOT_WRITTEN, SPARED, NOT_SPARED, NOT_FINITE = (1 << n for n in range(8))
 _ROUNDS_BEFORE_LATE = 3
 _MOST_FAILURES = 4
+_FIRST_PAUSE, _LONGEST_PAUSE = 0.1, 5.0
+
+T = TypeVar("T")
 
 
 class Unseen(OSError):
@@ -112,7 +117,7 @@ class Member:
     tidying: list[Future[None]] = field(default_factory=list)
 
     def __post_init__(self) -> None:
-        self.retention = Retention(self.folder)
+        self.retention, self.is_closed = Retention(self.folder), threading.Event()
 
     @property
     def leads(self) -> bool:
@@ -128,6 +133,19 @@ class Member:
             self.ledger.sick.append(name)
             if self.leads and (name == self.name or len(self.ledger.sick) == 1):
                 logger.warning("%s cannot use %s: %s", name, self.folder.location, reason)
+
+    def patiently(self, call: Callable[..., T], *arguments: object) -> T:
+        """Outlasts an outage, on a thread of its own. The job fails once this is overdue."""
+        pause = _FIRST_PAUSE
+        while True:
+            try:
+                return call(*arguments)
+            except OSError as error:
+                if not may_pass(error) or self.is_closed.wait(pause):
+                    raise
+                if pause == _FIRST_PAUSE:
+                    logger.warning("%s tries %s again: %s", self.name, self.folder.location, error)
+                pause = min(2 * pause, _LONGEST_PAUSE)
 
     def tidy(self, call: Any, *arguments: object) -> None:
         """Removes something in the background. A failure only leaves it for the next time."""
@@ -189,6 +207,7 @@ class Poll(Stage):
     answers: dict[str, Any] = field(default_factory=dict, kw_only=True)
     errors: dict[str, list[str]] = field(default_factory=dict, kw_only=True)
     """Each one's kind and message."""
+    is_patient = True
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -257,6 +276,7 @@ class Poll(Stage):
 
     def _answer(self) -> bytes:
         try:
-            return json.dumps([True, self.perform()]).encode()
+            answer = self.member.patiently(self.perform) if self.is_patient else self.perform()
+            return json.dumps([True, answer]).encode()
         except Exception as error:
             return json.dumps([False, [type(error).__name__, f"{error!s:.4000}"]]).encode()

@@ -1,5 +1,6 @@
 """Named files on a disk or in an object store. Each appears whole, and every failure is OSError."""
 
+import errno
 import fcntl
 import os
 import re
@@ -12,7 +13,7 @@ from typing import NamedTuple, Protocol
 from urllib.parse import quote
 
 import obstore
-from obstore.exceptions import AlreadyExistsError, BaseError, InvalidPathError
+from obstore.exceptions import AlreadyExistsError, BaseError, GenericError, InvalidPathError
 from obstore.store import from_url
 
 from ringsum.core.errors import SettingError
@@ -22,6 +23,10 @@ _ATTEMPTS = 6
 _BLOCK_BYTES = 1 << 20
 _DRAFT = re.compile(r"\.draft-[0-9a-f]{32}")
 """What a writer that was killed leaves of a file. Nothing ever reads one."""
+
+
+class Outage(OSError):
+    """An object store is overloaded, or has stopped answering."""
 
 
 class Unlistable(OSError):
@@ -48,6 +53,11 @@ class Storage(Protocol):
 
     def remove_folder(self, folder: str, names: Sequence[str]) -> None:
         """Removes those of its files, and then it if it is empty. A link to one is left alone."""
+
+
+def may_pass(error: OSError) -> bool:
+    """Unlike a wrong name or key, which is better reported at once."""
+    return isinstance(error, Outage) or error.errno in (errno.EIO, errno.ESTALE, errno.ETIMEDOUT)
 
 
 def storage_at(location: str) -> Storage:
@@ -140,7 +150,7 @@ class Bucket:
         bucket, _, prefix = path.rstrip("/").partition("/")
         if not re.fullmatch(r"[\w.@-]+", bucket):
             raise SettingError(f"{url} cannot be used as a folder: {bucket!r} is no bucket's name")
-        self._url, self._root = url, f"{scheme}://{bucket}"
+        self._url, self._root, self._has_answered = url, f"{scheme}://{bucket}", False
         try:
             self._store = from_url(
                 f"{self._root}/{quote(prefix)}",
@@ -158,7 +168,7 @@ class Bucket:
 
     def create(self, name: str, data: bytes | memoryview) -> bool:
         for attempt in range(_ATTEMPTS):
-            with _as_os_error(), suppress(AlreadyExistsError):
+            with self._asking(), suppress(AlreadyExistsError):
                 obstore.put(self._store, name, data, mode="create")
                 return True
             if self.stat(name):
@@ -167,35 +177,51 @@ class Bucket:
         raise OSError(f"{name} can neither be created nor found")
 
     def replace(self, name: str, data: bytes) -> None:
-        with _as_os_error():
+        with self._asking():
             obstore.put(self._store, name, data)
 
     def read(self, name: str) -> memoryview:
-        with _as_os_error():
+        with self._asking():
             return memoryview(obstore.get(self._store, name).bytes())
 
     def stat(self, name: str) -> Stat | None:
-        with _as_os_error(), suppress(FileNotFoundError):
+        with self._asking(), suppress(FileNotFoundError):
             found = obstore.head(self._store, name)
             return Stat(found["size"], found["last_modified"].timestamp())
         return None
 
     def children(self, folder: str) -> list[str]:
-        with _as_os_error():
+        with self._asking():
             found = obstore.list_with_delimiter(self._store, folder or None)
         paths = [*found["common_prefixes"], *(each["path"] for each in found["objects"])]
         return [path.rpartition("/")[2] for path in paths]
 
     def remove(self, name: str) -> None:
-        with _as_os_error(), suppress(FileNotFoundError):
+        with self._asking(), suppress(FileNotFoundError):
             obstore.delete(self._store, name)
 
     def remove_folder(self, folder: str, names: Sequence[str]) -> None:
-        with _as_os_error(), suppress(FileNotFoundError):
+        with self._asking(), suppress(FileNotFoundError):
             return obstore.delete(self._store, [f"{folder}/{name}" for name in names])
         for name in names:  # Some stores give up at the first that another has removed.
             self.remove(f"{folder}/{name}")
         return None
+
+    @contextmanager
+    def _asking(self) -> Iterator[None]:
+        try:
+            yield
+        except InvalidPathError as error:
+            raise Unlistable(_brief(error)) from None
+        except BaseError as error:
+            # obstore gives the status only as text. Silence from the start may be a wrong endpoint.
+            status = re.search(r"status code: (\d{3})", text := _brief(error))
+            is_silent = isinstance(error, GenericError) and self._has_answered
+            is_out = (
+                (status[1] in ("408", "429", "500", "502", "503", "504")) if status else is_silent
+            )
+            raise (Outage if is_out else OSError)(text) from None
+        self._has_answered = True
 
 
 def _write_past_cache(descriptor: int, data: memoryview) -> int:
@@ -214,16 +240,6 @@ def _write_past_cache(descriptor: int, data: memoryview) -> int:
         return 0
     finally:
         fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
-
-
-@contextmanager
-def _as_os_error() -> Iterator[None]:
-    try:
-        yield
-    except BaseError as error:
-        raise (Unlistable if isinstance(error, InvalidPathError) else OSError)(
-            _brief(error)
-        ) from None
 
 
 def _brief(error: Exception) -> str:

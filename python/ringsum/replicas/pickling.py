@@ -53,7 +53,7 @@ def save(state: Any, path: str, wholes: Mapping[int, Tensor]) -> None:
                     f"a sharded tensor of shape {tuple(value.shape)} is in a set, or is made only "
                     "as the state is pickled, so it cannot be made whole. Put it in a dict"
                 )
-            return wholes[id(value)].__reduce_ex__(_PROTOCOL)  # type: ignore[no-untyped-call]
+            return wholes[id(value)].__reduce_ex__(_PROTOCOL)
 
     torch.save(state, path, pickle_module=SimpleNamespace(__name__="pickle", Pickler=Pickler))
 
@@ -100,7 +100,7 @@ def _parts(value: Any) -> list[Any]:
         return []
     try:
         reduce = copyreg.dispatch_table.get(type(value))
-        reduced = reduce(value) if reduce else value.__reduce_ex__(_PROTOCOL)
+        reduced: Any = reduce(value) if reduce else value.__reduce_ex__(_PROTOCOL)
     except Exception:  # Only the first process's state must be fit to pickle, and `save` says so.
         return []
     if isinstance(reduced, str):

@@ -1,7 +1,8 @@
 """`ringsum checkpoints`, `rollback` and `export`: a job's folder, from outside the job."""
 
+import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import TYPE_CHECKING, Annotated
@@ -13,6 +14,7 @@ from ringsum.core.files import is_url, put_in_place
 
 if TYPE_CHECKING:
     from ringsum.checkpoints import Folder
+    from ringsum.checkpoints.export import Part
 
 Location = Annotated[
     str, typer.Argument(metavar="FOLDER", help="The job's checkpoints: a path, or a URL.")
@@ -21,12 +23,15 @@ Location = Annotated[
 
 def checkpoints(location: Location) -> None:
     """List a job's checkpoints: ringsum checkpoints exp"""
+    from ringsum.checkpoints.stock import Stock
+
     with _opened(location) as folder:
-        newest = folder.find()
+        newest, stock = folder.find(), Stock(folder.storage, folder.log)
         typer.echo(f"{'step':>9} {'MB':>9}  folder")
         for each in folder.checkpoints():
             remarks = [*each.tags, *["(set aside)"] * each.is_set_aside]
             remarks += ["(a launch resumes here)"] * (each.name == newest.name)
+            remarks += ["(files are missing)"] * (not stock.has_all_files(each))
             line = f"{each.step:9} {each.nbytes / 1e6:9.1f}  {each.name:34} {' '.join(remarks)}"
             typer.echo(line.rstrip())
 
@@ -57,28 +62,39 @@ def export(
     part: Annotated[str, typer.Option(help="The model, or a name in the job's state.")] = "model",
 ) -> None:
     """Write a checkpoint's model as a plain state_dict: ringsum export exp model.safetensors"""
-    from ringsum.checkpoints.export import write_safetensors
-
     if is_url(output):
         raise Error(f"{output} is a URL. Export to a file, and upload that")
     path = Path(output).expanduser()
     if output.endswith("/") or path.is_dir():
         raise Error(f"{output} is a folder. Name a file, such as {path / 'model.safetensors'}")
-    if path.exists():
-        raise Error(f"{output} exists. Remove it, or give another name")
+    _check_new(path)
     with _opened(location) as folder:
-        checkpoint = folder.find(step)
+        folder.find(step)
         path.parent.mkdir(parents=True, exist_ok=True)
         with TemporaryDirectory(prefix=".export-", dir=path.parent) as drafts:
-            draft = Path(drafts, "model.safetensors")
-            count = write_safetensors(folder, checkpoint, part, draft)
-            if path.suffix != ".safetensors":
-                import torch
-                from safetensors.torch import load_file
-
-                torch.save(load_file(draft), draft := draft.with_suffix(".pt"))
+            found, is_flat = _read(folder, step, part), path.suffix == ".safetensors"
+            write = found.write_safetensors if is_flat else found.write_state_dict
+            write(draft := Path(drafts, "model"))
+            _check_new(path)
             put_in_place(draft, path)
-    typer.echo(f"{output} has {count} tensors of step {checkpoint.step}.")
+    if is_flat and found.others:
+        names = ", ".join([*found.others][:8])
+        typer.echo(f"Only in its metadata, since they are no tensors: {names}", err=True)
+    typer.echo(f"{output} has {len(found.tensors)} tensors of step {found.step}.")
+
+
+def _check_new(path: Path) -> None:
+    if os.path.lexists(path):
+        raise Error(f"{path} exists. Remove it, or give another name")
+
+
+def _read(folder: "Folder", which: str | None, part: str) -> "Part":
+    from ringsum.checkpoints.errors import Thinned
+    from ringsum.checkpoints.export import Part
+
+    with suppress(Thinned):
+        return Part(folder, folder.find(which), part)
+    return Part(folder, folder.find(which), part)
 
 
 @contextmanager

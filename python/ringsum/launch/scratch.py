@@ -3,6 +3,7 @@
 import fcntl
 import os
 import shutil
+import socket
 import tempfile
 from collections.abc import Iterator
 from contextlib import suppress
@@ -23,13 +24,17 @@ def create() -> tuple[Path, IO[bytes]]:
     """
     for folder in folders():
         with suppress(OSError), (folder / _CLAIM).open("rb") as abandoned:
-            fcntl.flock(abandoned, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            shutil.rmtree(folder, ignore_errors=True)
+            # Hosts may share a TMPDIR, but not its locks.
+            if abandoned.read() == _host() or folder.parent == _SHARED_MEMORY:
+                fcntl.flock(abandoned, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                shutil.rmtree(folder, ignore_errors=True)
     is_usable = os.access(_SHARED_MEMORY, os.W_OK)
     has_room = is_usable and shutil.disk_usage(_SHARED_MEMORY).free > _LEAST_SHARED_BYTES
     folder = Path(tempfile.mkdtemp(prefix="ringsum-", dir=_SHARED_MEMORY if has_room else None))
     claim = (draft := folder / "draft").open("wb")
     fcntl.flock(claim, fcntl.LOCK_EX)
+    claim.write(_host())
+    claim.flush()
     draft.rename(folder / _CLAIM)
     return folder, claim
 
@@ -41,3 +46,7 @@ def folders() -> Iterator[Path]:
             with suppress(OSError):
                 if folder.lstat().st_uid == os.geteuid():
                     yield folder
+
+
+def _host() -> bytes:
+    return socket.gethostname().encode()

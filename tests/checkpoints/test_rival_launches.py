@@ -5,11 +5,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from unittest import mock
 
-import obstore
 import pytest
-from obstore.exceptions import AlreadyExistsError
+from flat_s3 import flat_s3
 from ringsum.checkpoints import Folder, InUse, Refused, lease
 from ringsum.core.storage import storage_at
 from simulated_run import assert_readable
@@ -32,13 +30,12 @@ def test_of_many_that_create_one_name_one_wins(location, stride):
             assert storage.read(name) == bytes([won.index(True)]) * 1000
 
 
-@pytest.mark.parametrize("location", ["s3"], indirect=True)
-def test_a_create_that_met_anothers_unfinished_write_is_made_again(location):
-    storage = storage_at(location)
-    with mock.patch("obstore.put", wraps=obstore.put) as put:
-        put.side_effect = [AlreadyExistsError("409 Conflict"), mock.DEFAULT]
+def test_a_create_that_met_anothers_unfinished_write_is_made_again():
+    with flat_s3() as server:
+        storage, conflicts = storage_at("s3://tests/exp"), [409]
+        server.refusal = lambda method, key: conflicts and conflicts.pop()
         assert storage.create("entry", b"ours")
-    assert storage.read("entry") == b"ours"
+        assert storage.read("entry") == b"ours"
 
 
 @both_kinds

@@ -9,13 +9,13 @@ import uuid
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple, Protocol
+from pickle import PickleBuffer
+from typing import Any, NamedTuple, Protocol
 from urllib.parse import quote
 
-import obstore
-from obstore.exceptions import AlreadyExistsError, BaseError, GenericError, InvalidPathError
-from obstore.store import from_url
+from obstore.exceptions import BaseError
 
+from ringsum.core import object_store
 from ringsum.core.errors import SettingError
 from ringsum.core.files import is_url, rename, sync
 
@@ -31,6 +31,14 @@ class Outage(OSError):
 
 class Unlistable(OSError):
     """obstore lists no folder in which anyone has made a key such as "exp//config.yaml"."""
+
+
+_BUSY = "408", "429", "500", "502", "503", "504"
+_ERRORS = {
+    "FileNotFoundError": FileNotFoundError,
+    "AlreadyExistsError": FileExistsError,
+    "InvalidPathError": Unlistable,
+}
 
 
 class Stat(NamedTuple):
@@ -150,26 +158,25 @@ class Bucket:
         bucket, _, prefix = path.rstrip("/").partition("/")
         if not re.fullmatch(r"[\w.@-]+", bucket):
             raise SettingError(f"{url} cannot be used as a folder: {bucket!r} is no bucket's name")
-        self._url, self._root, self._has_answered = url, f"{scheme}://{bucket}", False
+        self._text, self._root = url, f"{scheme}://{bucket}"
+        self._url = f"{self._root}/{quote(prefix)}"
+        self._helper, self._has_answered = object_store.helper(), False
         try:
-            self._store = from_url(
-                f"{self._root}/{quote(prefix)}",
-                client_options={"allow_http": True, "timeout": "600s"},
-            )
+            self._prefix = object_store.store_at(self._url).prefix
         except (BaseError, ValueError) as error:
             raise SettingError(f"{url} cannot be used as a folder: {_brief(error)}") from None
 
     def as_a_url(self) -> str | None:
         """Where its text would lead if # ? and % were special, unless that is here too."""
         with suppress(BaseError, ValueError):
-            if (prefix := from_url(self._url.rstrip("/")).prefix) != self._store.prefix:  # type: ignore[union-attr]
+            if (prefix := object_store.store_at(self._text.rstrip("/")).prefix) != self._prefix:
                 return f"{self._root}/{prefix or ''}"
         return None
 
     def create(self, name: str, data: bytes | memoryview) -> bool:
         for attempt in range(_ATTEMPTS):
-            with self._asking(), suppress(AlreadyExistsError):
-                obstore.put(self._store, name, data, mode="create")
+            with suppress(FileExistsError):
+                self._ask("put", name, PickleBuffer(memoryview(data).toreadonly()), "create")
                 return True
             if self.stat(name):
                 return False
@@ -177,51 +184,44 @@ class Bucket:
         raise OSError(f"{name} can neither be created nor found")
 
     def replace(self, name: str, data: bytes) -> None:
-        with self._asking():
-            obstore.put(self._store, name, data)
+        self._ask("put", name, data, "overwrite")
 
     def read(self, name: str) -> memoryview:
-        with self._asking():
-            return memoryview(obstore.get(self._store, name).bytes())
+        return memoryview(self._ask("get", name))
 
     def stat(self, name: str) -> Stat | None:
-        with self._asking(), suppress(FileNotFoundError):
-            found = obstore.head(self._store, name)
+        with suppress(FileNotFoundError):
+            found = self._ask("head", name)
             return Stat(found["size"], found["last_modified"].timestamp())
         return None
 
     def children(self, folder: str) -> list[str]:
-        with self._asking():
-            found = obstore.list_with_delimiter(self._store, folder or None)
+        found = self._ask("list", folder or None)
         paths = [*found["common_prefixes"], *(each["path"] for each in found["objects"])]
         return [path.rpartition("/")[2] for path in paths]
 
     def remove(self, name: str) -> None:
-        with self._asking(), suppress(FileNotFoundError):
-            obstore.delete(self._store, name)
+        with suppress(FileNotFoundError):
+            self._ask("delete", name)
 
     def remove_folder(self, folder: str, names: Sequence[str]) -> None:
-        with self._asking(), suppress(FileNotFoundError):
-            return obstore.delete(self._store, [f"{folder}/{name}" for name in names])
-        for name in names:  # Some stores give up at the first that another has removed.
-            self.remove(f"{folder}/{name}")
-        return None
-
-    @contextmanager
-    def _asking(self) -> Iterator[None]:
         try:
-            yield
-        except InvalidPathError as error:
-            raise Unlistable(_brief(error)) from None
-        except BaseError as error:
+            self._ask("delete", [f"{folder}/{name}" for name in names])
+        except FileNotFoundError:  # Some stores give up at the first that another has removed.
+            for name in names:
+                self.remove(f"{folder}/{name}")
+
+    def _ask(self, verb: str, *arguments: object) -> Any:
+        try:
+            answer = self._helper.ask(self._url, verb, *arguments)
+        except object_store.Failed as failure:
+            kind, text = failure.args[0], _brief(failure.args[1])
             # obstore gives the status only as text. Silence from the start may be a wrong endpoint.
-            status = re.search(r"status code: (\d{3})", text := _brief(error))
-            is_silent = isinstance(error, GenericError) and self._has_answered
-            is_out = (
-                (status[1] in ("408", "429", "500", "502", "503", "504")) if status else is_silent
-            )
-            raise (Outage if is_out else OSError)(text) from None
+            status = re.search(r"status code: (\d{3})", text)
+            is_out = status[1] in _BUSY if status else kind == "GenericError" and self._has_answered
+            raise _ERRORS.get(kind, Outage if is_out else OSError)(text) from None
         self._has_answered = True
+        return answer
 
 
 def _write_past_cache(descriptor: int, data: memoryview) -> int:
@@ -242,5 +242,5 @@ def _write_past_cache(descriptor: int, data: memoryview) -> int:
         fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
 
 
-def _brief(error: Exception) -> str:
+def _brief(error: object) -> str:
     return str(error).partition("\n\nDebug source")[0].replace("\n", " ")

@@ -105,7 +105,7 @@ def _parts(value: Any) -> list[Any]:
         return []
     if isinstance(reduced, str):
         return []
-    _, arguments, attributes, items, pairs, *_ = *reduced, None, None, None
+    _, arguments, attributes, items, pairs = [*reduced, None, None, None][:5]
     return [arguments, attributes, list(items or ()), dict(pairs or ())]
 
 

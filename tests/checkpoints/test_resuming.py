@@ -153,6 +153,20 @@ def test_a_requeue_that_finds_no_folder_is_refused_each_time(launch, monkeypatch
     assert launch(accept=["new-folder"]).start().started.checkpoint is None
 
 
+@pytest.mark.parametrize(("steps", "then"), [((20,), "elsewhere/tune"), ((), "tune")])
+def test_a_restart_in_or_after_one_stage_lets_the_next_begin(
+    launch, monkeypatch, tmp_path, steps, then
+):
+    launch().start().save(10).close()
+    monkeypatch.setenv("RINGSUM_RESTART_COUNT", "1")
+    monkeypatch.setattr("ringsum.checkpoints.restarts._saved", set())
+    launch().start().save(*steps).close()
+    assert launch(at=tmp_path / then).start().started.checkpoint is None
+    if not steps:
+        with pytest.raises(Refused, match="has been restarted"):
+            launch(at=tmp_path / "unmounted/tune").start()
+
+
 def test_a_restart_before_the_first_checkpoint_starts_again(launch, monkeypatch, short_lease):
     launch().start().kill()
     monkeypatch.setenv("RINGSUM_RESTART_COUNT", "1")

@@ -11,7 +11,7 @@ from copy import deepcopy
 from dataclasses import asdict, fields
 from typing import Any
 
-from ringsum.checkpoints import background, lease, opening
+from ringsum.checkpoints import background, lease, opening, restarts
 from ringsum.checkpoints.errors import Refused, Unavailable
 from ringsum.checkpoints.folder import Folder
 from ringsum.checkpoints.identity import accepted_names, flatten
@@ -24,7 +24,6 @@ from ringsum.checkpoints.saving import Confirming, Resting, Writing
 from ringsum.checkpoints.stage import OVERDUE, WELL, Ledger, Member, News, Note, Stage, half_say
 from ringsum.checkpoints.state import Replica, State
 from ringsum.core.buffers import Buffer
-from ringsum.core.launchers import is_restart
 from ringsum.core.ring import Ring
 from ringsum.core.step import Array
 
@@ -101,7 +100,7 @@ class Checkpoints:
         self._recovery: futures.Future[None] | None = None
         self._applied_at, self._has_failed = time.monotonic(), False
         self._incoming: dict[str, Any] = {}
-        if self._member.leads and not is_restart():
+        if self._member.leads and not restarts.expects(self.folder.location):
             background.start(self.folder.mark)
 
     def open(self, ring: Ring) -> None:
@@ -228,13 +227,15 @@ class Checkpoints:
                 raise
         if news.started or news.confirmed:
             member.waited = 0.0
+            (restarts.note_saved if news.confirmed else restarts.note_found)(self.folder.location)
         self._advance()
         return news
 
     def peek(self) -> Checkpoint | None:
         """The folder's newest checkpoint, if this same job saved it."""
         self.folder.check_log(last := self.folder.log.last())
-        newest = last.newest()
+        if newest := last.newest():
+            restarts.note_found(self.folder.location)
         is_ours = newest and self.folder.log.read(newest.entry).identity == self._member.identity
         return newest if is_ours else None
 

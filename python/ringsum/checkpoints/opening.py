@@ -6,14 +6,13 @@ from collections.abc import Mapping, Set
 from dataclasses import asdict, dataclass
 from typing import Any, NamedTuple
 
-from ringsum.checkpoints import background, lease
+from ringsum.checkpoints import background, lease, restarts
 from ringsum.checkpoints.errors import Changed, Refused, Unavailable
 from ringsum.checkpoints.folder import MARK
 from ringsum.checkpoints.identity import accepted_changes
 from ringsum.checkpoints.layout import digest_of
 from ringsum.checkpoints.resuming import Loading
 from ringsum.checkpoints.stage import LATE, Member, News, Note, Poll, Stage, Start, half_say
-from ringsum.core.launchers import is_restart
 
 NEW_FOLDER = "new-folder"
 _PROBES_READ = 3
@@ -64,7 +63,8 @@ class Probing(Survey):
     def perform(self) -> Sight:
         member, storage = self.member, self.member.folder.storage
         last = member.folder.log.last()
-        is_missing = not last.number and is_restart() and storage.stat(MARK) is None
+        is_expected = restarts.expects(member.folder.location)
+        is_missing = not last.number and is_expected and storage.stat(MARK) is None
         storage.create(probe := _probe(member, member.name), b"first")
         if storage.create(probe, b"second") or bytes(storage.read(probe)) != b"first":
             raise Refused(

@@ -108,8 +108,8 @@ def test_a_run_that_is_cut_off_before_either_run_has_saved_changes_nothing(job, 
     old[0].writer.store_timeout = 1
     start(job, 1, generation=1, state_dir=out.with_name("new"))
     for path in out / "last", out / "20":
-        errors = job.errors(old, lambda group, path=path: group.save(file_of("20"), path))
-        assert all(isinstance(error, SaveFailed) for error in errors)
+        with pytest.raises(SaveFailed):
+            old[0].writer.save(file_of("20"), path)
     assert visible(out) == {"last": "10"}
 
 

@@ -180,6 +180,10 @@ except SaveFailed as error:
         "pickle.dump(data, open(to, 'w+b', buffering=8192))",
         "pickle.dump(data, gzip.open(to, 'wb'))",
         "pickle.dump(data, lzma.open(to, 'wb'))",
+        pytest.param(
+            "__import__('numpy').frombuffer(data, 'u1').tofile(to)",
+            marks=pytest.mark.xfail(strict=True, reason="NumPy drops it, and the file has no size"),
+        ),
     ],
 )
 def test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all(out, line):

@@ -1,0 +1,13 @@
+# The fourth launch destroyed the first one's save
+
+**Found by.** An earlier round's list of known bugs, shown again by a script.
+
+**How it showed.** Four launches of one step removed a save of 200 steps.
+
+**Cause.** Only three files of other runs were kept.
+
+**Fix.** None is removed. ringsum does not see which file a script loads, so it cannot know that one is needless.
+
+**Cost.** Each restart keeps one more file for each name that it saves over, until the user removes them.
+
+**Test.** `test_all_the_files_that_other_runs_wrote_are_kept`.

@@ -77,6 +77,24 @@ def test_a_merge_shows_no_folder_until_that_is_whole(job, out):
     assert saves[1].value == {"shown": {}} and contents(out) == {"last": {"model": "new"}}
 
 
+@pytest.mark.parametrize("names", ["a", "ab"])
+def test_a_merge_into_a_new_folder_leaves_what_others_put_there_meanwhile(out, names):
+    def write(draft):
+        folder_of(**dict.fromkeys(names, "new"))(draft)
+        folder_of(predictions="rank 1")(out / "final")
+
+    Writer("w0").save(write, out / "final", merge=True)
+    assert contents(out) == {"final": dict.fromkeys(names, "new") | {"predictions": "rank 1"}}
+
+
+def test_a_subfolder_that_a_merge_keeps_does_not_look_like_another_adapter(out):
+    for text in "12":
+        write = folder_of(weights=text)
+        Writer("w0").save(lambda to, write=write: write(f"{to}/french"), out, merge=True)
+    assert [*out.glob("*/weights")] == [out / "french/weights"]
+    assert kept(out) == [{"french": {"weights": "1"}}]
+
+
 def test_only_what_most_name_is_removed_and_never_what_was_saved(job, out):
     _, groups = start(job)
     folder_of(a="a", b="b")(out)

@@ -5,6 +5,7 @@ that folder. So whoever takes the folder away fences the attempt: its writer may
 and can then change nothing.
 """
 
+import errno
 import hashlib
 import os
 import secrets
@@ -23,10 +24,10 @@ class Draft:
 
     def __init__(self, path: Path, *, merge: bool = False) -> None:
         self.path, self._merge = path.absolute(), merge
-        self._is_inside = merge and self.path.is_dir()  # That folder may be a mount.
+        is_inside = merge and self.path.is_dir()  # That folder may be a mount.
         # Without the name itself, since programs find checkpoints by parts of theirs.
         self._key = hashlib.sha256(os.fsencode(self.path.name)).hexdigest()[:16]
-        self.folder = self._new_folder(self.path if self._is_inside else self.path.parent)
+        self.folder = self._new_folder(self.path if is_inside else self.path.parent)
         name = "folder" if self.path.name in ("", "..") else self.path.name
         self.new, self.whole = self.folder / "new" / name, self.folder / "whole" / name
         """Where it is written, and where it lies once it is complete and synced."""
@@ -103,7 +104,14 @@ class Draft:
     def publish(self) -> None:
         """Puts it all in place in one step, as any reader and any restart sees it."""
         source, target = self.whole, self.path
-        if self._is_inside:
+        if self._merge and not self.path.is_dir():
+            try:
+                rename(source, target)
+                return sync(target.parent)
+            except OSError as error:  # Another has just made the folder, and put a file in it.
+                if error.errno not in (errno.ENOTEMPTY, errno.EEXIST):
+                    raise
+        if self._merge:
             (switch := Switch(self.path, self.folder)).settle_earlier()
             if len(names := os.listdir(self.whole)) > 1:
                 return switch.replace(self.whole, names)
@@ -116,11 +124,19 @@ class Draft:
         sync(target.parent)
 
     def duplicate(self, source: Path, target: Path, but: files.Stamp) -> None:
-        files.duplicate(source, scratch := self.folder / secrets.token_hex(8))
-        for name, _, _ in files.stamp(scratch) & but:
-            (scratch / name).unlink()
+        copy = self.place_in(scratch := self.folder / secrets.token_hex(8), source)
+        if copy != scratch:
+            scratch.mkdir()
+        files.duplicate(source, copy)
+        for name, _, _ in files.stamp(copy) & but:
+            (copy / name).unlink()
+        sync(self.folder if copy == scratch else scratch)
         rename(scratch, target)
         sync(target.parent)
+
+    def place_in(self, duplicate: Path, source: Path) -> Path:
+        """A subfolder lies one level down, since Trainer loads every subfolder of a checkpoint."""
+        return duplicate / source.name if self._merge and is_folder(source) else duplicate
 
     def take(self, path: Path) -> None:
         """It is deleted with this attempt's folder, so its name never stands for half of it."""

@@ -212,7 +212,8 @@ class Writer:
         found = map(re.compile(rf"{re.escape(stem)}([1-9]\d*)").fullmatch, os.listdir(path.parent))
         last = max((int(match[1]) for match in found if match), default=0)
         # A save that died or failed has kept it already.
-        if not last or files.stamp(path.with_name(f"{stem}{last}")) != theirs:
+        kept = draft.place_in(path.with_name(f"{stem}{last}"), path)
+        if not os.path.lexists(kept) or files.stamp(kept) != theirs:
             last += 1
             draft.duplicate(path, path.with_name(f"{stem}{last}"), but=ours)
         logger.warning(

@@ -89,3 +89,18 @@ def test_after_a_rollback_no_older_checkpoint_inherits_a_thinned_ones_tag(launch
         folder.rollback(3)
     folder.rollback(2)
     assert folder.find("best").step == 2
+
+
+def test_a_rollback_that_is_undone_has_not_cost_the_first_line_its_best(launch, location):
+    launch(1, **TWO).start().save(70, tag="best").save(160, 200).close()
+    (folder := Folder(location)).rollback(160)
+    launch(1, **TWO).start().save(170, tag="best").save(175).close()
+    folder.rollback(200)
+    assert folder.find("best").step == 70 and folder.tensors(folder.find("best"))
+
+
+def test_a_second_rollback_to_a_step_undoes_the_first_ones_skip(launch, location):
+    (first := launch(1).start().save(80)).close()
+    Folder(location).rollback(80, skip_batches=50)
+    launch(1).start().save(80, tag="epoch").close()
+    assert Folder(location).rollback(80).name == first.confirmed[0].name

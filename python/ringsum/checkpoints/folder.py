@@ -97,6 +97,8 @@ class Folder:
             revived = [replace(each, is_set_aside=not is_current(each)) for each in revived]
         known = sorted([*last.kept, *revived], key=lambda each: each.entry)
         target = self._choose(known, which)
+        if str(which) == str(target.step):
+            target = self._before_any_skip(target, known)
         self.check_free(last)
         entry = self.entry_of(target, last)
         background.for_each(lambda file: self.read(target.name, file), entry.files, _READERS)
@@ -182,6 +184,22 @@ class Folder:
             raise Refused(f"{self.location} holds no checkpoint")
         known = ", ".join(" ".join([str(each.step), *each.tags]) for each in among)
         raise Refused(f"{self.location} has no checkpoint {which}. It has steps {known}")
+
+    def _before_any_skip(self, checkpoint: Checkpoint, known: Sequence[Checkpoint]) -> Checkpoint:
+        """A run may save the step that it resumed from again, after it has passed over batches."""
+        each = chosen = checkpoint
+        with suppress(FileNotFoundError):
+            while True:
+                claim = self.log.read(place_of(each.name)[0])
+                if (before := claim.newest()) is None or before.step != each.step:
+                    break
+                each, chosen = before, before if claim.skip_batches else chosen
+        if chosen.name not in (each.name for each in known):
+            raise Refused(
+                f"step {chosen.step} is kept only as it was after --skip-batches. To go on from "
+                f"there, roll back to {checkpoint.name}"
+            )
+        return chosen
 
     def _as_of(self, entry: Entry, known: Sequence[Checkpoint]) -> list[Checkpoint]:
         """If the checkpoint that then had a tag has been thinned, no older one inherits it."""

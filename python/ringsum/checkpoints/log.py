@@ -179,11 +179,19 @@ class Log:
 def thinned(kept: Sequence[Checkpoint], keep: int, keep_older: bool) -> list[Checkpoint]:
     """The newest few, the newest of each tag, and older ones at gaps that double from both ends."""
     newest = kept[-1].ordinal
-    tagged = {tag: each.name for each in kept if not each.is_set_aside for tag in each.tags}
+    line = [each for each in kept if not each.is_set_aside]
+    # A checkpoint that is set aside shares its past with the line, and may be returned to.
+    pasts = [
+        [each for each in line if each.entry < aside.entry and each.ordinal < aside.ordinal]
+        for aside in kept
+        if aside.is_set_aside
+    ]
+    holders = ({tag: each.name for each in past for tag in each.tags} for past in (line, *pasts))
+    tagged = {name for each in holders for name in each.values()}
 
     def stays(each: Checkpoint) -> bool:
         age, gap = newest - each.ordinal, each.ordinal & -each.ordinal
-        if each.is_set_aside or age < keep or each.name in tagged.values():
+        if each.is_set_aside or age < keep or each.name in tagged:
             return True
         return keep_older and (age < 2 * gap or gap == each.ordinal)
 

@@ -13,6 +13,8 @@ class Course:
     turn: int = 0
     has_updated: bool = False
     """In an earlier turn of this step."""
+    lacks_weight: bool = False
+    """There have been updates, and each had the weight 0."""
     loss_scale: float = 1.0
     scaled_at: int = 0
     refusals: int = 0
@@ -31,6 +33,8 @@ class Course:
     """The last round of training before a pause."""
     scribe: str | None = None
     """The worker that writes the log."""
+    awaits_log: bool = False
+    """The scribe is far behind, so the next round does no work."""
 
     def state_dict(self) -> dict[str, Any]:
         return vars(self)

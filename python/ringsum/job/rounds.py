@@ -16,6 +16,7 @@ from ringsum.core.errors import LOST, Cancelled, Error
 from ringsum.core.launchers import place
 from ringsum.core.reporting import report_finished, report_paused
 from ringsum.core.ring import Purpose
+from ringsum.core.settings import resolve
 from ringsum.core.step import Step
 from ringsum.job.errors import JobError, Paused
 from ringsum.job.ledger import seat_of
@@ -39,6 +40,7 @@ _ROUNDS_TO_FLUSH = 2
 _MOST_TRIES = 3
 """The ring waits for a batch's third try, unless it has found the worker slow."""
 _SECONDS_IDLE = 0.005
+_SECONDS_FOR_THE_LOG = 0.02
 _SECONDS_TO_LEAVE = 15.0
 _SIGNALLED = 128 + signal.SIGTERM
 _ALONE = {"rank": 0, "workers": 1}
@@ -56,6 +58,8 @@ class Rounds:
         self._machine, self._checkpoints, self._requests = machine, checkpoints, requests
         self._recipe = recipe = machine.recipe
         self._course = machine.course
+        self._terms = recipe.terms
+        """As the script began, before a task or a load could change an evaluation's data."""
         draws = 0 if recipe.catalogue.data.is_indexed else recipe.micro_batches
         self._format = Format(draws, recipe.processes)
         self._watchdog = Watchdog(checkpoints, recipe, requests)
@@ -103,7 +107,8 @@ class Rounds:
         with ExitStack() as stack:
             for each in (recipe.catalogue, *(task.catalogue for task in recipe.tasks.values())):
                 if each:
-                    self._loaders[each.name] = stack.enter_context(closing(Loaders(each)))
+                    loaders = Loaders(each, self._machine.log.between_records, self._is_signalled)
+                    self._loaders[each.name] = stack.enter_context(closing(loaders))
             stack.enter_context(self._watchdog)
             stack.callback(self._machine.log.close)
             own = {"state": self, "same_start": True, "cancel": self._watchdog.gives_up}
@@ -120,17 +125,23 @@ class Rounds:
                 else Exchange(recipe.objects["model"], recipe.parameters, *joining)
             )
             stack.enter_context(exchange.ring)
+            settings = replica or resolve(shares_model=True, **{**options, **own})
+            self._machine.absences.step_timeout = settings.step_timeout
             stack.push(self._answer_orders)
             stack.callback(lambda: self._checkpoints.close(is_over=self._ends_for_all))
-            stack.enter_context(self._requests.hearing_sigterm())
+            stack.enter_context(self._requests.hearing_signals())
             if replica:
                 stack.enter_context(replica.failing_together())
             self._watchdog.cancel = exchange.ring.cancel
+            self._watchdog.is_stuck = lambda: exchange.is_stuck
             self._checkpoints.open(exchange.ring)
             while not self._ending:
                 exchange.ring.set_model_step(self._course.step, self._purpose)
                 self._apply(exchange, exchange.next_missed() or self._work(exchange))
                 self._watchdog.note_round()
+
+    def _is_signalled(self) -> bool:
+        return self._requests.seconds_since_signal > 0
 
     def _answer_orders(self, _: object, error: BaseException | None, __: object) -> None:
         """After a failure of this worker alone, another answers them."""
@@ -142,7 +153,7 @@ class Rounds:
     @property
     def _is_held(self) -> bool:
         """The next round carries notes only."""
-        return self._checkpoints.holds_training or self._machine.is_done
+        return self._checkpoints.holds_training or self._machine.is_done or self._course.awaits_log
 
     @property
     def _purpose(self) -> Purpose:
@@ -151,7 +162,7 @@ class Rounds:
         return "saving" if self._is_held else "evaluating" if self._course.agenda else "training"
 
     def _work(self, exchange: Exchange) -> Outcome:
-        note, exact, may_carry = Note(), {}, False
+        note, exact, may_carry, seconds = Note(), {}, False, 0.0
         # A slow worker's signals and slices would go unheard, so every other note comes alone.
         is_slow = self._unheard >= _MOST_TRIES and self._purpose == "training"
         only_reports = is_slow and (self._unheard - _MOST_TRIES) % 2 == 0
@@ -161,15 +172,21 @@ class Rounds:
             is_held = self._is_held or self._is_new or only_reports
             may_carry = self._recipe.carry and not (is_held or self._course.agenda)
             with self._watchdog.working():
+                if not (is_held or self._course.agenda):
+                    self._requests.sleep(self._machine.seconds_to_wait(exchange.ring.name))
+                began = time.monotonic()
                 exact = self._machine.work(exchange, self._loaders, note, is_held=is_held)
+                seconds = time.monotonic() - began
             if not (exact or note.details or is_held):
                 time.sleep(_SECONDS_IDLE)  # Or rounds would spin while a late worker has the work.
         else:
             exchange.begin(0.0 if (exact := self._checkpoints.parts()) else None)
+        self._report_log(note)
         note.flags |= self._requests.flags()
         self._requests.add_orders(note)
-        if note.flags & Flag.SIGNALLED and "failed" in note.details:
-            del note.details["failed"]  # The signal may have killed a process that was reading.
+        for key in ("failed", "scores") if note.flags & Flag.SIGNALLED else ():
+            note.details.pop(key, None)  # The signal may have killed a process that was reading.
+        finished = note.finished
         if self._replica:
             note, exact = self._replica.exchange.settle(note, exact, self._checkpoints.is_ready)
         self._note = self._format.write(note, self._checkpoints.note())
@@ -181,9 +198,18 @@ class Rounds:
             exchange.submit(lambda: exact, lambda: self._note)
             exchange.foresee()
         outcome = exchange.finish(lambda: exact, lambda: self._note)
-        is_heard = exchange.ring.name in outcome.notes and not only_reports
-        self._unheard = 0 if is_heard else self._unheard + 1
+        is_heard = exchange.ring.name in outcome.notes
+        self._machine.absences.note_work(finished, seconds, is_heard=is_heard)
+        self._unheard = 0 if is_heard and not only_reports else self._unheard + 1
         return outcome
+
+    def _report_log(self, note: Note) -> None:
+        """After the work, by when a quick log has written all of the last round."""
+        if self._machine.log.holds_save:
+            note.details["holds save"] = True
+        if self._machine.log.is_far_behind:
+            note.details["far behind"] = True
+            time.sleep(_SECONDS_FOR_THE_LOG)
 
     # ---- Apply: the same on every worker, whether it took part in the round or replays it
 
@@ -193,7 +219,9 @@ class Rounds:
         crew = frozenset((*outcome.members, *outcome.skipped))
         is_held, self._is_new = self._is_held, self._is_new and ring.name not in notes.names
         sums = outcome.sums if isinstance(outcome, Step) else {}
-        news = self._checkpoints.apply(notes.of_checkpoints, crew, sums)
+        # A pause may have little time, and its checkpoint matters more than the log.
+        is_put_off = course.pause_at is None and bool(notes.details("holds save"))
+        news = self._checkpoints.apply({} if is_put_off else notes.of_checkpoints, crew, sums)
         if not self._checkpoints.is_ready:
             if ring.name in notes.having(Flag.LEAVING):
                 raise _paused("the job had yet to start, so there is nothing to save", _SIGNALLED)
@@ -215,7 +243,7 @@ class Rounds:
         self.is_applying = True
         try:
             if news.started:
-                machine.start(news.started, ring)
+                machine.start(news.started, ring, len(crew))
             step = course.step
             with self._watchdog.working():
                 machine.apply(exchange, outcome, notes, crew, counts=not is_held and not is_spoilt)
@@ -231,11 +259,13 @@ class Rounds:
             ring.note_save(news.confirmed.name, time.monotonic() - self._save_began)
         self._follow_saves(news)
         course.round += 1
+        course.awaits_log = course.pause_at is None and bool(notes.details("far behind"))
         machine.log.follow(seat_of(ring.name, self._recipe.rank), notes)
         if self._checkpoints.is_due and not self._ending:
             # A score may swap an average in for the weights, and then back, on all workers alike.
             info, is_scoring = machine.before_save(ring), bool(course.agenda)
             self._save_began = time.monotonic()
+            machine.log.note_save()
             self._checkpoints.begin(course.step, info, wait=is_scoring)
 
     def _take_copy(self, exchange: Exchange, why: str) -> None:
@@ -253,7 +283,7 @@ class Rounds:
         self._requests.hear_orders(notes, course.step)
         if notes.having(Flag.SAVE):
             self._checkpoints.want()
-        if notes.having(Flag.STOP) and not course.stopped_under:
+        if notes.having(Flag.STOP):
             course.stopped_under = [self._recipe.steps, self._recipe.epochs]
 
         signalled = len(notes.having(Flag.SIGNALLED))
@@ -289,13 +319,13 @@ class Rounds:
 
     def describe(self) -> tuple[bytes, Sequence[Buffer]]:
         header, buffers = self._checkpoints.describe()
-        terms = json.dumps(self._recipe.terms).encode()
+        terms = json.dumps(self._terms).encode()
         return b"\n".join([terms, self._machine.log.owed(), header]), buffers
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
         terms, self._owed, header = header.split(b"\n", 2)
         for key, theirs in json.loads(terms).items():
-            if (ours := self._recipe.terms[key]) != theirs:
+            if (ours := self._terms[key]) != theirs:
                 raise JobError(
                     f"the running job has {key}={theirs}, and this worker has {ours}. Give every "
                     "worker the same script and data. To change it, pause the job and launch it "
@@ -309,7 +339,7 @@ class Rounds:
 
     def loaded(self) -> None:
         self._checkpoints.loaded()
-        self._machine.forget_work()
+        self._machine.adopt_copy()
         self._machine.log.take_over(self._owed)
 
 

@@ -5,6 +5,7 @@ import itertools
 import multiprocessing
 import os
 import re
+import signal
 import subprocess
 import sys
 import threading
@@ -217,6 +218,15 @@ def test_an_array_that_lacks_its_end_is_not_confirmed_though_the_disk_has_room(o
     with pytest.raises(SaveFailed, match="lacks its end"):
         writer.save(write, out / "last.npy")
     assert np.load(out / "last.npy", allow_pickle=True).tolist() == [{"step": 1}]
+
+
+def test_a_save_whose_pool_has_been_terminated_fails_and_does_not_hang(out):
+    def write(draft):
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            return pool.apply_async(signal.pause)
+
+    with pytest.raises(SaveFailed, match="pool was terminated"):
+        Writer("w0").save(write, out / "last")
 
 
 def test_a_forked_childs_save_raises_and_changes_no_file(job, out):

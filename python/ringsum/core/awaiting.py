@@ -30,7 +30,7 @@ def _awaited(value: Any) -> Any:
     if _is_a(value, "torch._C", "Future"):
         return _awaited(value.wait())
     if _is_a(value, "multiprocessing.pool", "AsyncResult"):
-        return _awaited(value.get())
+        return _awaited(_result_of_a_pool(value))
     if callable(result := getattr(value, "result", None)):
         return _awaited(result())
     is_lazy = inspect.isgenerator(value) or _is_a(value, "multiprocessing.pool", "IMapIterator")
@@ -44,6 +44,16 @@ def _awaited(value: Any) -> Any:
             "for that in the function, raise if it failed, and return None. Or return a Future"
         )
     return value
+
+
+def _result_of_a_pool(result: Any) -> Any:
+    """A pool that is terminated, as by the end of its `with` block, never says so to its tasks."""
+    while not result.ready():
+        has_ended = getattr(getattr(result, "_pool", None), "_state", None) == "TERMINATE"
+        result.wait(1)
+        if has_ended and not result.ready():
+            raise RuntimeError("the function's pool was terminated before its task had finished")
+    return result.get()
 
 
 def _is_a(value: object, module: str, name: str) -> bool:

@@ -97,17 +97,16 @@ def test_what_is_no_future_is_refused(job, tmp_path, kind):
 
 
 NEVER_WRITTEN = """
-import sys, time, ringsum
-from multiprocessing.pool import ThreadPool
+import sys, ringsum
+from concurrent.futures import Future
 
-with ThreadPool(1) as pool:
-    result = pool.map_async(time.sleep, [600])
+result = Future()
 group = ringsum.Collectives(ringsum.join({"w": (8,)}, lockstep=True), timeout=1)
 group.save(lambda _: result, sys.argv[1])
 """
 
 
-def test_a_writer_that_waits_for_a_terminated_pool_is_ended_with_its_job(tmp_path):
+def test_a_writer_that_waits_for_ever_is_ended_with_its_job(tmp_path):
     (path := tmp_path / "model").write_text("last")
     with Fleet([sys.executable, "-c", NEVER_WRITTEN, str(path)], 2) as fleet:
         fleet.start()

@@ -20,8 +20,8 @@ These were weighed, and not built. The price is that a save in which all workers
 |---|---|---|
 | `core/storage.py`, `remove_folder` | a save's files, its `.draft-*`, and the folder if empty | Only `retention.py` calls it, with the names. |
 | `core/storage.py`, `remove`, `replace` and `_draft` | leases, probes, pages of the record, and its own draft | Each name has a run's id or a random number. |
-| `core/drafts.py`, `publish`, and `core/switches.py` | the name that a script saves to | The new save is whole and synced. What this run did not write is first kept, for good. |
-| `core/drafts.py`, `take` | what `remove=` names | The script's word, after the save and the fence. Of a link, only the link. |
+| `core/drafts.py`, `publish`, and `core/switches.py` | the name that a script saves to | The new save is whole and synced. What was there before this run is first kept, for good. |
+| `core/drafts.py`, `take` | what `remove=` names, and all but three copies of this run's amended saves | The script's word, after the save and the fence. Of a link, only the link. |
 | `core/drafts.py`, `fence`, `seal`, `duplicate` and `delete` | drafts of the same name, found by listing | A draft was never confirmed. A whole one stays until its successor is in place, unless it blocks that and the name holds a save. |
 | `core/files.py`, `check_room` | its own probe | A random name in its draft. |
 | `tools/cli/checkpoints.py`, `checkpoints/export.py` | its draft | The output must not exist, before or after the read. |

@@ -6,7 +6,7 @@
 
 **Cause.** Only three files of other runs were kept.
 
-**Fix.** None is removed. ringsum does not see which file a script loads, so it cannot know that one is needless.
+**Fix.** None is removed. ringsum does not see which file a script loads, so it cannot know that one is needless. Copies of a run's own saves that were then changed are still limited to three, since a script that amended each save filled its disk.
 
 **Cost.** Each restart keeps one more file for each name that it saves over, until the user removes them.
 

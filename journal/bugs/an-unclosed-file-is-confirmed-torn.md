@@ -6,8 +6,8 @@
 
 **Cause.** Python drops the error of a file that it closes by collecting it.
 
-**Fix.** Python warns of such a file just before it flushes it, which lets the save watch that write. Refusing every unclosed file would have broken scripts that work. Archives close their files without a warning, so one that ends at a sector's end is checked by its format.
+**Fix.** Python warns of such a file just before it flushes it, which lets the save watch that write. Refusing every unclosed file would have broken scripts that work. Archives close their files without a warning, so a save that is one archive is checked by its format. Checking those inside a folder refused a copy of an open log.
 
-**Cost.** A warning filter for drafts, and a `sys.unraisablehook` that passes all else on. **Still open:** a writer that itself swallows the error, in a format with no length.
+**Cost.** A warning filter for drafts, and a `sys.unraisablehook` that passes all else on. **Still open:** a writer that itself swallows the error, in a format with no length, and a function that silences warnings.
 
 **Test.** `test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all`, whose case of `tofile` is expected to fail.

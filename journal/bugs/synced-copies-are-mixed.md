@@ -6,7 +6,7 @@
 
 **Cause.** Their entries and folders had the same numbers, and no entry's `parent` was checked.
 
-**Fix.** A read checks the chain from the checkpoint's entry to the last.
+**Fix.** A read checks the chain from the checkpoint's entry to the last. It stops at a damaged entry, which at first barred every rollback past it.
 
 **Cost.** Two reads of the log for each launch since that checkpoint.
 

@@ -104,3 +104,12 @@ def test_a_second_rollback_to_a_step_undoes_the_first_ones_skip(launch, location
     Folder(location).rollback(80, skip_batches=50)
     launch(1).start().save(80, tag="epoch").close()
     assert Folder(location).rollback(80).name == first.confirmed[0].name
+
+
+@pytest.mark.parametrize("entry", [3, 4])
+def test_a_damaged_entry_bars_no_rollback_to_an_earlier_checkpoint(launch, location, entry):
+    for steps in (10,), (20,), ():
+        launch(1).start().save(*steps).close()
+    (location / f"_ringsum/log/{entry:08}.json").write_text("{")
+    Folder(location).rollback(10)
+    assert_at(launch(1).start()[0].arrays, 10)

@@ -153,18 +153,17 @@ def test_a_requeue_that_finds_no_folder_is_refused_each_time(launch, monkeypatch
     assert launch(accept=["new-folder"]).start().started.checkpoint is None
 
 
-@pytest.mark.parametrize(("steps", "then"), [((20,), "elsewhere/tune"), ((), "tune")])
-def test_a_restart_in_or_after_one_stage_lets_the_next_begin(
-    launch, monkeypatch, tmp_path, steps, then
+def test_a_stage_needs_no_folder_only_if_the_restart_was_in_an_earlier_one(
+    launch, monkeypatch, tmp_path
 ):
     launch().start().save(10).close()
     monkeypatch.setenv("RINGSUM_RESTART_COUNT", "1")
     monkeypatch.setattr("ringsum.checkpoints.restarts._saved", set())
-    launch().start().save(*steps).close()
-    assert launch(at=tmp_path / then).start().started.checkpoint is None
-    if not steps:
-        with pytest.raises(Refused, match="has been restarted"):
-            launch(at=tmp_path / "unmounted/tune").start()
+    launch().start().close()
+    with pytest.raises(Refused, match="has been restarted"):
+        launch(at=tmp_path / "unmounted").start()
+    launch().start().save(20).close()
+    assert launch(at=tmp_path / "tune").start().started.checkpoint is None
 
 
 def test_a_restart_before_the_first_checkpoint_starts_again(launch, monkeypatch, short_lease):

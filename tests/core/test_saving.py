@@ -562,6 +562,15 @@ def test_kept_files_and_drafts_match_no_pattern_by_which_frameworks_find_a_save(
         assert int(re.search(r"\d+", each)[0]) == 0
 
 
+def test_a_script_that_amends_each_save_does_not_fill_the_disk(out):
+    (path := out / "last").write_text("another run's")
+    writer = Writer("w0")
+    for step in range(8):
+        writer.save(file_of("plain"), path)
+        path.write_text(str(step))
+    assert kept(out) == ["another run's", "4", "5", "6"]
+
+
 def test_saves_that_fail_push_no_kept_file_out(out, monkeypatch):
     for text in "abc":
         Writer("w0").save(file_of(text), out / "last")

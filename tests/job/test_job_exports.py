@@ -11,12 +11,12 @@ from safetensors import safe_open
 from typer.testing import CliRunner
 
 SCRIPT = """
-import numpy, torch
+import collections, numpy, torch
 from ringsum.torch import Batches, Job
 
 class Model(torch.nn.Linear):
     def get_extra_state(self):
-        return {"vocabulary": ["a", "b"], "scale": torch.ones(2)}
+        return {"vocabulary": collections.deque("ab"), "scale": torch.ones(2), numpy.int64(1): 2}
     def set_extra_state(self, state):
         pass
 

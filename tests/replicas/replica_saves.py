@@ -175,6 +175,8 @@ def a_save_that_would_lack_a_shard_fails():
         ]:
             with pytest.raises(ringsum.SaveFailed, match=words):
                 model.save(given, "last")
+        scheduler = {"after": torch.optim.lr_scheduler.StepLR(optimizer, 1)}
+        model.save(lambda at: rank or torch.save(scheduler, f"{at}/warmup.pt"), "other")
 
     assert not any(run(script)) and not Path("last").exists()
 

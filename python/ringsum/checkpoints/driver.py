@@ -100,7 +100,7 @@ class Checkpoints:
         self._recovery: futures.Future[None] | None = None
         self._applied_at, self._has_failed = time.monotonic(), False
         self._incoming: dict[str, Any] = {}
-        if self._member.leads and not restarts.expects(self.folder.location):
+        if self._member.leads and not restarts.expects_a_folder():
             background.start(self.folder.mark)
 
     def open(self, ring: Ring) -> None:
@@ -227,15 +227,15 @@ class Checkpoints:
                 raise
         if news.started or news.confirmed:
             member.waited = 0.0
-            (restarts.note_saved if news.confirmed else restarts.note_found)(self.folder.location)
+        if news.confirmed:
+            restarts.note_saved(self.folder.location)
         self._advance()
         return news
 
     def peek(self) -> Checkpoint | None:
         """The folder's newest checkpoint, if this same job saved it."""
         self.folder.check_log(last := self.folder.log.last())
-        if newest := last.newest():
-            restarts.note_found(self.folder.location)
+        newest = last.newest()
         is_ours = newest and self.folder.log.read(newest.entry).identity == self._member.identity
         return newest if is_ours else None
 

@@ -1,6 +1,7 @@
 """One part of a checkpoint as a plain file, which needs no ringsum to be read."""
 
 import json
+from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -12,6 +13,8 @@ from ringsum.checkpoints.folder import Folder
 from ringsum.checkpoints.layout import DTYPES, Spec, safetensors_head
 from ringsum.checkpoints.log import Checkpoint
 from ringsum.core.buffers import read, write
+
+_PLAIN_KINDS: dict[type, type] = {list: list, deque: list, tuple: tuple, frozenset: tuple, set: set}
 
 
 class Part:
@@ -96,13 +99,13 @@ def _at(state: Any, path: str) -> Any:
 
 
 def _plain(value: Any) -> Any:
-    """Without NumPy's types, which `torch.load` refuses by default."""
+    """Without the types that `torch.load` refuses by default."""
     import torch
 
     if isinstance(value, dict):
-        return type(value)({_uncompiled(key): _plain(each) for key, each in value.items()})
-    if type(value) in (list, tuple):
-        return type(value)(map(_plain, value))
+        return type(value)({_uncompiled(_plain(key)): _plain(each) for key, each in value.items()})
+    if kind := _PLAIN_KINDS.get(type(value)):
+        return kind(map(_plain, value))
     if isinstance(value, np.ndarray):
         return torch.from_numpy(value)
     return value.item() if isinstance(value, np.generic) else value

@@ -188,7 +188,7 @@ class Folder:
     def _before_any_skip(self, checkpoint: Checkpoint, known: Sequence[Checkpoint]) -> Checkpoint:
         """A run may save the step that it resumed from again, after it has passed over batches."""
         each = chosen = checkpoint
-        with suppress(FileNotFoundError):
+        with suppress(FileNotFoundError, Damaged):
             while True:
                 claim = self.log.read(place_of(each.name)[0])
                 if (before := claim.newest()) is None or before.step != each.step:

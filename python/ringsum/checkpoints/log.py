@@ -155,19 +155,21 @@ class Log:
 
         One run writes to one copy, so only the entries at which runs meet need be read.
         """
-        with suppress(FileNotFoundError):
-            while last.number > first.number:
-                claim = place_of(last.kept[-1].name)[0] if last.serial else last.number - 1
+        while last.number > first.number:
+            claim = place_of(last.kept[-1].name)[0] if last.serial else last.number - 1
+            try:
                 before = self.read(max(claim, first.number))
-                if before.kind == "gap":
-                    return
-                if before.run != last.run if last.serial else before.digest != last.parent:
-                    raise Damaged(
-                        f"entries {before.number} and {last.number} of {self._location}/{LOG} are "
-                        "from two copies of the folder that have each gone on. Restore the log "
-                        "of one of them alone"
-                    )
-                last = before
+            except (FileNotFoundError, Damaged):  # That must not bar the way to a whole checkpoint.
+                return
+            if before.kind == "gap":
+                return
+            if before.run != last.run if last.serial else before.digest != last.parent:
+                raise Damaged(
+                    f"entries {before.number} and {last.number} of {self._location}/{LOG} are "
+                    "from two copies of the folder that have each gone on. Restore the log of "
+                    "one of them alone"
+                )
+            last = before
 
     def append(self, entry: Entry) -> Entry:
         """Returns what the log then has in that place, which is another's if the race was lost."""

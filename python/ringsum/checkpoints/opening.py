@@ -63,7 +63,7 @@ class Probing(Survey):
     def perform(self) -> Sight:
         member, storage = self.member, self.member.folder.storage
         last = member.folder.log.last()
-        is_expected = restarts.expects(member.folder.location)
+        is_expected = restarts.expects_a_folder()
         is_missing = not last.number and is_expected and storage.stat(MARK) is None
         storage.create(probe := _probe(member, member.name), b"first")
         if storage.create(probe, b"second") or bytes(storage.read(probe)) != b"first":

@@ -63,7 +63,7 @@ class Retention:
         while entry.number > self._swept and entry.kind != "rollback":
             try:
                 before = self._log.read(entry.number - 1)
-            except FileNotFoundError:
+            except (FileNotFoundError, Damaged):
                 break
             if before.digest != entry.parent:
                 break

@@ -5,6 +5,7 @@ import os
 import re
 import socket
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -20,6 +21,7 @@ logger = logging.getLogger("ringsum")
 
 PathLike = str | os.PathLike[str]
 
+_AMENDED_KEPT = 3
 _POLL_SECONDS = 0.25
 
 
@@ -58,6 +60,8 @@ class Writer:
         self._began = time.monotonic()
         self._written: dict[Path, files.Stamp] = {}
         """What this run last put under each name."""
+        self._amended: defaultdict[Path, list[Path]] = defaultdict(list)
+        """What it has kept of its own saves, since something had changed them."""
         self._last_save: list[Path] = []
         self._put_off: dict[Path, files.Stamp] = {}
         """What was to be removed while the store was silent."""
@@ -154,6 +158,10 @@ class Writer:
         draft.publish()
         self._written.update(stamps)
         self._last_save = [*moves]
+        for copies in (self._amended.get(entry, []) for entry in stamps):
+            for old in filter(os.path.lexists, copies[:-_AMENDED_KEPT]):
+                draft.take(old)
+            del copies[:-_AMENDED_KEPT]
         for folder in taken:
             drafts.delete(folder)
 
@@ -201,7 +209,7 @@ class Writer:
         return os.path.lexists(path) and files.stamp(path) != self._written.get(_entry(path), set())
 
     def _keep(self, draft: Draft, path: Path) -> None:
-        """Keeps beside `path` whatever there this run did not write. Only its owner removes that.
+        """Keeps beside `path` whatever there this run did not write.
 
         Frameworks find files by their start, their suffix or their first number, so all differ.
         """
@@ -216,8 +224,10 @@ class Writer:
         if not os.path.lexists(kept) or files.stamp(kept) != theirs:
             last += 1
             draft.duplicate(path, path.with_name(f"{stem}{last}"), but=ours)
+            if ours:
+                self._amended[_entry(path)].append(path.with_name(f"{stem}{last}"))
         logger.warning(
-            "%s: this run did not write %s, so that is kept as %s until you remove it",
+            "%s: this run did not write %s, so that is kept as %s",
             *(self.name, path, f"{stem}{last}"),
         )
 

@@ -75,18 +75,19 @@ def _note_failed_writes(file: io.FileIO, errors: list[OSError]) -> None:
 def check_ends(path: Path) -> None:
     """`np.save` and an archive that is left unclosed drop that error too. Their formats show it."""
     for each in walk(path):
-        if each.is_file() and _lacks_its_end(each):
+        if each.is_file() and _lacks_its_end(each, is_alone=each == path):
             raise OSError(errno.ENOSPC, f"{each} lacks its end, as if the disk was full")
 
 
-def _lacks_its_end(path: Path) -> bool:
+def _lacks_its_end(path: Path, *, is_alone: bool) -> bool:
+    """An archive among other files is not judged, since it may be a copy of an open log."""
     if not (size := path.stat().st_size):
-        return path.suffix in _NEVER_EMPTY
+        return is_alone and path.suffix in _NEVER_EMPTY
     with path.open("rb") as file:
         if (magic := file.read(npy.MAGIC_LEN)) == npy.magic(1, 0):
             shape, _, dtype = npy.read_array_header_1_0(file, max_header_size=1 << 16)
             return not dtype.hasobject and size < file.tell() + math.prod(shape) * dtype.itemsize
-    if size % _SECTOR_BYTES:  # A disk gives out between two sectors, so few files need be read.
+    if not is_alone or size % _SECTOR_BYTES:  # A disk gives out between two sectors.
         return False
     if opened := _STREAMS.get(magic[:3]):
         try:

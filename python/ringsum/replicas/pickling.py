@@ -23,7 +23,7 @@ _HEADER_BYTES = 512
 _PROTOCOL = torch.serialization.DEFAULT_PROTOCOL
 
 
-def sharded_tensors(state: Any) -> list[Any]:
+def sharded_tensors(state: Any, not_in: tuple[type, ...] = ()) -> list[Any]:
     """In the same order in every process, though a dict that was made from a set has its own."""
     seen: dict[int, tuple[int, Any]] = {}  # It holds each, or an id could be used again.
     stack, by_tensor = [state], deque[dict[Any, Any]]()
@@ -31,7 +31,7 @@ def sharded_tensors(state: Any) -> list[Any]:
         if not stack:  # As an optimizer's state, whose keys have by now been met in its groups.
             pairs = by_tensor.popleft().items()
             stack += sorted(pairs, key=lambda pair: seen.get(id(pair[0]), (-1,))[0])
-        if isinstance(value := stack.pop(), _ATOMS) or id(value) in seen:
+        if isinstance(value := stack.pop(), (_ATOMS, not_in)) or id(value) in seen:
             continue
         seen[id(value)] = len(seen), value
         if type(value) is dict and any(isinstance(key, Tensor) for key in value):
@@ -60,9 +60,13 @@ def save(state: Any, path: str, wholes: Mapping[int, Tensor]) -> None:
 
 def check_no_shard_is_missing(folder: Path) -> None:
     """Among the files that a script's function has written there with `torch.save`."""
+    if any(folder.rglob(".metadata")):  # `torch.distributed.checkpoint` has saved every shard.
+        return
     counts: defaultdict[tuple[Any, int], Counter[Any]] = defaultdict(Counter)
     for path in filter(_holds_shards, walk(folder)):
-        for each in sharded_tensors(torch.load(path, "cpu", weights_only=False, mmap=True)):
+        state = torch.load(path, "cpu", weights_only=False, mmap=True)
+        # A scheduler's state may drag the whole optimizer along, which nobody reads from there.
+        for each in sharded_tensors(state, not_in=(torch.optim.Optimizer,)):
             if not all(placement.is_replicate() for placement in each.placements):
                 mesh = each.device_mesh
                 counts[tuple(each.shape), mesh.size()][tuple(mesh.get_coordinate())] += 1

@@ -44,6 +44,14 @@ def test_a_wrong_key_fails_the_launch_at_once(launch, server):
         launch().start()
 
 
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="it looks like a wrong endpoint")
+def test_a_resume_outlasts_dropped_connections_from_its_first_request(launch, server):
+    launch(1).start().save(10).close()
+    dropped = itertools.count()
+    server.verify_request = lambda *_: next(dropped) > 60
+    assert_at(launch(1).start()[0].arrays, 10)
+
+
 FORKS = """
 import os, signal, obstore
 from ringsum.core.storage import storage_at

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import pickle
 import signal
 from argparse import Namespace
 from dataclasses import dataclass
@@ -179,6 +180,16 @@ def a_save_that_would_lack_a_shard_fails():
         model.save(lambda at: rank or torch.save(scheduler, f"{at}/warmup.pt"), "other")
 
     assert not any(run(script)) and not Path("last").exists()
+
+
+def a_function_that_pickles_one_processs_shards_fails():
+    def script(rank):
+        model, _ = wrap("sharded")
+        data = pickle.dumps(model.state_dict())
+        with pytest.raises(ringsum.SaveFailed):
+            model.save(lambda at: rank or Path(at, "model").write_bytes(data), "last")
+
+    assert not any(run(script))
 
 
 if __name__ == "__main__":

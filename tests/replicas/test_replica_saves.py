@@ -21,6 +21,10 @@ def run():
         "a_process_that_fails_in_a_save_says_why_and_keeps_no_other_waiting_in_gloo",
         "sharded_tensors_are_saved_whole_whatever_holds_them",
         "a_save_that_would_lack_a_shard_fails",
+        pytest.param(
+            "a_function_that_pickles_one_processs_shards_fails",
+            marks=pytest.mark.xfail(strict=True, reason="only torch.save's files are looked into"),
+        ),
     ],
 )
 def test_in_a_replica(run, tmp_path, case):

@@ -24,7 +24,7 @@ These were weighed, and not built. The price is that a save in which all workers
 | `core/drafts.py`, `take` | what `remove=` names, and all but three copies of this run's amended saves | The script's word, after the save and the fence. Of a link, only the link. |
 | `core/drafts.py`, `fence`, `seal`, `duplicate` and `delete` | drafts of the same name, found by listing | A draft was never confirmed. A whole one stays until its successor is in place, unless it blocks that and the name holds a save. |
 | `core/files.py`, `check_room` | its own probe | A random name in its draft. |
-| `tools/cli/checkpoints.py`, `checkpoints/export.py` | its draft | The output must not exist, before or after the read. |
+| `tools/cli/checkpoints.py`, `tools/export.py` | its draft | The output must not exist, before or after the read. |
 | `tools/cli/report.py`, `tools/cli/bench.py` | the page or the trace | The command's output. |
 | `torch/checkpoint.py` | a worker's own residual file, through a draft | It is whole and synced first. |
 | `launch/scratch.py` | a dead launcher's folder | The claim is of this user and host, and its lock is free. |

@@ -14,7 +14,7 @@ from ringsum.core.files import is_url, put_in_place
 
 if TYPE_CHECKING:
     from ringsum.checkpoints import Folder
-    from ringsum.checkpoints.export import Part
+    from ringsum.tools.export import Part
 
 Location = Annotated[
     str, typer.Argument(metavar="FOLDER", help="The job's checkpoints: a path, or a URL.")
@@ -90,7 +90,7 @@ def _check_new(path: Path) -> None:
 
 def _read(folder: "Folder", which: str | None, part: str) -> "Part":
     from ringsum.checkpoints.errors import Thinned
-    from ringsum.checkpoints.export import Part
+    from ringsum.tools.export import Part
 
     with suppress(Thinned):
         return Part(folder, folder.find(which), part)

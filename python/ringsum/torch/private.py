@@ -14,7 +14,7 @@ from torch import Tensor
 from torch._C._distributed_c10d import GradBucket as GradBucket
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils._python_dispatch import TorchDispatchMode
-from torch.utils._pytree import keystr, tree_flatten_with_path, tree_leaves
+from torch.utils._pytree import tree_leaves
 
 from ringsum.torch.errors import Unsupported
 
@@ -265,14 +265,6 @@ def rows_of(sparse: Tensor) -> Tensor:
 
 def tensors_of(output: object) -> list[Tensor]:
     return [each for each in tree_leaves(output) if isinstance(each, Tensor)]
-
-
-def leaves_by_name(state: Any) -> list[Any]:
-    try:
-        named, _ = tree_flatten_with_path(state)
-    except ValueError:  # A library has registered a container whose parts have no names.
-        return tree_leaves(state)
-    return [leaf for _, leaf in sorted(named, key=lambda each: keystr(each[0]))]
 
 
 def before_loading(module: torch.nn.Module, hook: Callable[..., None]) -> Any:

@@ -9,7 +9,7 @@ from torch.utils import data
 from torch.utils.hooks import RemovableHandle
 
 from ringsum.torch.data.dealing import Dealer, is_plain
-from ringsum.torch.data.old_states import upgraded
+from ringsum.torch.data.old_states import check_extra_steps, upgraded
 from ringsum.torch.data.own_batches import OwnBatches
 from ringsum.torch.data.prefetch import Prefetcher
 from ringsum.torch.data.samplers import (
@@ -269,7 +269,8 @@ class Loader:
         if ("deal" in state.get("source", state)) != bool(dealer):
             raise ValueError("the state is of another kind of loader; call resume_at() instead")
         if "version" not in state:
-            state = {"version": _VERSION, **upgraded(state, dealer)}
+            self.load_state_dict({"version": _VERSION, **upgraded(state, dealer)})
+            return check_extra_steps(state, self._source, self.accumulation)
         if state["version"] != _VERSION:
             raise ValueError("a later release of ringsum saved this loader's state")
         self._before_moving()

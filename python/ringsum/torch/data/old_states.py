@@ -1,6 +1,8 @@
 """Reads the state of a `Loader` from before lockstep, in which absent workers may owe batches."""
 
+import json
 import logging
+import math
 from collections.abc import Mapping
 from typing import Any
 
@@ -9,6 +11,7 @@ import numpy as np
 from ringsum.torch.data import partition
 from ringsum.torch.data.dealing import Dealer, deal_anew
 from ringsum.torch.data.partition import Deal, Indices, Lengths
+from ringsum.torch.data.source import Source
 from ringsum.torch.errors import Unsupported
 
 logger = logging.getLogger("ringsum")
@@ -35,6 +38,28 @@ def upgraded(state: Mapping[str, Any], dealer: Dealer | None) -> dict[str, Any]:
 def is_unclear(state: Mapping[str, Any]) -> bool:
     """Whether it may have been saved before the lines at an epoch's end, or after them."""
     return _is_between(state) and state.keys().isdisjoint(("is_ending", "ended_order"))
+
+
+def check_extra_steps(state: Mapping[str, Any], source: Source, accumulation: int) -> None:
+    """Faults added steps to such a job, and its loader held a schedule's last rate in those."""
+    if "surplus" in state:
+        planned = state["surplus"] + (source.epoch + source.fraction) * state["steps_per_epoch"]
+    elif state.get("_has_waited") and state["layout"]["batches"] and source.steps_per_epoch:
+        layout, part = state["layout"], source.epoch + source.fraction - state["epoch"]
+        in_a_step = accumulation * (len(layout["ranks"]) if layout["kind"] == "whole" else 1)
+        planned = state["_planned"] + part * math.ceil(layout["batches"] / in_a_step)
+    else:
+        return
+    if (extra := int(state["steps"] - planned + 1e-6)) < 1 or state.get("may_overrun"):
+        return
+    what = (
+        f"under an older ringsum, faults have added about {extra} steps to this job's epochs. Its "
+        "schedule is no longer held at its last rate in those, so a cosine would climb again. "
+        "Step the scheduler only until its end, or have the rate follow loader.progress"
+    )
+    if json.loads(state.get("rate_hold") or "{}").get("is_falling"):
+        raise Unsupported(f"{what}. Then load `{{'may_overrun': True}} | state`")
+    logger.warning(what)
 
 
 def _is_between(state: Mapping[str, Any]) -> bool:
@@ -99,21 +124,18 @@ def _owed(deal: Deal, state: Mapping[str, Any], lengths: Lengths | None) -> list
 
 
 def _own_batches(state: Mapping[str, Any], is_ending: bool) -> dict[str, Any]:
-    """It goes on from the first batch that had not counted."""
-    layout, done = state["layout"], 0
+    """It goes on with the batches that had not counted."""
+    layout, done, owed = state["layout"], 0, {}
     ranks, is_whole = layout["ranks"], layout["kind"] == "whole"
     if state["position"]:
-        nexts = [
-            number if is_whole else number * len(ranks) + ranks.get(lane, 0)
-            for _, lane, number, *_ in state["plan"]
-        ]
-        done = min(nexts)
-        if max(nexts) - done >= len(ranks):
-            logger.warning(
-                "some workers lagged when the checkpoint was saved. All go on from where the last "
-                "of them was, so up to %d batches come again",
-                max(nexts) - done,
-            )
+        plan = [each[1:4] for each in state["plan"]]
+        nexts = [n if is_whole else n * len(ranks) + ranks.get(lane, 0) for lane, n, _ in plan]
+        done, workers = min(nexts), len(plan if is_whole else ranks)
+        is_level = sorted(nexts) == [*range(done, done + workers)]
+        is_level &= all(stride == (workers if is_whole else 1) for *_, stride in plan)
+        series = [[ranks.get(lane, 0), *rest] for lane, *rest in plan if is_whole or lane in ranks]
+        if series and not is_level:
+            owed = {"owed": {"since": done, "series": series}}
     return {
         "is_whole": is_whole,
         "workers": len(ranks),
@@ -126,4 +148,5 @@ def _own_batches(state: Mapping[str, Any], is_ending: bool) -> dict[str, Any]:
         "counted_to": None,
         "marks": [],
         "lost": state["_lost"],
+        **owed,
     }

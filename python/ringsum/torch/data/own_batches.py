@@ -37,6 +37,9 @@ class OwnBatches:
     _order: int | None
     """What the sampler's `set_epoch` was given for this epoch."""
     _marks: list[str]
+    _owed: Mapping[str, Any] | None
+    """From a state of 0.1.0 in which workers lagged: all that was left when `_done` was `since`.
+    Each of its `series` is a rank, the number of one of its batches, and the stride from there."""
 
     def __init__(
         self, collectives: Collectives, loader: Any, accumulation: int, is_whole: bool
@@ -75,7 +78,7 @@ class OwnBatches:
 
     @property
     def is_at_top(self) -> bool:
-        return not (self._done or self.is_over)
+        return not (self._done or self.is_over or self._owed)
 
     @property
     def steps_left(self) -> int | None:
@@ -92,11 +95,10 @@ class OwnBatches:
             self._order = order_of(self.seeded)
         elif order_of(self.seeded) != self._order:
             set_order(self.seeded, self._order)
+        done = self._done - (self._owed["since"] if self._owed else 0)
         if self._is_whole:
-            return self._listed_turns(
-                self._done, self._stride, slice(self._rank, None, self._workers)
-            )
-        start = -((self._rank - self._done) // self._workers)
+            return self._listed_turns(done, self._stride, slice(self._rank, None, self._workers))
+        start = -((self._rank - done) // self._workers)
         if self.sampler is None:
             return self._streamed_turns(start)
         return self._listed_turns(start, self._accumulation, slice(None))
@@ -143,6 +145,7 @@ class OwnBatches:
             "counted_to": self._own_count(),
             "marks": [*self._marks],
             "lost": self.lost,
+            **({"owed": self._owed} if self._owed else {}),
         }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
@@ -154,17 +157,18 @@ class OwnBatches:
         self.is_over = state["is_over"]
         if not is_resized and (is_alike or (state["is_whole"] and self._is_whole)):
             self._marks, self.first_busy = [*state["marks"]], state["first_busy"]
-        elif done:
+            self._owed = state.get("owed")
+        elif done or "owed" in state:
             self._marks = ["other batches"] * self._workers
             self.is_over |= self._total is not None and self._done >= self._total
-        self.is_recut = bool(self._done % self._stride)
+        self.is_recut = bool(self._done % self._stride or self._owed)
         self._counted_to = state["counted_to"]
         if self._counted_to is not None:
             set_order(self.seeded, self._counted_to)
 
     def _start(self, done: int) -> None:
         self._done, self.is_over, self.is_recut = done, False, False
-        self.first_busy, self._order, self._marks = 0, None, []
+        self.first_busy, self._order, self._marks, self._owed = 0, None, [], None
 
     def _own_count(self) -> int | None:
         if self.is_at_top:
@@ -177,7 +181,8 @@ class OwnBatches:
 
     def _streamed_turns(self, start: int) -> Iterator[Turn]:
         passed, stream = start, getattr(self._loader, "dataset", self._loader)
-        if start and getattr(stream, "may_begin_again", False):
+        if (start or self._owed) and getattr(stream, "may_begin_again", False):
+            self._owed = None
             set_order(self.seeded, zlib.crc32(repr(self.place()).encode()) >> 1)
             passed, self._marks = 0, ["another seed"] * self._workers
         batches: Iterator[Any] = iter(self._loader)
@@ -196,7 +201,7 @@ class OwnBatches:
         if not (ahead := [*islice(batches, 1)]):
             raise Unsupported(f"rank {self._rank} has no batch in epoch {self.epoch}")
         first = copy.deepcopy(ahead[0])
-        batches, last = chain(ahead, batches), []
+        batches, last = self._uncounted(chain(ahead, batches)), []
         for batch in islice(batches, start):
             last = [batch]
         mark = self._mark(last[0]) if last else b""
@@ -214,6 +219,18 @@ class OwnBatches:
             mark = self._mark(taken[-1]) if taken else mark
             flags = _HAS_MORE * bool(ahead) + _IS_REORDERED * (is_reordered and bool(taken))
             yield taken, first, bytes([flags]) + mark
+
+    def _uncounted(self, batches: Iterator[Any]) -> Iterator[Any]:
+        if not self._owed:
+            return batches
+        ours = [
+            rest for rank, *rest in self._owed["series"] if self._is_whole or rank == self._rank
+        ]
+        return (
+            batch
+            for number, batch in enumerate(batches if ours else ())
+            if any(number >= first and (number - first) % stride == 0 for first, stride in ours)
+        )
 
     def _mark(self, batch: Any) -> bytes:
         if self.sampler is not None:

@@ -45,13 +45,16 @@ def copy_state(theirs, ours, edit=lambda header: header):
 
 @pytest.fixture(params=["job", "start_from", "wrapper"])
 def load(request, job, wrap):
-    def load(theirs, ours):
+    def load(theirs, ours, meanwhile=tuple):
+        states = State(theirs), State(ours)
+        meanwhile()
+
         def start(rank):
             model, optimizer, *also = (theirs, ours)[rank].values()
             return wrap(model, optimizer, rank, 2, also=also)
 
         if request.param == "job":
-            copy_state(State(theirs), State(ours))
+            copy_state(*states)
         elif request.param == "wrapper":
             job.each(job.each(range(2), start), lambda model: model.close())
         else:
@@ -69,12 +72,28 @@ def test_an_object_gets_its_state_in_the_order_that_was_saved(load):
 
 
 def test_a_constant_that_an_objects_state_names_is_not_overwritten(load):
-    first, second = torch.zeros(2), torch.ones(2)
-    load(
-        objects(stage=Holder({"weights": second})),
-        ours := objects(stage=Holder({"weights": first})),
-    )
+    first, theirs = torch.zeros(2), Holder({"weights": torch.zeros(2)})
+    ours = objects(stage=Holder({"weights": first}))
+    load(objects(stage=theirs), ours, lambda: theirs.held.update(weights=torch.ones(2)))
     assert ours["stage"].held["weights"].tolist() == [1, 1] and first.tolist() == [0, 0]
+
+
+@pytest.mark.parametrize("load", ["job", "wrapper"], indirect=True)
+def test_a_tensor_that_an_object_shares_stays_shared(load, request):
+    theirs, ours = (Holder({"weights": torch.ones(2)}) for _ in range(2))
+    shared, growth = ours.held["weights"], request.node.callspec.params["load"] == "job"
+    load(objects(part=theirs), objects(part=ours), lambda: theirs.held["weights"].add_(growth))
+    assert ours.held["weights"] is shared and shared.equal(theirs.held["weights"])
+
+
+def test_workers_save_the_same_header_though_an_object_swaps_its_tensors():
+    holders = [Holder([torch.zeros(2), torch.ones(2)]) for _ in range(2)]
+    theirs, ours = (State(objects(part=each)) for each in holders)
+    holders[0].held.reverse()
+    copy_state(theirs, ours)
+    for each in holders:
+        each.held.reverse()
+    assert ours.tensors()[0] == theirs.tensors()[0]
 
 
 def test_a_constant_in_a_layers_extra_state_is_not_overwritten(load):
@@ -82,8 +101,8 @@ def test_a_constant_in_a_layers_extra_state_is_not_overwritten(load):
         get_extra_state, set_extra_state = Holder.state_dict, Holder.load_state_dict
 
     theirs, ours, constant = Staged(), Staged(), torch.zeros(2)
-    theirs.held, ours.held = torch.ones(2), constant
-    load(objects(stage=theirs), objects(stage=ours))
+    theirs.held, ours.held = torch.zeros(2), constant
+    load(objects(stage=theirs), objects(stage=ours), lambda: setattr(theirs, "held", torch.ones(2)))
     assert ours.held.tolist() == [1, 1] and constant.tolist() == [0, 0]
 
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import weakref
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -63,16 +64,53 @@ class Origins:
         self._parts = {keys: parts[keys] for keys in self._keys.values()}
 
 
+class FirstTensors:
+    """As `Origins`, for the tensors in an object's `state_dict`, or in a layer's extra state.
+
+    One that the object has had from the start may be another's too, and so is filled. They are held
+    weakly, since an object may replace them all in each step.
+    """
+
+    def __init__(self, owner: Any) -> None:
+        self._owner = owner
+        self._known: dict[int, tuple[weakref.ref[Any], Keys]] = {}
+        self.adopt({at: at for at in self._present()})
+
+    def now(self) -> dict[Keys, Keys]:
+        found = ((at, part, self._known.get(id(part))) for at, part in self._present().items())
+        return {at: known[1] for at, part, known in found if known and known[0]() is part}
+
+    def homes(self, origins: Mapping[Keys, Keys]) -> dict[Keys, Any]:
+        alive = {first: part for ref, first in self._known.values() if (part := ref()) is not None}
+        return {at: alive[first] for at, first in origins.items() if first in alive}
+
+    def adopt(self, origins: Mapping[Keys, Keys]) -> None:
+        for at, part in self._present().items():
+            self._known.pop(id(part), None)
+            if at in origins:
+                self._known[id(part)] = weakref.ref(part), origins[at]
+
+    def _present(self) -> dict[Keys, Any]:
+        own, parts = rooms_of(self._owner) or {}, mutable_parts(state_of(self._owner))
+        return {at: x for at, x in parts if isinstance(x, Tensor | np.ndarray) and at[0] not in own}
+
+
 class State:
     packer = Packer
 
     def __init__(self, objects: Mapping[str, Any]) -> None:
         self._objects = objects
-        self._origins = {
+        self._origins: dict[str, Origins | FirstTensors] = {
             name: Origins(each)
             for name, each in objects.items()
             if isinstance(each, dict | list) and not hasattr(each, "state_dict")
         }
+        self._firsts = {
+            name: FirstTensors(each)
+            for name, each in objects.items()
+            if hasattr(each, "state_dict") and not (isinstance(each, Optimizer) or name[0] == "(")
+        }
+        self._origins |= self._firsts
         self.loads = 0
         self._theirs: dict[str, dict[Keys, Keys]] = {}
         self._homes: dict[str, dict[Keys, Any]] = {}
@@ -102,13 +140,17 @@ class State:
 
     def rooms(self, header: bytes) -> dict[str, Any]:
         """The tensors of the script's that the state with this header may be written into."""
-        origins = Unpacking(json.dumps(json.loads(header)[_ORIGINS]).encode()).state()
+        codes = json.loads(header)
+        origins = Unpacking(json.dumps(codes[_ORIGINS]).encode()).state()
+        # 0.2.0 did not say which of an object's tensors were its first, and filled them all.
+        origins |= {k: each.now() for k, each in self._firsts.items() if k not in origins}
         self._theirs = origins
         self._homes = {k: each.homes(origins.get(k, {})) for k, each in self._origins.items()}
-        ours = {k: rooms_of(each) for k, each in self._objects.items() if k not in self._homes}
+        ours = {k: rooms_of(each) for k, each in self._objects.items()}
         for name, homes in self._homes.items():
             rooms = (item for item in homes.items() if isinstance(item[1], Tensor | np.ndarray))
-            ours[name] = {"/".join(map(str, keys)): room for keys, room in rooms}
+            own = (ours[name] or {}) if name in self._firsts else {}
+            ours[name] = own | {"/".join(map(str, keys)): room for keys, room in rooms}
         return ours
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:

@@ -118,7 +118,7 @@ class Replica:
         counts = [len(state[key]) for key in ("optimizers", "settings", "also")]
         if counts != [len(self._whole), len(self._split), len(self._tracked)]:
             raise Unsupported("this worker and rank 0 were given other optimizers or also=")
-        also = map(_with_types_of, map(state_of, self._tracked), state["also"])
+        also = map(_like, map(state_of, self._tracked), state["also"])
         values = module, *state["optimizers"], *state["parts"], *also
         objects = self._module, *self._whole, *self._parts, *self._tracked
         loads = [*zip(objects, values, strict=True)]
@@ -200,16 +200,24 @@ def _settings(group: dict[str, Any]) -> dict[str, Any]:
     return settings
 
 
-def _with_types_of(ours: Any, theirs: Any) -> Any:
-    """A `defaultdict` or a named tuple has travelled as a plain one."""
+def _like(ours: Any, theirs: Any) -> Any:
+    """A `defaultdict` or a named tuple has travelled as a plain one.
+
+    A tensor that is equal stays ours, since something else of the script's may hold it too.
+    """
+    if isinstance(ours, np.ndarray) and form_of(ours) == form_of(theirs):
+        return ours if np.array_equal(ours, theirs) else theirs
+    if isinstance(ours, torch.Tensor) and form_of(ours) == form_of(theirs):
+        own, sent = private.local(ours), private.local(theirs)
+        return ours if private.is_plain(own) and own.equal(sent.to(own.device)) else theirs
     if isinstance(ours, dict) and isinstance(theirs, dict):
-        items = {key: _with_types_of(ours.get(key), each) for key, each in theirs.items()}
+        items = {key: _like(ours.get(key), each) for key, each in theirs.items()}
         typed = copy(ours if type(theirs) is dict else theirs)
         typed.clear()
         typed.update(items)
         return typed
     if isinstance(ours, list | tuple) and type(theirs) in (list, tuple):
-        parts = [*map(_with_types_of, ours, theirs), *theirs[len(ours) :]]
+        parts = [*map(_like, ours, theirs), *theirs[len(ours) :]]
         return getattr(ours, "_make", type(theirs))(parts)
     return theirs
 

@@ -5,6 +5,7 @@ A resume, a joiner's copy, `start_from` and the wrapper's first copy all load by
 - An object is given what was saved, in its order, as `torch.load` would give it.
 - The lists and dicts that a script can name stay the same objects, `param_groups` among them.
 - Only the tensors of a module or an optimizer, and those that were declared, are written in place.
+  A job also knows which tensors another object has had from the start, and fills those.
 """
 
 from collections import OrderedDict, deque

@@ -34,6 +34,12 @@ Nobody knows which pass is a turn's last until the turn is over, and the ring ag
 | Flush only the last pass | It would write off the residuals of a critic that this pass does not use. |
 | **Flush every pass of the turn** | Chosen. The first pass of the turn before asks, which suffices for one pass a turn. Otherwise an empty step of the ring asks. |
 
+## What an attempt to break it found
+
+- Under `fully_shard`, an output that is a dataclass was not hooked, and a shard of zeros passed for a cleared `.grad`. The processes now decide that together.
+- After a refusal, the hook gave sparse buckets to a backend that cannot sum them. They now travel dense.
+- The wrapper refuses a worker's own addition to `.grad` between two summed passes, which DDP averages. That stays: the guide forbids it, and it raises at once.
+
 ## Result
 
 A small language model on four workers, with eight micro-batches and one seed, ends at a loss of 3.364 in float32, 3.386 with `no_sync()`, and 3.377 without.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_flushed_checkpoint_is_exact_whatever_a_turn_holds`, `test_a_script_that_keeps_discarding_gradients_resumes_bit_for_bit`.
 
-**Cost.** With k > 1 summed passes a turn, a flush sends k + 1 of them as float32, and makes k empty steps. All workers must ask for it.
+**Cost.** With k > 1 summed passes a turn, a flush sends k + 1 of them as float32, and makes k empty steps. A first fix ended a job in which only rank 0 asked. Now each step shows whether all have asked alike, and a lone asker flushes more passes in place of empty steps: `test_one_worker_alone_may_ask_for_flushes`. A run's very first pass is still never a flush.

@@ -6,7 +6,7 @@
 
 **Cause.** Only what `DataParallel()` was given was watched.
 
-**Fix.** An optimizer is met at its first update, as under the hook. With compression, a replaced scaler that is used again raises.
+**Fix.** Such an optimizer's update counts as applying its parameters. A first fix adopted it whole, and an attempt to break that found three new bugs: it was kept for ever, a local pass was summed, and a local fine-tune was refused. With compression, a replaced scaler that is used again raises.
 
 **Test.** `test_an_optimizer_that_is_made_after_wrapping_ends_steps_too`, `test_a_second_scaler_may_replace_the_first_but_not_join_it`.
 

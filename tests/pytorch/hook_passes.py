@@ -67,7 +67,14 @@ def what_earlier_passes_have_left_is_not_compressed_again():
             assert ((backward(model)[2] - 1000).abs() < 1).all()
 
 
+def a_sparse_gradient_survives_a_nan_on_our_own_backend():
+    model = DistributedDataParallel(nn.Embedding(4, 1, sparse=True))
+    model.register_comm_hook(HookState(model), ddp_hook)
+    (model(torch.tensor([dist.get_rank()])) * [2, torch.nan][dist.get_rank()]).sum().backward()
+    assert str(model.module.weight.grad.to_dense().flatten().tolist()) == "[1.0, nan, 0.0, 0.0]"
+
+
 if __name__ == "__main__":
-    dist.init_process_group("gloo")
+    dist.init_process_group("ringsum" if "our_own" in sys.argv[1] else "gloo")
     globals()[sys.argv[1]]()
     dist.destroy_process_group()

@@ -1,6 +1,8 @@
 """A step ends at the update, however many summed passes it has, and whatever became of them."""
 
 import copy
+import gc
+import weakref
 
 import launching
 import pytest
@@ -104,9 +106,34 @@ def test_a_flushed_checkpoint_is_exact_whatever_a_turn_holds(job, wrap, passes, 
         return saves
 
     whole = job.each(range(2), run)[0]
-    assert all(whole[step][1]["exact"] for step in range(period, 9, period))
+    assert all(whole[step][1]["exact"] for step in range(max(period, 2), 9, period))
     assert not whole[11][1]["exact"]
     assert_identical([whole[11][0], job.each(range(2), lambda r: run(r, whole[4]))[0][11][0]])
+
+
+@pytest.mark.parametrize("passes", PASSES)
+def test_one_worker_alone_may_ask_for_flushes(job, wrap, passes):
+    def run(rank):
+        model, exact = wrap(nn.Linear(WIDTH, WIDTH), None, rank, 2), {}
+        model.flush_every(0 if rank else 4)
+        for step in model.steps(3, 12):
+            for number in range(PASSES[passes](step)):
+                model(batch(rank, step, number)).square().mean().backward()
+            model.optimizer.step()
+            model.zero_grad()
+            exact[model.step] = model.ringsum_state.state_dict()["exact"]
+        return exact[8], exact[10], exact[12]
+
+    assert job.each(range(2), run) == [(True, False, True)] * 2
+
+
+def test_an_optimizer_that_is_made_after_wrapping_is_neither_kept_nor_refused(wrap):
+    model = wrap(nn.Linear(1, 1))
+    model(torch.ones(1)).backward()
+    (later := torch.optim.SGD([*model.parameters(), nn.Parameter(torch.ones(1))])).step()
+    later = weakref.ref(later)
+    gc.collect()
+    assert later() is None
 
 
 def overflow(model, scaler):
@@ -144,6 +171,7 @@ def test_no_update_is_made_of_the_gradients_that_stand_for_an_overflow(wrap, men
     "case",
     [
         "a_nan_leaves_the_gradients_that_ddp_would",
+        "a_sparse_gradient_survives_a_nan_on_our_own_backend",
         "what_earlier_passes_have_left_is_not_compressed_again",
     ],
 )

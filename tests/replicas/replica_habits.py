@@ -8,6 +8,7 @@ import sys
 import time
 import weakref
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 
 from forked_replicas import WIDTH, build, log, main, once, replica, run, train, until, wrap
@@ -246,6 +247,28 @@ def summed_passes_are_sent_once_and_flushed(layout):
             optimizer.zero_grad()
         assert (error := (seen[0] / 8 - seen[2]).norm() / seen[2].norm()) < 3 / 16, error
         assert model.ringsum_state.state_dict()["exact"]
+
+    assert not any(run(script))
+
+
+def a_step_goes_on_through_a_dataclass_and_a_shard_of_zeros():
+    @dataclass
+    class Output:
+        loss: torch.Tensor
+
+    class Table(nn.Embedding):
+        def forward(self, factor):
+            return Output(super().forward(torch.tensor([0])).sum() * factor)
+
+    def script(rank):
+        module = fully_shard(Table(4, 1), mesh=DeviceMesh.from_group(replica(), "cpu"))
+        model = DataParallel(
+            module, torch.optim.SGD(module.parameters()), replica=replica(), bits=32
+        )
+        model.weigh(rank < 2)
+        for _ in range(2):
+            model(1 if rank < 2 else 100).loss.backward()
+        assert module.weight.grad.full_tensor()[0] == 2
 
     assert not any(run(script))
 

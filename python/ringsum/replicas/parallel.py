@@ -1,7 +1,7 @@
 """`DataParallel` for a process that is one of a replica's."""
 
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, cast
 
 import numpy as np
@@ -67,7 +67,9 @@ class DataParallel(parallel.DataParallel):
                 tensor.detach().copy_(shared)
         super().__init__(module, optimizer, **settings)
         if self._layout.sharded:
-            self._hooks.append(module.register_forward_hook(WeakHook(self._after_forward)))
+            self._accumulation.in_any_shard = self._in_any_shard
+        for each in self._layout.sharded:
+            self._hooks.append(each.register_forward_hook(WeakHook(self._after_forward)))
 
     @property
     def leads(self) -> bool:
@@ -82,6 +84,12 @@ class DataParallel(parallel.DataParallel):
             "the default group is this replica alone, so the leader has no rank in it; use "
             "model.collectives.broadcast(values)"
         )
+
+    def call(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        output = super().call(function, *args, **kwargs)
+        if self._layout.sharded and function is not self.module:
+            self._after_forward(function, args, output)
+        return output
 
     def save(self, state: Any, path: PathLike, **options: Any) -> Saved:
         """Every process of every replica calls it. The first replica writes its first process's
@@ -149,6 +157,10 @@ class DataParallel(parallel.DataParallel):
         for each in private.tensors_of(output):
             if each.requires_grad:
                 each.register_hook(WeakHook(self._accumulation.look))
+
+    def _in_any_shard(self, ours: list[bool]) -> list[bool]:
+        theirs = self._processes.gather("a pass that may add to an earlier one", ours)
+        return [*map(any, zip(*theirs, strict=True))]
 
     def _reshard(self) -> None:
         """After a forward pass with no backward pass, FSDP would go on with the old weights."""

@@ -4,7 +4,8 @@
 be compressed and held back once more in every pass. So only what has been added since is sent.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from itertools import compress
 
 import torch
 from torch import Tensor
@@ -25,6 +26,8 @@ class Accumulation:
         """This pass adds to the averages of an earlier one."""
         self.earlier: dict[Tensor, Tensor] = {}
         """Copies of those that are compressed. Every worker must have the same."""
+        self.in_any_shard: Callable[[list[bool]], list[bool]] = list
+        """Says of each optimizer whether it has a gradient, given whether this process has."""
         self._compressed = {p for p, name in names.items() if ring.tensor_bits[name] < 32}
         self._optimizers: list[Optimizer] = []
         self._updated: set[Optimizer] = set()
@@ -49,6 +52,11 @@ class Accumulation:
         """It leaves `earlier`, since after Ctrl-C the step may be delivered again."""
         self._filled, self._updated, self._found = [*filled], set(), {}
         self._is_untouched = True
+
+    def note_applied(self, parameters: set[Tensor]) -> None:
+        """By an optimizer that is not watched."""
+        if not parameters.isdisjoint(self._filled):
+            self._filled, self._found = [p for p in self._filled if p not in parameters], {}
 
     def look(self, *_: object) -> None:
         """In a backward pass, before autograd adds to any `.grad`."""
@@ -83,7 +91,8 @@ class Accumulation:
         filled = set(self._filled)
         idle = (each for each in self._optimizers if each not in self._updated)
         parts = [filled.intersection(parameters_of(each)) for each in idle]
-        kept = set[Tensor]().union(*filter(has_gradient, parts if self._optimizers else [filled]))
+        parts = parts if self._optimizers else [filled]
+        kept = set[Tensor]().union(*compress(parts, self.in_any_shard([*map(has_gradient, parts)])))
         return [p for p in self._filled if p in kept and p.grad is not None]
 
     def _earlier(self, parameter: Tensor) -> Tensor | None:

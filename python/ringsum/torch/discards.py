@@ -43,6 +43,8 @@ class Discards:
         """Some optimizer has applied a step. A script may also use `.grad` by hand, unseen."""
         self._earlier = self._latest = -math.inf
         """The last two steps that were thrown away."""
+        self.is_flush_due: Callable[[], bool] = bool
+        """For a reason of the script's, in the next step."""
         self._asked = -1
         """The last step that has been asked to flush."""
         self._owes_flush = self._has_warned = False
@@ -67,6 +69,11 @@ class Discards:
         self._carried = set()
         if self._compressed and not holds_any(averages.values()):
             self._filled = []
+
+    def note_applied(self, parameters: set[Tensor]) -> None:
+        """By an optimizer that is not watched."""
+        if not parameters.isdisjoint(self._filled):
+            self._filled = [p for p in self._filled if p not in parameters]
 
     def is_update_due(self) -> bool:
         """Whether `.grad` holds a step that the weights do not have yet."""
@@ -113,7 +120,7 @@ class Discards:
         """
         now = self._ring.next_step
         ages = [int(min(now - each, _RECENT_STEPS + 1)) for each in (self._earlier, self._latest)]
-        is_due = self._owes_flush or self._asked == now
+        is_due = self._owes_flush or self._asked == now or self.is_flush_due()
         return [int(is_due), *ages] if is_due or ages[1] <= _RECENT_STEPS else []
 
     def resume(self, recent: Sequence[int]) -> None:

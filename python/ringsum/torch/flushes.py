@@ -1,12 +1,20 @@
 """The values of `model.step` at which the script wants the residuals to be zero."""
 
 import logging
+import zlib
 from collections.abc import Callable
 
+import numpy as np
+
 from ringsum.core.ring import Ring
+from ringsum.core.step import Array, Step
 from ringsum.torch.progress import Progress
 
 logger = logging.getLogger("ringsum")
+
+_RIDING = "(held)"
+"""A value of every step, which has no other use."""
+_MARKS = 4096
 
 
 class Flushes:
@@ -17,6 +25,8 @@ class Flushes:
         # journal/flushes-and-absent-gradients.md.
         self.period = 0
         self._steps: set[int] = set()
+        self._mean_mark: float | None = None
+        """Over the workers, in the last step."""
         self._asked = -1
         """The last of the ring's steps that has been asked to flush."""
 
@@ -42,11 +52,29 @@ class Flushes:
         """
         is_first = not progress.passes
         then = progress.step + is_first
-        if self._is_due(then) and self._asked < ring.next_step:
+        if self.is_due_on_all(then) and self._asked < ring.next_step:
             self._ask(ring)
             make_empty_step()
-        if is_first:
+        # A worker that asks alone can make no empty step, so it asks in every pass that may matter.
+        if is_alone := self._mean_mark not in (None, self._mark()):
+            self.request(ring, then)
+        if is_first or is_alone:
             self.request(ring, then + 1)
+
+    def is_due_on_all(self, step: int) -> bool:
+        return self._is_due(step) and self._mean_mark == self._mark()
+
+    def metadata(self) -> dict[str, Array]:
+        return {_RIDING: np.array([mark], np.float32)} if (mark := self._mark()) else {}
+
+    def note_step(self, step: Step) -> None:
+        self._mean_mark = float(step.sums[_RIDING][0]) / len(step.members)
+
+    def _mark(self) -> int:
+        """Stands for all that this worker has asked for."""
+        if not (self.period or self._steps):
+            return 0
+        return 1 + zlib.crc32(repr((self.period, sorted(self._steps))).encode()) % _MARKS
 
     def _ask(self, ring: Ring) -> None:
         self._asked = ring.next_step + 1

@@ -302,8 +302,8 @@ class HookState:
 
     def _sum_as_ddp(self, values: Tensor) -> Tensor:
         model: Any = self._model()
-        dist.all_reduce(values, group=model.process_group)
-        return values
+        dist.all_reduce(dense := values.to_dense(), group=model.process_group)
+        return dense.to_sparse(1) if values.is_sparse else dense  # Few backends sum sparse ones.
 
 
 def _check(model: DistributedDataParallel, settings: Mapping[str, Any]) -> None:

@@ -200,10 +200,7 @@ class DataParallel(nn.Module):
         return self.collectives.save(write, path, remove=remove, merge=merge, is_result=is_result)
 
     def flush_every(self, steps: int) -> None:
-        """Has the residuals be zero whenever `step` is a multiple of that. 0 turns it off.
-
-        Every worker calls it, as it does `flush_at`.
-        """
+        """Has the residuals be zero whenever `step` is a multiple of that. 0 turns it off."""
         self._flushes.period = operator.index(steps)
 
     def flush_at(self, step: int) -> bool:
@@ -310,6 +307,7 @@ class DataParallel(nn.Module):
         self.ringsum_state = state = checkpoint.RingsumState(
             self.ring, self.module, self.progress, self._is_mid_step, self.digest, self._discards
         )
+        self._discards.is_flush_due = self._is_flush_due
         self.progress.before_loop = self._before_loop
         self.progress.is_update_due = self._is_update_due
         self._gradient_hooks = GradientHooks(self._summed, self._on_gradient)
@@ -328,16 +326,14 @@ class DataParallel(nn.Module):
 
     @torch.compiler.disable
     def _meet(self, optimizer: Optimizer) -> None:
-        """One that was made after wrapping, before its first update of these weights."""
+        """One that was made after wrapping ends a step too. It is neither kept nor guarded."""
         if not self._hooks or optimizer in self._optimizers:
             return
         known = {inner for each in self._optimizers for inner in with_inner(each)}
-        if known.isdisjoint(with_inner(optimizer)) and {*self._summed} & {
-            *parameters_of(optimizer)
-        }:
-            self._optimizers.append(optimizer)
-            self._hooks += self.progress.watch(optimizer)
-            self._watch(optimizer)
+        if known.isdisjoint(with_inner(optimizer)):
+            applied = {p for p in parameters_of(optimizer) if p.grad is not None}
+            self._discards.note_applied(applied)
+            self._accumulation.note_applied(applied)
 
     def _loaded_by_rank_0(self) -> Sequence[Any]:
         """Its state replaces the others', so it must not be of an earlier checkpoint."""
@@ -381,6 +377,9 @@ class DataParallel(nn.Module):
 
     def _is_update_due(self) -> bool:
         return bool(self._optimizers) and self._discards.is_update_due()
+
+    def _is_flush_due(self) -> bool:
+        return self._flushes.is_due_on_all(self.step + 1)
 
     def _is_mid_step(self) -> bool:
         return self.ring.last_outcome is not self.progress.last_outcome or self._is_update_due()
@@ -478,6 +477,7 @@ class DataParallel(nn.Module):
         if outcome is None or outcome is self.progress.last_outcome:
             is_sender = self.collectives.rank == self.follower.buffer_sender
             metadata = {"(fingerprint)": ours, **self._buffer_sync.metadata(is_sender, self.step)}
+            metadata |= self._flushes.metadata()
             outcome = self._exchange.finish(lambda: metadata, self.follower.note)
         self._deliver(outcome, ours)
 
@@ -492,6 +492,7 @@ class DataParallel(nn.Module):
         exchange, gradients = self._exchange, {}
         if isinstance(outcome, Step):
             self._replica.check(ours, outcome, self.step)
+            self._flushes.note_step(outcome)
             gradients = exchange.averages(outcome, self._scaling.loss_scale())
             if self._accumulation.is_continued and not outcome.sums["(weight)"][0]:
                 raise Unsupported(f"all gave a step's later pass the weight 0, but {ONE_WEIGHT}")

@@ -6,6 +6,7 @@ First comes what it needs of autograd, then of tensors and modules, then of DDP.
 import weakref
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
+from dataclasses import fields, is_dataclass
 from functools import partial
 from typing import Any, TypeGuard, cast
 
@@ -264,7 +265,10 @@ def rows_of(sparse: Tensor) -> Tensor:
 
 
 def tensors_of(output: object) -> list[Tensor]:
-    return [each for each in tree_leaves(output) if isinstance(each, Tensor)]
+    """In its containers and dataclasses."""
+    leaves = tree_leaves(output)
+    held = [getattr(x, field.name, None) for x in leaves if is_dataclass(x) for field in fields(x)]
+    return [each for each in leaves if isinstance(each, Tensor)] + (held and tensors_of(held))
 
 
 def before_loading(module: torch.nn.Module, hook: Callable[..., None]) -> Any:

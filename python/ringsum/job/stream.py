@@ -4,10 +4,11 @@ import math
 import os
 from collections.abc import Callable, Iterable, Mapping, Set
 from dataclasses import replace
+from functools import partial
 from itertools import islice
 from typing import Any
 
-from ringsum.job.data import Computed, Data, Source, digest_of, versioned
+from ringsum.job.data import Computed, Data, Listing, Source, digest_of, versioned
 from ringsum.job.errors import JobError, exiting_if_broken, whole
 from ringsum.job.seeds import Permutation, number_of
 
@@ -58,7 +59,8 @@ class Stream(Data):
             raise JobError("a function that lists the shards also orders them; drop shuffle=")
         listed = [] if callable(shards) else list(shards)
 
-        def units(seed: int, epoch: int, is_training: bool) -> Iterable[Any]:
+        def units(listing: Listing) -> Iterable[Any]:
+            seed, epoch, is_training, _ = listing
             if callable(shards):
                 return shards(seed, epoch)
             if not (is_training if shuffle is None else shuffle):
@@ -87,8 +89,8 @@ class Stream(Data):
         """
         most = whole("batches", batches)
 
-        def seeds(seed: int, _epoch: int, _is_training: bool) -> range:
-            return range(first := number_of(seed, "endless") % _SEEDS, first + _SEEDS)
+        def seeds(listing: Listing) -> range:
+            return range(first := number_of(listing.seed, "endless") % _SEEDS, first + _SEEDS)
 
         def read_some(seed: int) -> Iterable[Any]:
             return islice(read(seed), most)
@@ -116,6 +118,9 @@ class Stream(Data):
             for stream, weight in weights.items()
             for source in stream.sources
         ]
+        for at in [at for at, source in enumerate(sources) if source.is_endless][1:]:
+            read = partial(_read_apart, sources[at].read, number_of("mix", at, len(sources)))
+            sources[at] = replace(sources[at], read=read)
         return cls._of(sources, num_workers)
 
     @classmethod
@@ -123,3 +128,8 @@ class Stream(Data):
         stream = cls([], iter, key=str, num_workers=num_workers)
         stream.sources = sources
         return stream
+
+
+def _read_apart(read: Callable[[int], Iterable[Any]], offset: int, seed: int) -> Iterable[Any]:
+    """All endless sources list the same seeds, so a mix moves those of each but its first."""
+    return read((seed + offset) % (2 * _SEEDS))

@@ -70,6 +70,10 @@ class ReplicaExchange:
 
         self.ring = ReplicaRing(processes, settings["state"], join, is_sharded=bool(sharded))
 
+    @property
+    def is_stuck(self) -> bool:
+        return bool(self._real and self._real.is_stuck)
+
     def begin(self, weight: float | None, loss_scale: float = 1.0, **how: Any) -> None:
         """A second call in a round does nothing. The process's note says that it has given up."""
 
@@ -80,7 +84,7 @@ class ReplicaExchange:
             # FSDP has divided by the number of processes.
             scale = scale / self._processes.size if self._sharded else scale
             self._real.begin(sum(given) if given else None, scale, **how)
-            return self._gradients.open() if sum(given) else None
+            return self._gradients.open() if given else None
 
         how |= {"is_sum": True, "unscaled": True}
         if not self._has_begun:

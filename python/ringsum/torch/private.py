@@ -268,7 +268,8 @@ def tensors_of(output: object) -> list[Tensor]:
     """In its containers and dataclasses."""
     leaves = tree_leaves(output)
     held = [getattr(x, field.name, None) for x in leaves if is_dataclass(x) for field in fields(x)]
-    return [each for each in leaves if isinstance(each, Tensor)] + (held and tensors_of(held))
+    inner = tensors_of(held) if held else []
+    return [each for each in leaves if isinstance(each, Tensor)] + inner
 
 
 def before_loading(module: torch.nn.Module, hook: Callable[..., None]) -> Any:

@@ -6,6 +6,7 @@ First comes what it needs of autograd, then of tensors and modules, then of DDP.
 import weakref
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
+from dataclasses import fields, is_dataclass
 from functools import partial
 from typing import Any, TypeGuard, cast
 
@@ -14,7 +15,7 @@ from torch import Tensor
 from torch._C._distributed_c10d import GradBucket as GradBucket
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils._python_dispatch import TorchDispatchMode
-from torch.utils._pytree import keystr, tree_flatten_with_path, tree_leaves
+from torch.utils._pytree import tree_leaves
 
 from ringsum.torch.errors import Unsupported
 
@@ -264,15 +265,11 @@ def rows_of(sparse: Tensor) -> Tensor:
 
 
 def tensors_of(output: object) -> list[Tensor]:
-    return [each for each in tree_leaves(output) if isinstance(each, Tensor)]
-
-
-def leaves_by_name(state: Any) -> list[Any]:
-    try:
-        named, _ = tree_flatten_with_path(state)
-    except ValueError:  # A library has registered a container whose parts have no names.
-        return tree_leaves(state)
-    return [leaf for _, leaf in sorted(named, key=lambda each: keystr(each[0]))]
+    """In its containers and dataclasses."""
+    leaves = tree_leaves(output)
+    held = [getattr(x, field.name, None) for x in leaves if is_dataclass(x) for field in fields(x)]
+    inner = tensors_of(held) if held else []
+    return [each for each in leaves if isinstance(each, Tensor)] + inner
 
 
 def before_loading(module: torch.nn.Module, hook: Callable[..., None]) -> Any:

@@ -48,6 +48,15 @@ pub struct Outgoing<'a, const N: usize> {
     pub content: Content,
 }
 
+/// How a block is to be divided by its weights.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Weighing {
+    /// Only if that leaves it at most this energy.
+    Within(f64),
+    /// Its weights are even, in place of its tensor's.
+    Even,
+}
+
 impl<const N: usize> Outgoing<'_, N> {
     #[inline(always)]
     fn vector<V: Vector>(&self, i: usize) -> V {
@@ -75,15 +84,23 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         self.rotation.key
     }
 
-    /// Writes `message`. Values that are not finite give a message of zeros.
+    /// For a message with this header, of a block of `len` values.
+    #[inline(always)]
+    pub fn as_sent(self, header: Header, len: usize) -> Self {
+        Self { weights: self.weights.as_sent(header, len), ..self }
+    }
+
+    /// Writes `message`, unless the `weighing` forbids it, and says whether it has. Values that are
+    /// not finite give a message of zeros.
     #[inline(always)]
     pub fn compress<V: Vector>(
         self,
         &Compressor { bits, scale, gain, spacing }: &Compressor<N>,
         outgoing: Outgoing<'_, N>,
+        weighing: Weighing,
         message: &mut [u8],
         scratch: &mut [V; N],
-    ) {
+    ) -> bool {
         // A block of extreme size is zoomed to an energy near 1, by a power of two.
         let (mut outgoing, mut unzoom, zoomed) = (outgoing, 1.0, &mut None);
         if !ORDINARY_ENERGY.contains(&outgoing.rough_energy) && outgoing.rough_energy != 0.0 {
@@ -106,7 +123,12 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         );
         let energy = energy.total();
         if !(NEGLIGIBLE_ENERGY..f32::INFINITY).contains(&energy) {
-            return message.fill(0);
+            message.fill(0);
+            return true;
+        }
+        if matches!(weighing, Weighing::Within(most) if f64::from(energy) * unzoom * unzoom > most)
+        {
+            return false;
         }
 
         // Start the root and the division now, so that the rotation hides their latency.
@@ -129,7 +151,9 @@ impl<'a, const N: usize> BlockCodec<'a, N> {
         };
         // Drawing by the energy keeps the errors of a block's hops independent.
         let dither = self.key().draw(energy.to_bits().into());
-        Header::new(f64::from(scale) * unzoom, outgoing.content, dither).write(message);
+        let is_even = weighing == Weighing::Even;
+        Header::new(f64::from(scale) * unzoom, outgoing.content, is_even, dither).write(message);
+        true
     }
 
     /// Gives the dot product of the rotated block with its levels.

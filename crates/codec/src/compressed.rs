@@ -5,7 +5,7 @@
 
 use bytemuck::Zeroable;
 
-use crate::block::{BlockCodec, Compressor, Outgoing};
+use crate::block::{BlockCodec, Compressor, Outgoing, Weighing};
 use crate::delivery::Delivery;
 use crate::feedback::{Backlog, Feedback};
 use crate::header::{Content, Header};
@@ -18,7 +18,7 @@ use crate::message;
 use crate::simd::{Kernel, LANES, PREFETCH_BLOCKS, Vector, inlined, rarely};
 use crate::stage::{Ledger, Stage};
 use crate::vectors::{Aligned, ORDINARY_ENERGY, Values, blocks, blocks_mut, energy, zeros};
-use crate::weights::{Spread, Weigher};
+use crate::weights::{Spread, Weigher, Weights};
 
 /// A message is stale if it has this many times the energy of its fresh input. A stale child's
 /// gradients count as stale too, so at 2 one such leaf could mark all that lie above it.
@@ -76,7 +76,8 @@ impl<const N: usize> Kernel for Sum<'_, '_, N> {
         };
         let limit = context.backlog_limit(&run);
         let compressor = Compressor::new(context, bits);
-        let mut weigher = Weigher::new(context.state.matrix(run.tensor), run);
+        let matrix = context.state.matrix(run.tensor);
+        let mut weigher = Weigher::new(matrix, run);
         let mut ledger = Ledger::<V>::new();
         let (mut scratch, mut live) = (zeros::<V, N>(), Aligned([[[0.0; LANES]; N]; 2]));
         let mut rooms = [Room::<N>::zeroed(); BATCH];
@@ -194,15 +195,46 @@ impl<const N: usize> Kernel for Sum<'_, '_, N> {
                 };
                 let outgoing =
                     Outgoing { input: sent.0, residual: fed.0, fraction, rough_energy, content };
-                if let Some(mask) = &mask {
+                let (energies, len) = ((rough_energy, input.fresh_energy), run.block_len);
+                let mut weighing = match (content, matrix, &mask) {
+                    (Content::Drowned | Content::Idle, ..) => Weighing::Even,
+                    (_, None, _) => Weighing::Within(f64::INFINITY),
+                    (_, _, None) => {
+                        Weighing::Within(coder.weights.most_weighed::<V>(energies, len, None))
+                    }
+                    (_, _, mask) => Weighing::Within(V::call(inlined!(move || {
+                        coder.weights.most_weighed::<V>(energies, len, mask.as_ref())
+                    }))),
+                };
+                let masked = mask.as_ref().map(|mask| Masked {
+                    context: &context,
+                    run: &run,
+                    index,
+                    mask,
+                    bits,
+                });
+                let coder = &mut block.coder;
+                loop {
+                    if weighing == Weighing::Even {
+                        rarely();
+                        coder.weights = Weights::even(len);
+                    }
+                    let is_written = if let Some(masked) = masked {
+                        rarely();
+                        masked.compress::<V, N>(coder.weights, outgoing, weighing, message)
+                    } else {
+                        coder.compress(&compressor, outgoing, weighing, message, &mut scratch)
+                    };
+                    if is_written {
+                        break;
+                    }
+                    weighing = Weighing::Even;
+                }
+                if let Some(masked) = masked {
                     rarely();
-                    let masked = Masked { context: &context, run: &run, index, mask, bits };
-                    masked.compress::<V, N>(coder.weights, outgoing, message);
                     ledger.stage_extreme(stage, &masked.values(coder.weights, message));
                     block.is_staged = true;
-                    continue;
                 }
-                coder.compress(&compressor, outgoing, message, &mut scratch);
             }
 
             for block in batch.iter().flatten() {

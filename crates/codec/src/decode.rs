@@ -130,8 +130,9 @@ impl<const N: usize> Kernel for Compressed<'_, '_, N> {
         for (index, message) in messages.enumerate() {
             let key = context.key.child((run.first_block + index) as u64);
             let weights = weigher.next_block::<V>(false, &mut spread);
-            let coder = BlockCodec::new(context.tables, key, weights);
             let header = Header::read(message);
+            let coder =
+                BlockCodec::new(context.tables, key, weights).as_sent(header, run.block_len);
             match (header.ordinary_scale(), extras.masks.get(index), extras.outliers.get(index)) {
                 (Some(scale), None, None) => {
                     coder.unpack(message, bits, &mut scratch);

@@ -44,6 +44,7 @@ impl<'a, const N: usize> Input<'a, N> {
                     continue;
                 }
                 let (header, from) = (Header::read(bytes), if is_own { own } else { &*last });
+                let coder = coder.as_sent(header, run.block_len);
                 if let Some(mask) = extras.masks.get(index) {
                     rarely();
                     let masked = Masked { context, run, index, mask, bits };

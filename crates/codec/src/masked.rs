@@ -2,7 +2,7 @@
 //!
 //! If its live values fit a shorter rotation, they travel as a shorter block, which pays for the mask.
 
-use crate::block::{BlockCodec, Compressor, Outgoing};
+use crate::block::{BlockCodec, Compressor, Outgoing, Weighing};
 use crate::context::Context;
 use crate::header::{Content, Header};
 use crate::layout::{BLOCK_LEN, Run, rotation_len};
@@ -36,17 +36,18 @@ pub fn message_len(run: &Run, mask: Mask, bits: u8) -> usize {
 }
 
 impl Masked<'_> {
-    /// `outgoing` must be zero in the mask's places.
+    /// As [`BlockCodec::compress`]. `outgoing` must be zero in the mask's places.
     #[inline(always)]
     pub fn compress<V: Vector, const N: usize>(
         self,
         weights: Weights<'_, N>,
         outgoing: Outgoing<'_, N>,
+        weighing: Weighing,
         message: &mut [u8],
-    ) {
+    ) -> bool {
         let Outgoing { input, residual, fraction, rough_energy, content } = outgoing;
         let parts = [input, residual, weights.inverse].map(|part| part.as_flattened());
-        self.compress_parts::<V>(parts, (fraction, rough_energy, content), message);
+        self.compress_parts::<V>(parts, (fraction, rough_energy, content, weighing), message)
     }
 
     /// The block's shape, as in [`BlockCodec::expand`], with its signs.
@@ -95,9 +96,9 @@ impl Masked<'_> {
     fn compress_parts<V: Vector>(
         self,
         parts: [&[f32]; 3],
-        rest: (f32, f64, Content),
+        rest: (f32, f64, Content, Weighing),
         message: &mut [u8],
-    ) {
+    ) -> bool {
         V::call(inlined!(move || {
             let vectors = vectors(self.run, *self.mask);
             if vectors == LANES {
@@ -113,20 +114,26 @@ impl Masked<'_> {
                 4 => self.compress_as::<V, 4>(parts, rest, message),
                 _ => self.compress_as::<V, 8>(parts, rest, message),
             }
-        }));
+        }))
     }
 
     #[inline(always)]
     fn compress_as<V: Vector, const M: usize>(
         self,
         [input, residual, inverse]: [&[f32]; 3],
-        (fraction, rough_energy, content): (f32, f64, Content),
+        (fraction, rough_energy, content, weighing): (f32, f64, Content, Weighing),
         message: &mut [u8],
-    ) {
+    ) -> bool {
         let (input, residual) = (&blocks(input)[0], &blocks(residual)[0]);
         let outgoing = Outgoing { input, residual, fraction, rough_energy, content };
         let compressor = Compressor::new(*self.context, self.bits);
-        self.coder::<M>(inverse).compress::<V>(&compressor, outgoing, message, &mut zeros());
+        self.coder::<M>(inverse).compress::<V>(
+            &compressor,
+            outgoing,
+            weighing,
+            message,
+            &mut zeros(),
+        )
     }
 
     /// Without the weights. What it leaves in the mask's places means nothing.

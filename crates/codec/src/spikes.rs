@@ -30,6 +30,8 @@ const USUAL_RISE: f64 = 2.0;
 /// How fast it may fall in steps that lack some member, whose gradient may be the largest. That is
 /// as fast as residuals fall at the least feedback, so such a fall never calls for a flush.
 const PARTIAL_FALL: f64 = 0.85;
+/// Gradients make at least this share of a drowned block's energy, by the limit on its feedback.
+const LEAST_FRESH_SHARE: f64 = 1.0 / 128.0;
 /// Stale residuals wait for so many steps, since a loss may have a large term in every 16th.
 const MOST_STALE_STEPS: u8 = 32;
 /// Marks the saved byte as a count of stale steps, where it is otherwise the width of a flush.
@@ -241,7 +243,8 @@ impl SpikeWatch {
             let flushed = error_share * self.residual;
             // What drowned the gradient may be only the least part of such a residual.
             let unseen = drowned / square(Feedback::least_fraction(settings) * f64::from(share));
-            let is_cheap = cheap_share * flushed.max(unseen) < limit / 2.0 * self.usual;
+            let least = self.usual.max(LEAST_FRESH_SHARE * drowned);
+            let is_cheap = cheap_share * flushed.max(unseen) < limit / 2.0 * least;
             // At 32 bits there would be no limit on a backlog.
             let is_cheap = is_cheap || settings.writes_off();
             self.flush_bits = Some(if is_cheap { CHEAP_FLUSH_BITS } else { PLAIN_BITS });

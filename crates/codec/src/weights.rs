@@ -1,13 +1,22 @@
 //! Spreads row and column scales out over the values of one block.
+//!
+//! Scales come from past steps, and a value that is far above its usual size would put a magnified
+//! error on all the others. So each hop works out what the weights would do to its block's error,
+//! and sends the block *even*, without them, if that is much worse. See journal/even-blocks.md.
 
 use std::iter::Zip;
 use std::slice::Iter;
 
+use crate::header::Header;
 use crate::layout::{BLOCK_LEN, Run};
+use crate::mask::Mask;
 use crate::matrix::{Segment, Segments};
 use crate::scales::Matrix;
 use crate::simd::{LANES, Line, Vector};
-use crate::vectors::{Aligned, Values, blocks};
+use crate::vectors::{Aligned, Dot, Values, blocks};
+
+/// Weights may add to a block's error this many times what its gradients alone would have if even.
+const MOST_ADDED_ERROR: f64 = 1.0;
 
 /// For each value of a block, its usual size relative to the others, and one over that. Past the
 /// end of a short block both are zero, which keeps its padding zero.
@@ -53,8 +62,7 @@ impl<'a, const N: usize> Weigher<'a, N> {
             return Weights { direct, inverse };
         }
         let Some((matrix, next)) = &mut self.matrix else {
-            let even = &EVEN.0.as_flattened()[BLOCK_LEN - self.run.block_len..];
-            return Weights::new(even, even);
+            return Weights::even(self.run.block_len);
         };
         let (matrix, segments) = (*matrix, next.clone());
         next.advance();
@@ -111,6 +119,39 @@ impl<'a, const N: usize> Weights<'a, N> {
     #[inline(always)]
     fn new(direct: &'a [f32], inverse: &'a [f32]) -> Self {
         Self { direct: &blocks(direct)[0], inverse: &blocks(inverse)[0] }
+    }
+
+    /// For a block of `len` values.
+    #[inline(always)]
+    pub fn even(len: usize) -> Self {
+        let even = &EVEN.0.as_flattened()[BLOCK_LEN - len..];
+        Self::new(even, even)
+    }
+
+    /// Those with which a block of `len` values was sent.
+    #[inline(always)]
+    pub fn as_sent(self, header: Header, len: usize) -> Self {
+        if header.is_even() { Self::even(len) } else { self }
+    }
+
+    /// The most energy that a block may have once it is divided by these. It had `energy` before,
+    /// of which this step's gradients make `fresh_energy`. Each of its `len` values gets the same
+    /// part of that as error, times its weight's square, but for those in the `mask`.
+    #[inline(always)]
+    pub fn most_weighed<V: Vector>(
+        self,
+        (energy, fresh_energy): (f64, f64),
+        len: usize,
+        mask: Option<&Mask>,
+    ) -> f64 {
+        let mut squares = Dot::new();
+        for i in 0..N {
+            let weights = V::load(&self.direct[i]);
+            let live = if let Some(mask) = mask { mask.clear(i, weights) } else { weights };
+            squares.add(live, live);
+        }
+        let live = len - mask.map_or(0, |mask| mask.count());
+        (energy + MOST_ADDED_ERROR * fresh_energy) * f64::from(live as f32 / squares.total())
     }
 }
 

@@ -39,7 +39,7 @@ FN void deliver_block(const Span *span, u32 index) {
     } else {
         Coder coder = coder_of(span, index);
         read_levels(v, message, span->bits);
-        expand(v, span, &coder, read_mask(span->masks, index));
+        expand(v, span, &coder, read_mask(span->masks, index), header >= EVEN);
         Block squares;
         F lanes = splat(0);
         EACH(i, 16) squares[i] = v[i] * v[i], lanes = lanes + squares[i];

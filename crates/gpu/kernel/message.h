@@ -3,16 +3,22 @@
 // A block's message is aligned only to two bytes. A lane's codes make a string of up to four words,
 // which is shifted by four codes at a time, so that one copy of the code serves every width.
 
-enum { STALE = 1 << 15, IDLE = 1, ORIGIN = (1023 - 256) << 6, DROPPED_BITS = 46 };
+enum { EVEN = 1 << 15, FRESH = 1, IDLE = 2, ORIGIN = (1023 - 256) << 6, DROPPED_BITS = 46 };
+
+FN bool is_stale(u32 header) { return (header & (EVEN | FRESH)) == EVEN; }
 
 FN u64 message_at(u32 index, u32 bits) { return (u64)index * (2 + 32 * bits); }
 
+FN u32 code_of(u32 header) {
+    return header < EVEN ? header : header & ~(EVEN | (header & FRESH ? FRESH : IDLE));
+}
+
 FN double scale_of(u32 header) {
-    return float64((u64)((header & (STALE - 1)) + ORIGIN) << DROPPED_BITS);
+    return float64((u64)(code_of(header) + ORIGIN) << DROPPED_BITS);
 }
 
 FN bool has_ordinary_scale(u32 header) {
-    u32 exponent = (header & (STALE - 1)) >> 6;
+    u32 exponent = code_of(header) >> 6;
     return exponent >= 256 - 120 && exponent < 256 + 120;
 }
 

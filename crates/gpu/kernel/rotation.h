@@ -110,9 +110,10 @@ FN void rotate(Block v, const Span *span, const Coder *coder) {
 }
 
 // From a block's levels to its shape.
-FN void expand(Block v, const Span *span, const Coder *coder, Mask mask) {
+FN void expand(Block v, const Span *span, const Coder *coder, Mask mask, bool is_even) {
     EACH(which, 3) turn(v, span, coder, 2 - which);
-    deal(v, SECOND_DEAL), transform(v), weigh(v, span, coder, DIRECT);
+    deal(v, SECOND_DEAL), transform(v);
+    if (!is_even) weigh(v, span, coder, DIRECT);
     EACH(i, 16) v[i] = flip(v[i], coder->signs, i);
     clear(v, mask);
 }

@@ -26,30 +26,44 @@ FN bool add_children(Block input, const Span *span, u32 index, const Coder *code
         Child child = span->children[k];
         const u8 *message = child.message + message_at(index, (u32)child.bits);
         u32 header = *(const u16 *)message;
-        has_stale |= header >= STALE;
-        if (!header || header / STALE != stale) continue;
+        has_stale |= is_stale(header);
+        if (!header || is_stale(header) != stale) continue;
         Mask mask = read_mask(child.masks, index);
         *is_odd |= mask.count >= MANY_ZEROS || !has_ordinary_scale(header);
         Block v;
         read_levels(v, message, (u32)child.bits);
-        expand(v, span, coder, mask);
+        expand(v, span, coder, mask, header >= EVEN);
         EACH(i, 16) input[i] = input[i] + v[i] * (float)scale_of(header);
     }
     return has_stale;
 }
 
+// Divides `v` by its weights, unless its error would then be above that of an even block of the
+// energy `most`. Says whether it has.
+FN bool try_to_weigh(Block v, const Span *span, const Coder *coder, Mask mask, double most) {
+    Block trial;
+    EACH(i, 16) trial[i] = splat(1);
+    weigh(trial, span, coder, DIRECT), clear(trial, mask);
+    most *= (double)((float)(256 - mask.count) / squares_of(trial));
+    EACH(i, 16) trial[i] = v[i];
+    weigh(trial, span, coder, INVERSE);
+    if ((double)squares_of(trial) > most) return false;
+    EACH(i, 16) v[i] = trial[i];
+    return true;
+}
+
 // Writes the message of `v`, leaves its levels there, and gives its header, or 0 if it is odd.
-FN u32 compress(Block v, const Span *span, u8 *message, const Coder *coder, u32 content) {
-    weigh(v, span, coder, INVERSE);
+// `kind` has the header's flag and its ending.
+FN u32 compress(Block v, const Span *span, u8 *message, const Coder *coder, u32 kind) {
     float weighed = squares_of(v);
     if (!(weighed >= 0x1p-110f && weighed <= 0x1.fffffep127f)) return 0;
     rotate(v, span, coder);
     float overlap = quantize(v, span->rules.spacing * sqrtf(weighed), span->bits);
-    bool shrinks = content || span->rules.least_error;
+    bool shrinks = is_stale(kind) || span->rules.least_error;
     float scale = shrinks ? overlap / (span->rules.gain * squares_of(v)) : weighed / overlap;
-    u64 dither = draw(coder->key, bits32(weighed)) >> (64 - DROPPED_BITS);
-    u32 header = (u16)(((bits64(scale) + dither) >> DROPPED_BITS) - ORIGIN);
-    if (content) header = (header & ~IDLE) | content;
+    u32 ending_bits = is_stale(kind) ? 2 : kind ? 1 : 0, dropped = DROPPED_BITS + ending_bits;
+    u64 dither = draw(coder->key, bits32(weighed)) >> (64 - dropped);
+    u32 header = (u16)(((bits64(scale) + dither) >> dropped << ending_bits) - ORIGIN) | kind;
     *(u16 *)message = (u16)header;
     write_levels(v, message, span->bits);
     return has_ordinary_scale(header) ? header : 0;
@@ -109,11 +123,14 @@ FN u32 try_to_sum(const Span *span, u32 index) {
         double rough = fmax(sent_energy, total) + (double)(fraction * fraction) * fed_energy;
         if (rough >= 0x1p60) return LEFT;
         bool is_drowned = rough > 3.0 * fresh && !rules->is_flush;
-        u32 content = fresh == 0 ? STALE | IDLE : is_drowned ? STALE : 0;
+        u32 kind = fresh == 0 ? EVEN | IDLE : is_drowned ? EVEN : 0;
         EACH(i, 16) sent[i] = mul_add(fed[i], splat(fraction), sent[i]);
-        u32 header = compress(sent, span, message, &coder, content);
+        if (!kind && span->columns && !try_to_weigh(sent, span, &coder, mask, rough + fresh)) {
+            kind = EVEN | FRESH;
+        }
+        u32 header = compress(sent, span, message, &coder, kind);
         if (!header) return LEFT;
-        expand(sent, span, &coder, mask);
+        expand(sent, span, &coder, mask, header >= EVEN);
         EACH(i, 16) input[i] = input[i] - sent[i] * (float)scale_of(header);
     }
     EACH(i, 16) residual[i] = input[i] + residual[i];

@@ -2,7 +2,7 @@
 
 use ringsum_codec::StateError;
 
-use crate::simulation::{Ring, Tree, tensor, tuned};
+use crate::simulation::{Ring, Tree, energy, tensor, tuned};
 
 /// Every other row and every other column is a quarter of the size, and every fourth row is idle.
 fn size(place: usize, columns: usize) -> f32 {
@@ -62,6 +62,37 @@ fn a_spike_or_a_new_loss_scale_does_not_upset_them() {
     assert!(relative_error_after(&mut ring, 64, &[1.0; 40]) < 0.3);
     for loss_scale in [65536.0, 1e20, 0.5] {
         assert!(relative_error_after(&mut ring, 64, &[loss_scale; 70]) < 0.25, "{loss_scale}");
+    }
+}
+
+/// The worst step's squared error over its sum's energy. `size` takes the step, row and column.
+fn worst_error(columns: usize, scales: &str, size: fn(usize, usize, usize) -> f32) -> f64 {
+    let settings = tuned(2, &[("row_column_scales", scales)]);
+    let mut ring = Ring::new(Tree::both_ways(&[2]), vec![tensor(&[99, columns])], settings);
+    let errors = (0..340).map(|step| {
+        let gradients = ring.gradients(|_, place| size(step, place / columns, place % columns));
+        energy(&ring.errors(&gradients)) / gradients.iter().map(|it| energy(it)).sum::<f64>()
+    });
+    errors.fold(0.0, f64::max)
+}
+
+#[test]
+fn what_they_have_learned_never_makes_a_step_much_worse() {
+    fn wakes(step: usize, at: usize, quiet: f32) -> f32 {
+        if step < 300 && at % 2 == 1 { quiet } else { 1.0 }
+    }
+    let sizes: [fn(usize, usize, usize) -> f32; 5] = [
+        |step, _, column| wakes(step, column, 0.0),
+        |step, _, column| wakes(step, column, 0.01),
+        |step, row, _| wakes(step, row, 0.01),
+        |step, _, column| if column % 2 == 0 || step % 150 == 149 { 1.0 } else { 0.0 },
+        |step, row, column| if column == 0 || (row + step) % 5 == 0 { 1.0 } else { 0.0 },
+    ];
+    for (case, size) in sizes.into_iter().enumerate() {
+        for columns in [10, 64, 256, 300] {
+            let [with, without] = ["on", "off"].map(|scales| worst_error(columns, scales, size));
+            assert!(with < 2.0 * without, "case {case}, {columns} columns: {with} for {without}");
+        }
     }
 }
 

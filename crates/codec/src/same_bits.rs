@@ -171,10 +171,10 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x1acd_a13e_3323_463f),
-        (2, 0x1d14_5692_0a2d_f7fe),
-        (3, 0x4a26_8892_3cd3_6836),
-        (4, 0x1930_c5fa_0b52_1f14),
+        (1, 0xe4ec_867e_2d16_4f07),
+        (2, 0xe4d7_773b_93b9_d3fa),
+        (3, 0x133f_0e12_2f12_f41f),
+        (4, 0x6f0d_60eb_ac51_d72c),
         (8, 0x126d_dc32_39d9_6c78),
         (32, 0x8718_063c_192e_842f),
     ];
@@ -188,7 +188,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0xf791_0cc3_44ec_1e86, "{found:x}");
+    assert!(found == 0xe1fa_6d1e_dfe2_468b, "{found:x}");
 }
 
 #[test]

@@ -137,6 +137,9 @@ class RawStep:
     attempts: int
     measures: list[list[float]]
     totals: list[float]
+    error: float
+    widened: list[tuple[int, int]]
+    kept_stale: list[int]
     waiting_share: float
     summary: tuple[float, float, int, float] | None
     outlier: tuple[int, float] | None

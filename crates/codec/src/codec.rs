@@ -10,7 +10,7 @@ use crate::delivery::Delivery;
 use crate::encode::{self, BadValue, Encode, Encoded, Fate};
 use crate::feedback::Load;
 use crate::findings::Findings;
-use crate::layout::{BLOCK_LEN, Form, Layout, Run, TensorSpec};
+use crate::layout::{BLOCK_LEN, Form, Layout, Run, TensorSpec, Width};
 use crate::matrix::Dimensions;
 use crate::measure::{Measure, Measures};
 use crate::message::Message;
@@ -24,6 +24,7 @@ use crate::sparse::Reader;
 use crate::spikes::Energies;
 use crate::state::{SharedState, StateError};
 use crate::tally::Tallies;
+use crate::widening::{MEASURED_TENSORS, MOST_BITS};
 
 /// An attempt is `begin`, then `encode` and `decode` of every block from any threads, and then
 /// `commit` if the step commits.
@@ -39,6 +40,8 @@ pub struct Codec {
     measures: Measures,
     /// Of our own residuals in this attempt, by tensor.
     fates: Vec<Fate>,
+    /// The extra bits that we ask for in this attempt, by tensor.
+    requests: Vec<u8>,
     /// The size of the largest value in each of our own tensors, once this attempt has had to know.
     largest: Vec<OnceLock<f32>>,
     /// See [`Context::delivers_all`].
@@ -69,6 +72,7 @@ impl Codec {
             key: Key(seed).child(1),
             measures: Measures::new(0..dimensions.len()),
             fates: vec![Fate::Counts; dimensions.len()],
+            requests: vec![0; dimensions.len()],
             largest: vec![OnceLock::new(); dimensions.len()],
             delivers_all: false,
             divisor: None,
@@ -116,12 +120,14 @@ impl Codec {
         self.tallies.clear();
         self.measures.clear();
         self.fates.fill(Fate::Counts);
+        self.requests.fill(0);
         self.divisor.iter_mut().for_each(|(_, sum)| _ = sum.take());
         self.delivers_all = delivers_all;
         self.written_off().into_iter().for_each(|tensor| self.fates[tensor] = Fate::Discarded);
         self.largest.fill_with(OnceLock::new);
-        let (flushes, is_plain) = (self.state.flushes(), delivers_all || self.state.is_draining());
-        self.layout.set_flushes(flushes.map(|bits| is_plain.then_some(PLAIN_BITS).or(bits)));
+        let plain =
+            (delivers_all || self.state.is_draining()).then_some(Width::Flush { bits: PLAIN_BITS });
+        self.layout.set_widths(self.state.widths().map(|width| plain.unwrap_or(width)));
     }
 
     /// Whether this attempt delivers the residuals even of members that have no gradient.
@@ -131,8 +137,17 @@ impl Codec {
 
     /// The tensors whose stale residuals this attempt drops, on all members. The caller must say so.
     pub fn written_off(&self) -> Vec<usize> {
+        if self.settings.writes_off { self.overdue() } else { Vec::new() }
+    }
+
+    /// Those whose stale residuals it keeps instead, or delivers if it delivers all. Likewise.
+    pub fn kept_stale(&self) -> Vec<usize> {
+        if self.settings.writes_off { Vec::new() } else { self.overdue() }
+    }
+
+    fn overdue(&self) -> Vec<usize> {
         let cannot_wait = self.delivers_all || self.state.is_draining();
-        let is_due = |&tensor: &usize| self.state.watch(tensor).is_written_off(cannot_wait);
+        let is_due = |&tensor: &usize| self.state.watch(tensor).is_overdue(cannot_wait);
         (0..self.fates.len()).filter(is_due).collect()
     }
 
@@ -145,9 +160,35 @@ impl Codec {
         &self.fates
     }
 
+    /// The extra bits that we ask for, by tensor. They are set after `begin`, for that attempt.
+    pub fn requests_mut(&mut self) -> &mut [u8] {
+        &mut self.requests
+    }
+
+    pub fn requests(&self) -> &[u8] {
+        &self.requests
+    }
+
+    /// The tensors whose ordinary steps now have more than their usual bits, and how many they have.
+    pub fn widened(&self) -> Vec<(usize, u8)> {
+        let widened = |tensor| {
+            let usual = self.layout.usual_bits(tensor);
+            let bits = (usual + self.state.extra_bits(tensor)).min(MOST_BITS);
+            (bits > usual).then_some((tensor, bits))
+        };
+        (0..self.fates.len()).filter_map(widened).collect()
+    }
+
+    /// The tensors whose errors the votes of this attempt add up.
+    pub fn in_turn(&self) -> impl Iterator<Item = usize> + use<> {
+        let tensors = self.fates.len();
+        let first = (self.state.steps % tensors.max(1) as u64) as usize * MEASURED_TENSORS;
+        (first..first + MEASURED_TENSORS.min(tensors)).map(move |place| place % tensors)
+    }
+
     /// The steps that have committed since the last whose sum of this tensor was thrown away.
     pub fn steps_since_discard(&self, tensor: usize) -> Option<u64> {
-        Some(self.state.recent(tensor).since_discard).filter(|&steps| steps > 0)
+        Some(self.state.recent(tensor).since_discard.into()).filter(|&steps| steps > 0)
     }
 
     /// The tensors that no member added to this attempt, once all of it has been decoded. One that
@@ -294,7 +335,7 @@ impl Codec {
             encode::encode(
                 self.level,
                 context,
-                (measures, &self.fates, &self.largest),
+                (measures, &self.fates, &self.requests, &self.largest),
                 job,
                 residents,
                 checksum,
@@ -380,7 +421,7 @@ impl Codec {
             }
         });
         tallies.clear();
-        layout.set_flushes(state.flushes());
+        layout.set_widths(state.widths());
     }
 
     /// Members with the same digest decode the same bytes to the same sums.
@@ -412,7 +453,7 @@ impl Codec {
         *state = with_standard_floats(|| {
             state.loaded(bytes).or_else(|error| recast(false).or_else(|| recast(true)).ok_or(error))
         })?;
-        self.layout.set_flushes(self.state.flushes());
+        self.layout.set_widths(self.state.widths());
         Ok(())
     }
 

@@ -22,7 +22,7 @@ use crate::weights::{Spread, Weigher, Weights};
 
 /// A message is stale if it has this many times the energy of its fresh input. A stale child's
 /// gradients count as stale too, so at 2 one such leaf could mark all that lie above it.
-const STALE_ABOVE: f64 = 3.0;
+pub const DROWNED_ABOVE: f64 = 3.0;
 
 /// A batch, and the next one that is being fetched, fit the first-level cache.
 const BATCH: usize = PREFETCH_BLOCKS;
@@ -188,7 +188,7 @@ impl<const N: usize> Kernel for Sum<'_, '_, N> {
                     sent.1.max(input.energy) + f64::from(fraction * fraction) * fed.1;
                 let content = match input.fresh_energy {
                     0.0 => Content::Idle,
-                    fresh if rough_energy > STALE_ABOVE * fresh && !run.is_flush => {
+                    fresh if rough_energy > DROWNED_ABOVE * fresh && !run.is_flush => {
                         Content::Drowned
                     }
                     _ => Content::Fresh,

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use crate::context::Context;
 use crate::delivery::Delivery;
 use crate::header::Header;
-use crate::holdback::Holdback;
+use crate::holdback::{Holdback, Pacing};
 use crate::hop::{Hop, Outcome};
 use crate::layout::{Form, Offset, Run};
 use crate::measure::Measures;
@@ -105,7 +105,7 @@ pub enum Cause {
 pub(crate) fn encode(
     level: Level,
     context: Context<'_>,
-    (measures, fates, largest): (&Measures, &[Fate], &[OnceLock<f32>]),
+    (measures, fates, requests, largest): (&Measures, &[Fate], &[u8], &[OnceLock<f32>]),
     mut job: Encode<'_>,
     residents: &[Option<&dyn ResidentSource>],
     checksum: Option<u64>,
@@ -132,7 +132,8 @@ pub(crate) fn encode(
         let is_given = tensor.is_some() || resident.is_some();
         let gradient = tensor.map_or(Source::ABSENT, |tensor| tensor.part(run.values()));
         let mut children = Children::from_iter(readers.iter_mut().map(|child| child.part(&run)));
-        let marks = combine(!is_given, fates[run.tensor], &mut children);
+        let request = if is_given && run.start == 0 { requests[run.tensor] } else { 0 };
+        let marks = combine(!is_given, fates[run.tensor], request, &mut children);
         let values = offset.values_of(&run);
         let is_void = marks.is_discarded || fates[run.tensor] == Fate::Void;
         let zeros = is_void.then(|| vec![0.0; values.len()]);
@@ -182,7 +183,7 @@ pub(crate) fn encode(
             children.iter().for_each(|child| extras.outliers.add(&child.extras.outliers));
             fit_together(&run, &extras.outliers, &job.message[bytes])
         });
-        let Some(outcome) = outcome else {
+        let Some(mut outcome) = outcome else {
             let fetched = resident.map(|it| (it, it.read(run.values())));
             let gradient =
                 fetched.as_ref().map_or(gradient, |(it, bytes)| offload::source(*it, bytes));
@@ -200,6 +201,10 @@ pub(crate) fn encode(
             all_extras.resize_with(index, Extras::default);
             all_extras.push(extras);
         }
+        if holds_back && job.holdback.is_none() && !run.is_flush && run.form != Form::Plain {
+            let intake = f64::from(Pacing::new(settings, run.bits).intake);
+            outcome.measure.held_error = 2.0 * intake * outcome.measure.error_energy;
+        }
         measured.push((run.tensor, outcome.measure));
         read_checksum = read_checksum.wrapping_add(outcome.read_checksum);
         encoded.checksum = encoded.checksum.wrapping_add(outcome.checksum);
@@ -216,7 +221,7 @@ pub(crate) fn encode(
 }
 
 /// What we and our children say of a tensor. Leaves only those children whose values count.
-fn combine(is_absent: bool, fate: Fate, children: &mut Children<Part<'_>>) -> Marks {
+fn combine(is_absent: bool, fate: Fate, request: u8, children: &mut Children<Part<'_>>) -> Marks {
     let theirs = || children.iter().map(|child| child.extras.marks);
     let is_absent = is_absent && theirs().all(|marks| marks.is_absent);
     let is_discarded = fate == Fate::Discarded || theirs().any(|marks| marks.is_discarded);
@@ -224,7 +229,8 @@ fn combine(is_absent: bool, fate: Fate, children: &mut Children<Part<'_>>) -> Ma
     let is_unwanted = |marks: Marks| is_discarded && marks.is_absent && !marks.is_discarded;
     children.retain(|child| !child.extras.marks.is_empty && !is_unwanted(child.extras.marks));
     let backlog = children.iter().map(|child| child.extras.marks.backlog).max().unwrap_or_default();
-    Marks { is_absent, is_discarded, backlog, is_empty: false }
+    let request = children.iter().fold(request, |most, it| most.max(it.extras.marks.request));
+    Marks { is_absent, is_discarded, backlog, request, is_empty: false }
 }
 
 fn perform<'a>(

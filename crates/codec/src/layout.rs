@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::message;
 use crate::settings::PLAIN_BITS;
 use crate::simd::LANES;
+use crate::widening::MOST_BITS;
 
 /// Values in a block. Only the last block of a tensor may hold fewer.
 pub const BLOCK_LEN: usize = 256;
@@ -46,6 +47,22 @@ impl TensorSpec {
 #[inline(always)]
 pub(crate) fn rotation_len(values: usize) -> usize {
     values.next_power_of_two().max(SHORTEST_ROTATION)
+}
+
+/// How a tensor travels in one step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Width {
+    /// See `widening` for the bits beyond its usual ones.
+    Ordinary {
+        extra_bits: u8,
+    },
+    Flush {
+        bits: u8,
+    },
+}
+
+impl Width {
+    const USUAL: Self = Self::Ordinary { extra_bits: 0 };
 }
 
 /// How a block travels.
@@ -138,13 +155,14 @@ impl Offset {
 
 /// Blocks are numbered through the tensors in order. Nothing here depends on the ring.
 ///
-/// Blocks and buffers are the same in every step. Messages are longer in one that flushes a tensor.
+/// Blocks and buffers are the same in every step. Messages are longer in one that flushes or widens
+/// a tensor.
 #[derive(Clone, Debug)]
 pub struct Layout {
     tensors: Arc<[TensorSpec]>,
     job_bits: u8,
-    /// For each tensor, the width at which this step flushes it, if it does.
-    flushes: Vec<Option<u8>>,
+    /// By tensor, in this step.
+    widths: Vec<Width>,
     /// Where each tensor starts, and then where the last one ends.
     offsets: Vec<Offset>,
 }
@@ -152,15 +170,15 @@ pub struct Layout {
 impl Layout {
     /// Of an ordinary step.
     pub fn new(tensors: Vec<TensorSpec>, job_bits: u8) -> Self {
-        let (flushes, offsets) = (vec![None; tensors.len()], vec![Offset::default()]);
-        let mut layout = Self { tensors: tensors.into(), job_bits, flushes, offsets };
+        let (widths, offsets) = (vec![Width::USUAL; tensors.len()], vec![Offset::default()]);
+        let mut layout = Self { tensors: tensors.into(), job_bits, widths, offsets };
         layout.place_tensors();
         layout
     }
 
-    pub(crate) fn set_flushes(&mut self, flushes: impl Iterator<Item = Option<u8>> + Clone) {
-        if !flushes.clone().eq(self.flushes.iter().copied()) {
-            self.flushes = flushes.collect();
+    pub(crate) fn set_widths(&mut self, widths: impl Iterator<Item = Width> + Clone) {
+        if !widths.clone().eq(self.widths.iter().copied()) {
+            self.widths = widths.collect();
             self.place_tensors();
         }
     }
@@ -174,13 +192,30 @@ impl Layout {
         }
     }
 
-    /// Whether this step flushes any tensor, and so has longer messages than an ordinary one.
+    /// Whether this step's messages have their usual lengths.
+    pub fn is_usual(&self) -> bool {
+        self.widths.iter().all(|&width| width == Width::USUAL)
+    }
+
+    /// Whether this step flushes any tensor.
     pub fn is_flush(&self) -> bool {
-        self.flushes.iter().any(Option::is_some)
+        (0..self.tensors.len()).any(|tensor| self.flush_bits(tensor).is_some())
     }
 
     pub fn flush_bits(&self, tensor: usize) -> Option<u8> {
-        self.flushes[tensor]
+        match self.widths[tensor] {
+            Width::Flush { bits } => Some(bits),
+            Width::Ordinary { .. } => None,
+        }
+    }
+
+    /// The width of a tensor's result in this step.
+    pub fn bits(&self, tensor: usize) -> u8 {
+        let usual = self.usual_bits(tensor);
+        usual.max(match self.widths[tensor] {
+            Width::Flush { bits } => bits,
+            Width::Ordinary { extra_bits } => (usual + extra_bits).min(MOST_BITS),
+        })
     }
 
     /// The width of a tensor's result in an ordinary step.
@@ -266,8 +301,8 @@ impl Layout {
         let spec = &self.tensors[tensor];
         let (full_blocks, tail_len) =
             (spec.value_count() / BLOCK_LEN, spec.value_count() % BLOCK_LEN);
-        let (usual_bits, flush) = (self.usual_bits(tensor), self.flushes[tensor]);
-        let bits = flush.unwrap_or(usual_bits).max(usual_bits);
+        let (usual_bits, flush) = (self.usual_bits(tensor), self.flush_bits(tensor));
+        let bits = self.bits(tensor);
         let may_narrow = spec.bits.is_none() && flush.is_none() && bits > 1;
         let run = |indices: Range<usize>, block_len: usize| {
             let is_always_plain = usual_bits == PLAIN_BITS || block_len <= PLAIN_TAIL_LEN;

@@ -20,6 +20,7 @@
 //!
 //! `feedback` says how much of the residual is fed back, and `spikes` when a step must carry more
 //! bits to deliver all of it. An owner also keeps part of each sum back for a while: see `holdback`.
+//! A tensor whose error stays too high for its steps gets more bits: see `widening`.
 //!
 //! Zeros stay exactly zero (`mask`, `masked`), a tensor that nobody has added costs nothing
 //! (`waiting`), and a few huge values are not quantized (`outliers`). A message that has any of
@@ -76,6 +77,7 @@ mod tally;
 mod vectors;
 mod waiting;
 mod weights;
+mod widening;
 
 pub use codec::Codec;
 pub use decode::Place;
@@ -91,3 +93,4 @@ pub use simd::simd_level;
 pub use sink::Sink;
 pub use source::Source;
 pub use state::StateError;
+pub use widening::{MEASURED_TENSORS, bits_to_ask};

@@ -13,6 +13,10 @@ use crate::spikes::Energies;
 pub struct Measure {
     /// `|staged - residual|²`: this member's part in the error of the sums.
     pub error_energy: f64,
+    /// What that counts too much if another member owns the sum, and holds a part of it back.
+    pub held_error: f64,
+    /// `|sent|² - |input|²`. Without all members' of these, `sum_energy` is the true sum's.
+    pub added_energy: f64,
     /// `|staged|²`
     pub residual_energy: f64,
     /// The part of that which lies where the input was zero or absent.
@@ -25,6 +29,8 @@ pub struct Measure {
 impl Measure {
     pub(crate) fn add(&mut self, part: Self) {
         self.error_energy += part.error_energy;
+        self.held_error += part.held_error;
+        self.added_energy += part.added_energy;
         self.residual_energy += part.residual_energy;
         self.waiting_energy += part.waiting_energy;
         self.sum_energy += part.sum_energy;

@@ -100,6 +100,8 @@ impl Kernel for Sum<'_> {
             }
             write(&sum, &mut message[bytes()]);
             stream::<V>(&kept, staged);
+            outcome.measure.added_energy +=
+                energy::<V, LANES>(&store(&sum)) - energy::<V, LANES>(&store(&input));
             outcome.has_sent |= sum_energy > 0.0;
             outcome.measure.error_energy += energy::<V, LANES>(&store(&sub(residual, &kept)));
         }

@@ -3,6 +3,7 @@
 use crate::settings::Settings;
 use crate::spikes::{CHEAP_FLUSH_BITS, Energies, Seen};
 use crate::state::{StateError, take};
+use crate::widening::Widening;
 
 /// How fast the peak may fall, so that a gradient which wavers has no outliers.
 const PEAK_FALL: f64 = 0.5;
@@ -28,7 +29,9 @@ pub struct Recent {
     /// The sums in a row that even as cheap flushes would have taken half their usual bytes at most.
     sparse_sums: u8,
     /// The steps since the last whose sum was thrown away, not counting that. Zero if none was.
-    pub since_discard: u64,
+    pub since_discard: u32,
+    /// Saved where 0.2.0 had the upper half of a longer `since_discard`, which was zeros.
+    pub widening: Widening,
 }
 
 impl Recent {
@@ -41,18 +44,30 @@ impl Recent {
     }
 
     /// Takes in a committed step of a tensor of so many values, whose usual width is `bits`.
-    pub fn follow(&mut self, seen: &Seen, values: usize, bits: u8, settings: &Settings) {
+    /// For the `fall` and the job's `tensors`, see [`Widening::follow`].
+    pub fn follow(
+        &mut self,
+        seen: &Seen,
+        (values, bits): (usize, u8),
+        (fall, tensors): (f64, usize),
+        settings: &Settings,
+    ) {
         self.since_discard = match self.since_discard {
             _ if seen.energies.marks.is_discarded => 1,
             0 => 0,
             steps => steps.saturating_add(1),
         };
-        let Energies { peak, outlier_peak, outliers, quantized, .. } = seen.energies;
+        let Energies { peak, outlier_peak, outliers, quantized, marks, .. } = seen.energies;
         if seen.load.weight == 0.0 || peak + outlier_peak == 0.0 {
             return;
         }
         let are_many = outliers > (values / FEW_OUTLIERS).max(1);
         let may_widen = bits < CHEAP_FLUSH_BITS && !settings.feedback_is_fixed();
+        match may_widen {
+            // What outliers leave of a sum is no fall.
+            true => self.widening.follow(if are_many { 1.0 } else { fall }, marks.request, tensors),
+            false => self.widening = Widening::default(),
+        }
         let wide_bits = (quantized + outliers) * usize::from(CHEAP_FLUSH_BITS);
         let is_sparse = may_widen && 2 * wide_bits <= values * usize::from(bits);
         self.sparse_sums = if is_sparse { self.sparse_sums.saturating_add(1) } else { 0 };
@@ -74,6 +89,7 @@ impl Recent {
         write(&self.peak.to_le_bytes());
         write(&[self.strain, self.sparse_sums]);
         write(&self.since_discard.to_le_bytes());
+        self.widening.write(write);
     }
 
     /// `bytes` must be long enough.
@@ -83,6 +99,7 @@ impl Recent {
             strain: take(bytes),
             sparse_sums: take(bytes),
             since_discard: take(bytes),
+            widening: Widening::read(bytes)?,
         };
         (0.0..f64::INFINITY).contains(&recent.peak).then_some(recent).ok_or(StateError::Damaged)
     }

@@ -30,11 +30,19 @@ pub struct Marks {
     pub is_discarded: bool,
     /// The largest that any of them has.
     pub backlog: Backlog,
+    /// The most extra bits that any of them asks for. See `widening`.
+    pub request: u8,
 }
 
 impl Marks {
-    const USUAL: Self =
-        Self { is_absent: false, is_empty: false, is_discarded: false, backlog: Backlog::NONE };
+    const USUAL: Self = Self {
+        is_absent: false,
+        is_empty: false,
+        is_discarded: false,
+        backlog: Backlog::NONE,
+        request: 0,
+    };
+    const REQUEST_BITS: usize = 3;
     pub const ABSENT: Self = Self { is_absent: true, is_empty: true, ..Self::USUAL };
 }
 
@@ -80,6 +88,7 @@ pub fn pack(
             continue;
         }
         marks.backlog.write(&mut bits);
+        bits.push(marks.request.into(), Marks::REQUEST_BITS);
         outliers.write(&mut bits, &mut values);
         if run.form == Form::Plain || !bits.push_flag(!masks.is_empty()) {
             values.extend_from_slice(bytes);
@@ -148,6 +157,7 @@ impl<'a> Reader<'a> {
                 return part;
             }
             marks.backlog = Backlog::read(bits);
+            marks.request = bits.take(Marks::REQUEST_BITS) as u8;
             *outliers =
                 Outliers::read(if run.form == Form::Plain { 0 } else { run.blocks }, bits, rest);
             if run.form != Form::Plain && bits.take_flag() {

@@ -8,10 +8,12 @@
 //! So all members keep the same estimate of them, and flush when that is far above the gradient.
 //! A flush waits for a step in which its tensor has a gradient.
 //!
-//! A flush conserves, so its error is as large as the spike's was. An optimizer is better off
-//! without that. Under `stale_above`, residuals that far above the sums are *stale*: they wait for
-//! a gradient of their own size, and are written off if none comes. See journal/after-a-fall.md.
+//! A flush conserves, so its error is as large as the spike's was. No ordinary step should have
+//! that. So residuals that are `stale_above` the sums are *stale*: they wait for a gradient of their
+//! own size. If none comes they are *overdue*, and are either written off, or kept for a flush on
+//! request. See journal/after-a-fall.md.
 
+use crate::compressed::DROWNED_ABOVE;
 use crate::feedback::{Feedback, Load};
 use crate::grid;
 use crate::header::Content;
@@ -115,6 +117,7 @@ impl Energies {
         self.marks.is_absent |= other.marks.is_absent;
         self.marks.is_discarded |= other.marks.is_discarded;
         self.marks.backlog = self.marks.backlog.max(other.marks.backlog);
+        self.marks.request = self.marks.request.max(other.marks.request);
     }
 }
 
@@ -122,6 +125,7 @@ impl Energies {
 pub struct Seen {
     pub energies: Energies,
     pub flush_bits: Option<u8>,
+    pub sent_bits: u8,
     /// The tensor had no gradient other than zeros, so its residuals have waited.
     pub has_waited: bool,
     pub load: Load,
@@ -151,14 +155,24 @@ impl SpikeWatch {
         self.flush_bits
     }
 
-    /// Whether the next step drops the residuals. They `cannot_wait` if it would deliver them all.
-    pub fn is_written_off(&self, cannot_wait: bool) -> bool {
+    /// The energy of the latest sum over that of the one just `seen`, as their errors would compare.
+    pub fn fall(&self, Seen { energies, flush_bits, load, .. }: &Seen) -> f64 {
+        let energy = energies.fresh.total() + energies.drowned.total() / DROWNED_ABOVE;
+        // A flush's sum says little of its gradient.
+        if flush_bits.is_some() || energy == 0.0 {
+            return 1.0;
+        }
+        self.latest * square(load.weight.min(load.residual_weight).into()) / energy
+    }
+
+    /// Whether the residuals are so in the next step. They `cannot_wait` if it delivers them all.
+    pub fn is_overdue(&self, cannot_wait: bool) -> bool {
         self.stale_steps >= if cannot_wait { 1 } else { MOST_STALE_STEPS }
     }
 
     /// The most energy that a block's share of its residual may have, relative to its input's.
     pub fn backlog_limit(&self, is_flush: bool, is_sparse: bool, settings: &Settings) -> f64 {
-        let is_cleared_later = settings.flush_above.is_finite() || settings.writes_off();
+        let is_cleared_later = settings.flush_above.is_finite() || settings.has_stale_limit();
         match is_flush {
             _ if settings.feedback_is_fixed() => f64::INFINITY,
             // Enough for what gradients of the input's own size have left.
@@ -175,7 +189,8 @@ impl SpikeWatch {
         if bits == PLAIN_BITS || settings.feedback_is_fixed() {
             return *self = Self::default();
         }
-        let Seen { energies, flush_bits, has_waited, load, is_partial, is_sparse } = *seen;
+        let Seen { energies, flush_bits, sent_bits, has_waited, load, is_partial, is_sparse } =
+            *seen;
         if energies.marks.is_discarded {
             (self.residual, self.flush_bits, self.stale_steps) = (0.0, None, 0);
         }
@@ -190,7 +205,7 @@ impl SpikeWatch {
         self.flush_bits = None;
         let share = load.share();
         match flush_bits {
-            Some(PLAIN_BITS) => return self.residual = 0.0,
+            Some(PLAIN_BITS) => return (self.residual, self.stale_steps) = (0.0, 0),
             Some(_) => self.residual = cheap_share * (fresh + drowned),
             None if load.weight == 0.0 => return,
             None if fresh + drowned == 0.0 => {
@@ -198,8 +213,10 @@ impl SpikeWatch {
                 return self.residual *= square(1.0 - drained * f64::from(share));
             }
             None => {
-                let fed = Feedback::new(settings, 1.0).fraction(share, fresh, self.residual);
-                self.residual = square(1.0 - f64::from(fed)) * self.residual + fresh + drowned;
+                let noise = grid::noise(sent_bits) / grid::noise(bits);
+                let fed = Feedback::new(settings, noise).fraction(share, fresh, self.residual);
+                let left = square(1.0 - f64::from(fed)) * self.residual;
+                self.residual = left + noise * (fresh + drowned);
                 let is_partial = is_partial || energies.outlier_peak > 0.0;
                 let least = if is_partial { PARTIAL_FALL * self.usual } else { 0.0 };
                 let fresh = (fresh / square(load.weight.into())).max(least);
@@ -211,18 +228,23 @@ impl SpikeWatch {
         let weight = f64::from(load.residual_weight_after(settings));
         let error_share = (ERRORS_IN_A_STEP * grid::noise(bits)).min(1.0);
         let backlog = energies.marks.backlog.energy();
-        if settings.writes_off() && load.weight > 0.0 {
+        if settings.has_stale_limit() && load.weight > 0.0 {
             if flush_bits.is_some() {
                 gradient = (fresh + drowned) / square(load.weight.into());
             } else if self.stale_steps > 0 {
                 gradient = self.latest;
             }
-            let (residual, most) = (self.residual.max(before), stale_energy(settings, is_sparse));
+            // Overdue residuals may be draining, which only their backlog shows.
+            let residual =
+                if self.is_overdue(false) { self.residual } else { self.residual.max(before) };
+            let most = stale_energy(settings, is_sparse);
+            // What a drowned sum's gradient would have been, beside residuals that are just stale.
+            let hidden = drowned / (1.0 + square(Feedback::least_fraction(settings)) * most);
             // Once a flush has left a backlog, another would leave it too.
             let is_stuck = self.stale_steps > 0 || flush_bits.is_some();
             let most_backlog = if is_stuck { most.sqrt() } else { most };
             if backlog > most_backlog * energies.peak
-                || error_share * residual > most * square(weight) * gradient
+                || error_share * residual > most * (square(weight) * gradient + hidden)
             {
                 self.residual = residual.max(backlog / error_share);
                 return self.stale_steps = (self.stale_steps + 1).min(MOST_STALE_STEPS);
@@ -235,7 +257,7 @@ impl SpikeWatch {
         // A residual that came with a returning worker is not in the estimate.
         let is_drowned = drowned > fresh && limit.is_finite();
         // A backlog would have drowned the sum, if its least feedback outweighs every block.
-        if !settings.writes_off()
+        if !settings.has_stale_limit()
             && square(Feedback::least_fraction(settings)) * backlog > energies.peak
         {
             self.flush_bits = Some(PLAIN_BITS);
@@ -246,7 +268,7 @@ impl SpikeWatch {
             let least = self.usual.max(LEAST_FRESH_SHARE * drowned);
             let is_cheap = cheap_share * flushed.max(unseen) < limit / 2.0 * least;
             // At 32 bits there would be no limit on a backlog.
-            let is_cheap = is_cheap || settings.writes_off();
+            let is_cheap = is_cheap || settings.has_stale_limit();
             self.flush_bits = Some(if is_cheap { CHEAP_FLUSH_BITS } else { PLAIN_BITS });
         }
     }

@@ -22,12 +22,19 @@ pub struct Ledger<V> {
     /// The energies of ordinary blocks, by lane.
     errors: V,
     residuals: V,
+    /// Their errors times their inputs.
+    overlaps: V,
 }
 
 impl<V: Vector> Ledger<V> {
     #[inline(always)]
     pub fn new() -> Self {
-        Self { outcome: Outcome::default(), errors: V::splat(0.0), residuals: V::splat(0.0) }
+        Self {
+            outcome: Outcome::default(),
+            errors: V::splat(0.0),
+            residuals: V::splat(0.0),
+            overlaps: V::splat(0.0),
+        }
     }
 
     /// Takes the checksum of the residual that block `number` begins with, and gives its energy.
@@ -54,14 +61,16 @@ impl<V: Vector> Ledger<V> {
         unpacked: &[V; N],
     ) {
         let (scale, mut checksum) = (V::splat(scale), Checksum::new());
-        let (mut errors, mut residuals) = (V::splat(0.0), V::splat(0.0));
+        let [mut errors, mut residuals, mut overlaps] = [V::splat(0.0); 3];
         with_lines(
             staged,
             inlined!(|staged| {
                 coder.shape(
                     unpacked,
                     inlined!(|i, shape, signs| {
-                        let error = shape.mul(scale).neg_mul_add(signs, V::load(&input[i]));
+                        let input = V::load(&input[i]);
+                        let error = shape.mul(scale).neg_mul_add(signs, input);
+                        overlaps = error.mul(input).add(overlaps);
                         let kept = error.add(V::load(&residual[i]));
                         kept.stream(&mut staged[i]);
                         checksum.add(kept);
@@ -73,6 +82,7 @@ impl<V: Vector> Ledger<V> {
             }),
         );
         (self.errors, self.residuals) = (self.errors.add(errors), self.residuals.add(residuals));
+        self.overlaps = self.overlaps.add(overlaps);
         self.outcome.checksum = self.outcome.checksum.wrapping_add(checksum.finish(number));
     }
 
@@ -106,6 +116,7 @@ impl<V: Vector> Ledger<V> {
             stream(&kept, stage.staged);
             (0..N).for_each(|i| prefetch_ahead(stage.residual, i));
             measure.error_energy += energy::<V, N>(&store(&error));
+            measure.added_energy += energy::<V, N>(&store(sent)) - energy::<V, N>(stage.input);
             measure.residual_energy += energy::<V, N>(&store(&kept));
             *checksum = checksum.wrapping_add(checksum::of_block::<V>(&store(&kept), stage.number));
         }));
@@ -124,7 +135,8 @@ impl<V: Vector> Ledger<V> {
     /// `None` if any value is not finite.
     #[inline(always)]
     pub fn close(self) -> Option<Outcome> {
-        let Self { mut outcome, errors, residuals } = self;
+        let Self { mut outcome, errors, residuals, overlaps } = self;
+        outcome.measure.added_energy += f64::from(errors.sum()) - 2.0 * f64::from(overlaps.sum());
         outcome.measure.error_energy += f64::from(errors.sum());
         outcome.measure.residual_energy += f64::from(residuals.sum());
         // Whatever was not finite, in the input or in what was sent, has ended up in the residual.

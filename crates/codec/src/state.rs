@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::feedback::Load;
 use crate::holdback::Pacing;
-use crate::layout::Layout;
+use crate::layout::{Layout, Width};
 use crate::matrix::Dimensions;
 use crate::measure::Measures;
 use crate::recent::Recent;
@@ -14,6 +14,7 @@ use crate::scales::Matrix;
 use crate::settings::{PLAIN_BITS, Settings};
 use crate::spikes::{CHEAP_FLUSH_BITS, Seen, SpikeWatch};
 use crate::tally::Tallies;
+use crate::widening::MOST_BITS;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StateError {
@@ -88,10 +89,22 @@ impl SharedState {
         self.zero_steps == DRAIN_AFTER
     }
 
-    /// For each tensor, the width at which the next step flushes it, if it does.
-    pub fn flushes(&self) -> impl Iterator<Item = Option<u8>> + Clone {
-        self.watches.iter().zip(&self.recent).map(|(watch, recent)| {
-            watch.flush_bits().or(recent.is_sparse().then_some(CHEAP_FLUSH_BITS))
+    /// Of a tensor's next ordinary step.
+    pub fn extra_bits(&self, tensor: usize) -> u8 {
+        match self.watches[tensor].is_overdue(false) {
+            // New errors are lost in such a residual, and wait with it.
+            true => MOST_BITS,
+            false => self.recent[tensor].widening.extra_bits(),
+        }
+    }
+
+    /// Of each tensor, in the next step.
+    pub fn widths(&self) -> impl Iterator<Item = Width> + Clone {
+        self.watches.iter().zip(&self.recent).enumerate().map(|(tensor, (watch, recent))| {
+            match watch.flush_bits().or(recent.is_sparse().then_some(CHEAP_FLUSH_BITS)) {
+                Some(bits) => Width::Flush { bits },
+                None => Width::Ordinary { extra_bits: self.extra_bits(tensor) },
+            }
         })
     }
 
@@ -115,14 +128,22 @@ impl SharedState {
             let has_no_sum = measures.of(tensor).sum_energy == 0.0;
             let has_waited = has_no_sum && !delivers_all;
             let is_sparse = self.recent[tensor].is_sparse();
-            let seen = Seen { energies, flush_bits, has_waited, load, is_partial, is_sparse };
+            let sent_bits = layout.bits(tensor);
+            let seen =
+                Seen { energies, flush_bits, sent_bits, has_waited, load, is_partial, is_sparse };
             let spec = &layout.tensors()[tensor];
             let (recent, bits) = (&mut self.recent[tensor], layout.usual_bits(tensor));
-            match is_sparse && !settings.writes_off() {
+            let fall = watch.fall(&seen);
+            match is_sparse && !settings.has_stale_limit() {
                 true => *watch = SpikeWatch::default(),
                 false => watch.follow(&seen, bits, settings),
             }
-            recent.follow(&seen, spec.value_count(), bits, settings);
+            recent.follow(
+                &seen,
+                (spec.value_count(), bits),
+                (fall, layout.tensors().len()),
+                settings,
+            );
 
             is_left |= flush_bits != Some(PLAIN_BITS) || has_waited;
             if !energies.marks.is_absent && !spec.exact && spec.value_count() > 0 {

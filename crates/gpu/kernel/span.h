@@ -19,6 +19,7 @@ typedef struct {
 typedef struct {
     u64 checksum, read_checksum;
     float gradient, error, residual, waiting;
+    double added;
 } Report;
 
 typedef struct {

@@ -88,7 +88,7 @@ FN u32 try_to_sum(const Span *span, u32 index) {
     Mask mask = find_mask(input, span->masks, index);
     is_odd |= own > rules->sieve_above;
     is_odd |= total > 0 && (left > rules->backlog_above * fresh || mask.count >= MANY_ZEROS);
-    Report report = {0, checksum(residual, span, index), (float)own, 0, 0, 0};
+    Report report = {0, checksum(residual, span, index), (float)own, 0, 0, 0, 0};
 
     EACH(i, 16) sent[i] = input[i], fed[i] = residual[i];
     double sent_energy = total, fed_energy = left;
@@ -131,6 +131,7 @@ FN u32 try_to_sum(const Span *span, u32 index) {
         u32 header = compress(sent, span, message, &coder, kind);
         if (!header) return LEFT;
         expand(sent, span, &coder, mask, header >= EVEN);
+        report.added = (double)squares_of(sent) * scale_of(header) * scale_of(header) - total;
         EACH(i, 16) input[i] = input[i] - sent[i] * (float)scale_of(header);
     }
     EACH(i, 16) residual[i] = input[i] + residual[i];

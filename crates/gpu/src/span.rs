@@ -44,6 +44,7 @@ pub struct Report {
     pub error: f32,
     pub residual: f32,
     pub waiting: f32,
+    pub added: f64,
 }
 
 /// Each address is of the span's first block or row, and is null if there is no such thing.

@@ -171,6 +171,7 @@ fn summed(verdicts: &[u8], reports: &[Report], masks: &[Zeros]) -> Summed {
         summed.read_checksum = summed.read_checksum.wrapping_add(report.read_checksum);
         summed.measure.gradient_energy += f64::from(report.gradient);
         summed.measure.error_energy += f64::from(report.error);
+        summed.measure.added_energy += report.added;
         summed.measure.residual_energy += f64::from(report.residual);
         summed.measure.waiting_energy += f64::from(report.waiting);
         if verdicts[index] == MASKED {

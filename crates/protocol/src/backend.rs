@@ -116,6 +116,19 @@ pub trait Sums: Clone {
     fn footprint(&self) -> usize;
     /// The sums' squared norm, for the status.
     fn energy(&self) -> f64;
+    /// For the status too.
+    fn extent(&self) -> Extent {
+        Extent::default()
+    }
+}
+
+/// How much a step summed.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Extent {
+    /// In the tensors that some member added.
+    pub values: usize,
+    /// Those that have more than their usual bits.
+    pub widened_tensors: usize,
 }
 
 #[derive(Default)]

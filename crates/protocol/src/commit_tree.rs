@@ -35,8 +35,10 @@ pub fn subtree_size(member: usize, members: usize) -> usize {
 pub struct Summary {
     pub error_energy: f64,
     pub residual_energy: f64,
-    /// The same two for a few tensors, which take turns so that a vote stays small.
-    pub tensors: [[f32; 2]; 8],
+    /// What compression has added to the energy of the true sums.
+    pub added_energy: f64,
+    /// The same three for a few tensors, which take turns so that a vote stays small.
+    pub tensors: [[f32; 3]; 8],
     /// Someone is fetching a copy of the model, and will need the steps that follow it.
     pub keep_history: bool,
     pub snapshots: Demand,
@@ -64,6 +66,7 @@ impl Summary {
         Self {
             error_energy: self.error_energy + other.error_energy,
             residual_energy: self.residual_energy + other.residual_energy,
+            added_energy: self.added_energy + other.added_energy,
             tensors: from_fn(|slot| from_fn(|i| self.tensors[slot][i] + other.tensors[slot][i])),
             keep_history: self.keep_history || other.keep_history,
             snapshots: self.snapshots.merge(other.snapshots),

@@ -73,7 +73,7 @@ mod work;
 mod worker;
 mod worth;
 
-pub use backend::{Backend, BadValue, Encoded, Keeper, Sums};
+pub use backend::{Backend, BadValue, Encoded, Extent, Keeper, Sums};
 pub use blocked::Blocked;
 pub use catch_up::{
     Action, CallError, CallId, CatchUp, Failure, Local, Offer, Query, Reply, RingState,

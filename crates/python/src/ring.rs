@@ -48,6 +48,12 @@ struct RawStep {
     measures: Vec<[f64; 3]>,
     /// The same, of all tensors.
     totals: [f64; 3],
+    /// The sums' squared error, over the energy of the true sums.
+    error: f64,
+    /// The tensors that have more than their usual bits, with how many they have.
+    widened: Vec<(usize, u8)>,
+    /// Those whose residual is far above their gradient, and is not written off.
+    kept_stale: Vec<usize>,
     /// The share of our residual's energy that waits for a gradient.
     waiting_share: f64,
     /// All members' error and residual energies, who was last to hand in, and by how many seconds.
@@ -428,7 +434,17 @@ impl Ring {
         };
         *self.names.lock() = Some((members, tuple.clone_ref(py)));
 
-        let Some(Report { measures, waiting_share, summary, tensors, attempts }) = report else {
+        let Some(Report {
+            measures,
+            error,
+            widened,
+            kept_stale,
+            waiting_share,
+            summary,
+            tensors,
+            attempts,
+        }) = report
+        else {
             let refusal = refusal.expect("only a refusal has no sums");
             let (message, repeats) = (refusal.to_string(), refusal.rounds());
             let skipped = PyTuple::new(py, skipped)?;
@@ -454,6 +470,9 @@ impl Ring {
             attempts,
             measures,
             totals,
+            error,
+            widened,
+            kept_stale,
             waiting_share,
             summary,
             outlier,

@@ -29,7 +29,7 @@ class TensorReport(NamedTuple):
 
 
 class Report:
-    """How a step went. Its figures are relative to the squared norm of the compressed sums.
+    """How a step went. Its figures leave out the exact tensors.
 
     A step that this worker only replayed has NaN for those that it could not measure.
     """
@@ -46,16 +46,26 @@ class Report:
 
     @property
     def error(self) -> float:
-        """The estimated squared error of this step's sums. Later steps make up for it.
+        """The squared error of this step's sums, over the energy of the true sums.
 
-        It is about a third too high from step 101, when owners shrink their results.
+        Later steps make up for it. The estimate is rough above 10, and stops near 1,000.
         """
-        return self._relative(_ERROR)
+        return self._raw.error if self._raw.summary or self.attempts else math.nan
 
     @property
     def residual(self) -> float:
-        """The energy of all members' residuals: what has been submitted and not yet delivered."""
-        return self._relative(_RESIDUAL)
+        """What has been submitted and not yet delivered: its energy, over the delivered sums'."""
+        totals = self._raw.totals
+        if self._raw.summary is not None:
+            energy = float(self._raw.summary[_RESIDUAL])
+        elif self.attempts:
+            # Without the members' totals, we take the others to be like us.
+            energy = totals[_RESIDUAL] * len(self._raw.members)
+        else:
+            return math.nan
+        if totals[_SUM] == 0:
+            return math.inf if energy else 0.0
+        return energy / totals[_SUM]
 
     @property
     def norm(self) -> float:
@@ -91,19 +101,6 @@ class Report:
     def _norm_of_sums(self, tensors: list[int]) -> float:
         measures = self._raw.measures if tensors else []
         return math.sqrt(sum(measures[tensor][_SUM] for tensor in tensors))
-
-    def _relative(self, column: int) -> float:
-        totals = self._raw.totals
-        if self._raw.summary is not None:
-            energy = float(self._raw.summary[column])
-        elif self.attempts:
-            # Without the members' totals, we take the others to be like us.
-            energy = totals[column] * len(self._raw.members)
-        else:
-            return math.nan
-        if totals[_SUM] == 0:
-            return math.inf if energy else 0.0
-        return energy / totals[_SUM]
 
     def __repr__(self) -> str:
         return f"Report(error={self.error:.3g}, residual={self.residual:.3g})"

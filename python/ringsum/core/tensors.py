@@ -15,7 +15,7 @@ _DTYPES = {np.dtype(np.float32), np.dtype(np.float16), BFLOAT16}
 
 class Tensors:
     def __init__(self, handle: Handle, shapes: dict[str, tuple[int, ...]]) -> None:
-        self._handle, self._shapes = handle, shapes
+        self._handle, self.shapes = handle, shapes
         self.names = sorted(shapes)
         """By the numbers that the native side knows them by."""
         self.index = {name: index for index, name in enumerate(self.names)}
@@ -26,7 +26,7 @@ class Tensors:
     def split(self, buffer: Array) -> dict[str, Array]:
         return {
             name: buffer[slice(*self._places[self.index[name]])].reshape(shape)
-            for name, shape in self._shapes.items()
+            for name, shape in self.shapes.items()
         }
 
     def readable(self, values: Array) -> Array:
@@ -40,19 +40,19 @@ class Tensors:
         for name, values in gradients.items():
             if reason := self.fault(name, values):
                 return str(name), reason
-        if len(gradients) < len(self._shapes):
-            return next(name for name in self._shapes if name not in gradients), "is missing"
+        if len(gradients) < len(self.shapes):
+            return next(name for name in self.shapes if name not in gradients), "is missing"
         return None
 
     def fault(self, name: str, values: object, *, streamed: bool = False) -> str | None:
-        if name not in self._shapes:
+        if name not in self.shapes:
             return "is not among the shapes given to join()"
         if not isinstance(values, _ARRAYS):
             return f"is a {type(values).__name__}, and not a NumPy array"
         if values.dtype not in _DTYPES and values.dtype.name != "bfloat16":
             return f"has dtype {values.dtype}, and not float32, float16 or bfloat16"
-        if values.shape != self._shapes[name]:
-            return f"has shape {values.shape}, and not {self._shapes[name]}"
+        if values.shape != self.shapes[name]:
+            return f"has shape {values.shape}, and not {self.shapes[name]}"
         if self.sums.is_overwritten(values, name if streamed else None):
             return OVERWRITTEN
         return None

@@ -20,6 +20,10 @@ those hold more quantization error than gradient. Its other tensors need the bit
 RELATIVE_STEP_BITS = 3
 """For Adafactor and icefall's ScaledAdam, whose steps are in proportion to a tensor's size."""
 
+SHARED_BITS = 8
+"""For a parameter that several optimizers update. It has one residual, so each would get the error
+of the others' gradients, which may be of any size beside its own."""
+
 LION_TUNING = {"shrink": 0, "feedback": 0.2}
 """No holdback: Lion has no second moment to restore, and its long momentum minds the delay."""
 

@@ -3,6 +3,7 @@
 import enum
 import logging
 import os
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -10,7 +11,13 @@ from torch import Tensor
 from torch.optim import Optimizer
 
 from ringsum.core.settings import resolve_width
-from ringsum.core.widths import LION_TUNING, MUON_BITS, RELATIVE_STEP_BITS, is_compression_off
+from ringsum.core.widths import (
+    LION_TUNING,
+    MUON_BITS,
+    RELATIVE_STEP_BITS,
+    SHARED_BITS,
+    is_compression_off,
+)
 
 logger = logging.getLogger("ringsum")
 
@@ -34,10 +41,12 @@ class _Kind(enum.Enum):
 def for_optimizers(
     parameters: Mapping[str, Tensor], optimizers: Sequence[Optimizer], settings: Mapping[str, Any]
 ) -> dict[str, Any]:
-    """`settings` for `join`, with the `bits` and `tuning` that these optimizers need."""
+    """`settings` for `join`, with the widths and `tuning` that these optimizers need."""
     settings = {**settings, "exact": [*settings.get("exact", ())]}  # It may be a generator.
     bits = _choose_bits(parameters, optimizers, settings)
     settings = {**settings, "bits": bits}
+    if shared := _choose_shared_bits(parameters, optimizers, settings):
+        settings = {**settings, "tensor_bits": {**(settings.get("tensor_bits") or {}), **shared}}
     return {**settings, "tuning": _choose_tuning(optimizers, settings)}
 
 
@@ -65,6 +74,26 @@ def _choose_bits(
     for optimizer in optimizers:
         warn_of_harm(optimizer, widths)
     return given
+
+
+def _choose_shared_bits(
+    parameters: Mapping[str, Tensor], optimizers: Sequence[Optimizer], settings: Mapping[str, Any]
+) -> dict[str, int]:
+    """`tensor_bits` for the parameters of several optimizers, unless the caller has named them."""
+    if is_compression_off() or resolve_width(settings)[0] >= SHARED_BITS:
+        return {}
+    groups = (group for each in set(optimizers) for group in each.param_groups)
+    owners = Counter(parameter for group in groups for parameter in set(group["params"]))
+    named = {*(settings.get("tensor_bits") or ()), *settings["exact"]}
+    shared = [name for name, each in parameters.items() if owners[each] > 1 and name not in named]
+    if shared:
+        logger.warning(
+            "%d of the parameters, such as %s, will travel at %d bits a value, since several "
+            "optimizers update them, and each would get the others' error. To choose for "
+            "yourself, give tensor_bits=",
+            *(len(shared), shared[0], SHARED_BITS),
+        )
+    return dict.fromkeys(shared, SHARED_BITS)
 
 
 def _choose_tuning(optimizers: Sequence[Optimizer], settings: Mapping[str, Any]) -> dict[str, Any]:

@@ -526,6 +526,7 @@ impl<B: Backend> Worker<B> {
             late,
             gradients,
             sum_energy: sums.energy(),
+            extent: sums.extent(),
             summary,
         }));
         if let Some(summary) = &summary {

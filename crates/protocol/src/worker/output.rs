@@ -122,6 +122,7 @@ pub struct Record {
     /// How many gradients it sums: none, if it is a refusal.
     pub gradients: usize,
     pub sum_energy: f64,
+    pub extent: crate::Extent,
     pub summary: Option<Summary>,
 }
 

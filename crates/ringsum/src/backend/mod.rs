@@ -7,6 +7,7 @@ mod gpus;
 mod holdbacks;
 mod keeper;
 mod outputs;
+mod requests;
 mod result;
 mod shares;
 #[cfg(test)]

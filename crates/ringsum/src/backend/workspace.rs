@@ -13,18 +13,20 @@ use ringsum_codec::{Cause, Codec, Encode, Fate, Layout, Measure, Message, Sink, 
 use ringsum_engine::{Chunk, Few, Routing, Shape};
 use ringsum_plan::{Plan, Schedule, Site};
 use ringsum_protocol::encoding::{digest, encode};
-use ringsum_protocol::{Backend, BadValue, Encoded, Frame, Keeper, Position, Summary};
+use ringsum_protocol::{Backend, BadValue, Encoded, Extent, Frame, Keeper, Position, Summary};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::deferred::DeferredCodec;
 use super::discard::Discard;
 use super::holdbacks::Holdbacks;
+use super::requests::Requests;
 use super::result::{begin, decode_all};
 use super::shares::{Shares, Sharing};
 use super::upload_queue::Room;
 use super::{Destination, Outputs, StepResult, body, gpus};
 use crate::config::Config;
 use crate::floats::Floats;
+use crate::report::Turn;
 use crate::residual::Residual;
 use crate::{failpoint, report};
 
@@ -35,7 +37,7 @@ const MOST_OVERFLOWS: u32 = 3;
 const HUGE: f32 = f32::MAX / 16_384.0;
 
 /// What a round takes to keep for each tensor's measures.
-const BYTES_PER_TENSOR: usize = 48;
+const BYTES_PER_TENSOR: usize = 64;
 
 /// One tensor's values, in the caller's own memory.
 pub type Gradient = Arc<dyn Readable>;
@@ -69,6 +71,12 @@ pub struct Sums {
     pub absent: Vec<usize>,
     /// The tensors whose stale residuals the step dropped.
     pub written_off: Vec<usize>,
+    /// See [`Codec::kept_stale`] and [`Codec::widened`].
+    pub kept_stale: Vec<usize>,
+    pub widened: Vec<(usize, u8)>,
+    pub turn: Turn,
+    /// In the model's tensors that are not absent.
+    values: usize,
     /// Kept if we were late, and in a job with a divisor, whose caller may need it decoded again.
     pub result: Option<Arc<StepResult>>,
 }
@@ -80,6 +88,10 @@ impl ringsum_protocol::Sums for Sums {
 
     fn energy(&self) -> f64 {
         self.measures.iter().map(|measure| measure.sum_energy).sum()
+    }
+
+    fn extent(&self) -> Extent {
+        Extent { values: self.values, widened_tensors: self.widened.len() }
     }
 }
 
@@ -139,6 +151,9 @@ pub struct Workspace {
     /// The rounds since the last step that were refused for an overflow.
     overflows: u32,
     pub discard: Mutex<Discard>,
+    pub requests: Mutex<Requests>,
+    /// The attempt under way has no other member.
+    is_alone: bool,
     /// The last step that we made an attempt at and saw commit, with its fates.
     last_fates: Option<(u64, Vec<Fate>)>,
     /// Of the chunks whose residual this attempt has left in place.
@@ -171,6 +186,8 @@ impl Workspace {
             delivered: Mutex::new(HashSet::with_capacity(1024)), // So that no step grows it.
             overflows: 0,
             discard: Mutex::default(),
+            requests: Mutex::default(),
+            is_alone: true,
             last_fates: None,
             waiting_energy: Mutex::default(),
             spent: Mutex::default(),
@@ -307,6 +324,24 @@ impl Workspace {
         Some(checksum)
     }
 
+    /// Of the step that the codec has decoded, and is yet to commit.
+    fn sums(&self, measures: Vec<Measure>) -> Sums {
+        let (codec, layout, absent) = (&self.codec, self.codec.layout(), self.codec.absent());
+        let of_model = 0..layout.tensors().len() - self.spare_tensors;
+        let present = of_model.filter(|tensor| absent.binary_search(tensor).is_err());
+        Sums {
+            values: present.map(|tensor| layout.tensor_values(tensor).len()).sum(),
+            measures,
+            waiting_share: 0.0,
+            absent,
+            written_off: codec.written_off(),
+            kept_stale: codec.kept_stale(),
+            widened: codec.widened(),
+            turn: Turn::of(codec),
+            result: None,
+        }
+    }
+
     /// The result of the step that the codec is about to commit, if it may have to be decoded later.
     fn keep(&self, at: Position, result: &[Frame], is_delivered: bool) -> Option<Arc<StepResult>> {
         (!is_delivered || self.outputs.divisor_block().is_some()).then(|| {
@@ -331,6 +366,9 @@ impl Backend for Workspace {
         self.residual.begin_staging();
         self.holdbacks.begin(&routing.chunks, self.shares.is_some());
         self.apply_discards(at.step);
+        self.requests.get_mut().apply(&mut self.codec);
+        let mut routes = routing.chunks.iter().map(|chunk| &chunk.route);
+        self.is_alone = routes.all(|route| route.parent.is_none() && route.children.is_empty());
         *self.waiting_energy.get_mut() = 0.0;
         self.sharing = self.shares.clone().map(|shares| Sharing::new(shares, &self.codec));
         self.delivers = delivers;
@@ -338,9 +376,9 @@ impl Backend for Workspace {
         if delivers {
             self.outputs.begin();
         }
-        match self.codec.layout().is_flush() {
-            true => Arc::new(routing.for_flush(&self.shape())),
-            false => routing.clone(),
+        match self.codec.layout().is_usual() {
+            true => routing.clone(),
+            false => Arc::new(routing.for_flush(&self.shape())),
         }
     }
 
@@ -431,23 +469,27 @@ impl Backend for Workspace {
 
     fn measure(&self, step: u64) -> (Sums, Summary) {
         failpoint::reach("ready", step);
-        let measures = self.codec.measures();
-        let mut summary = report::summarize(&measures, step);
+        let mut measures = self.codec.measures();
+        if !self.is_alone {
+            measures.iter_mut().for_each(|it| it.error_energy -= it.held_error);
+        }
+        let sums = self.sums(measures);
+        let mut summary = report::summarize(&sums.measures, &sums.turn);
         let unread = *self.waiting_energy.lock();
         summary.residual_energy += unread;
-        let waiting = measures.iter().fold(unread, |total, it| total + it.waiting_energy);
+        let waiting = sums.measures.iter().fold(unread, |total, it| total + it.waiting_energy);
         let waiting_share = if waiting == 0.0 { 0.0 } else { waiting / summary.residual_energy };
-        let (absent, written_off) = (self.codec.absent(), self.codec.written_off());
-        (Sums { measures, waiting_share, absent, written_off, result: None }, summary)
+        (Sums { waiting_share, ..sums }, summary)
     }
 
     fn commit(&mut self, at: Position, sums: &mut Sums, result: &[Frame], is_partial: bool) {
         failpoint::reach("decided", at.step);
         sums.result = self.keep(at, result, self.delivers);
-        if self.codec.layout().is_flush() {
+        if !self.codec.layout().is_usual() {
             *self.spent.get_mut() = result.to_vec();
         }
         self.overflows = 0;
+        self.requests.get_mut().forget_sent(&sums.absent, at.is_flush());
         let fates = self.codec.fates();
         self.last_fates = fates.contains(&Fate::Discarded).then(|| (at.step, fates.to_vec()));
         self.residual.commit();
@@ -462,9 +504,10 @@ impl Backend for Workspace {
         // SAFETY: `&mut self` excludes any job.
         let measures =
             unsafe { decode_all(&self.codec, step, frames, &self.outputs, self.threads) };
-        let (absent, written_off) = (self.codec.absent(), self.codec.written_off());
+        let sums = Sums { result, ..self.sums(measures) };
+        self.requests.get_mut().forget_sent(&sums.absent, at.is_flush());
         self.end_step(is_partial);
-        Sums { measures, waiting_share: 0.0, absent, written_off, result }
+        sums
     }
 
     fn is_flush(&self, at: Position) -> bool {
@@ -485,6 +528,7 @@ impl Backend for Workspace {
             state.split_first_chunk().ok_or("the codec's state is cut short")?;
         self.codec.load_state(codec).map_err(|error| error.to_string())?;
         *self.discard.get_mut() = Discard::default();
+        *self.requests.get_mut() = Requests::default();
         self.step_offset = u64::from_le_bytes(*saved_step).wrapping_sub(step);
         Ok(())
     }

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ringsum_protocol::{Consensus, Flow, Look, Peer, Record, Summary, Traffic, View};
+use ringsum_protocol::{Consensus, Extent, Flow, Look, Peer, Record, Summary, Traffic, View};
 
 use super::{Node, State};
 use crate::net::Links;
+use crate::report::relative_error;
 use crate::status::{FlowStatus, Metrics, Sample};
 
 const STEPS_KEPT: usize = 32;
@@ -47,12 +48,20 @@ struct Kept {
     stragglers_s: f32,
     summary: Summary,
     sum_energy: f64,
+    extent: Extent,
 }
 
 impl RecentSteps {
     pub fn note(&mut self, record: Record, now: Duration) {
         let Record {
-            model_step: step, names: members, late, gradients, sum_energy, summary, ..
+            model_step: step,
+            names: members,
+            late,
+            gradients,
+            sum_energy,
+            extent,
+            summary,
+            ..
         } = record;
         let skipped = Vec::from_iter(late.iter().map(|&rank| members[rank].clone()));
         for name in &skipped {
@@ -80,6 +89,7 @@ impl RecentSteps {
             stragglers_s,
             summary,
             sum_energy,
+            extent,
         });
     }
 
@@ -112,16 +122,17 @@ impl RecentSteps {
 }
 
 impl Kept {
-    fn sample(&self, values: usize) -> Sample {
+    fn sample(&self) -> Sample {
         let Self { summary, members, .. } = self;
         let name = |rank: usize| members.get(rank).cloned().unwrap_or_default();
-        let float32_ring_bytes = 2 * (members.len() - 1) * size_of::<f32>() * values;
+        let float32_ring_bytes = 2 * (members.len() - 1) * size_of::<f32>() * self.extent.values;
         Sample {
             step: self.step,
             period_s: self.period.as_secs_f32(),
             exposed_s: summary.shortest_wait_s,
             compression: float32_ring_bytes as f32 / summary.traffic.sent_bytes as f32,
-            error: summary.error_energy / self.sum_energy,
+            error: relative_error(summary.error_energy, summary.added_energy, self.sum_energy),
+            widened_tensors: self.extent.widened_tensors,
             residual: summary.residual_energy / self.sum_energy,
             last_in: name(summary.last_in),
             late_s: summary.longest_wait_s - summary.shortest_wait_s,
@@ -196,8 +207,6 @@ impl Node {
     pub(super) fn metrics(&self, state: &State, now: Duration) -> Metrics {
         let (worker, recent_steps) = (state.worker.consensus(), &state.recent_steps);
         let position = worker.position().max(worker.view().start);
-        let tensors = 0..self.layout.tensors().len() - self.config.spare_tensors;
-        let values = tensors.map(|tensor| self.layout.tensor_values(tensor).len()).sum();
         let schedule = state.worker.routing().map_or(self.config.schedule, |r| r.schedule);
         let owned = |names: Vec<&str>| names.into_iter().map(str::to_owned).collect();
         let (numbering, view) = (state.worker.numbering(), worker.view());
@@ -217,7 +226,7 @@ impl Node {
             silent: owned(worker.silent()),
             skips: recent_steps.skips.clone(),
             stragglers_s: recent_steps.stragglers_s,
-            recent: recent_steps.recent.iter().map(|kept| kept.sample(values)).collect(),
+            recent: recent_steps.recent.iter().map(Kept::sample).collect(),
             flows: recent_steps.flows(),
         }
     }

@@ -165,7 +165,11 @@ impl Ring {
         *self.last_result.lock() = sums.as_ref().and_then(|sums| sums.result.clone());
         let absent = sums.as_ref().map(|sums| sums.absent.clone()).unwrap_or_default();
         sums.iter().for_each(|sums| self.announce_stale(at.step, &sums.written_off));
-        let report = sums.map(|sums| Report::new(sums, summary, at.step, attempts));
+        let requests = sums.as_ref().zip(summary).map(|(sums, votes)| sums.turn.requests(&votes));
+        if let Some(requests) = requests.filter(|requests| !requests.is_empty()) {
+            self.node.workspace.read().requests.lock().0.extend(requests);
+        }
+        let report = sums.map(|sums| Report::new(sums, summary, round.members.len(), attempts));
         let model_step = self.node.state.lock().worker.numbering().of(at.step);
         Step { number: at.step, model_step, round, notes, flushed: at.is_flush(), absent, report }
     }

@@ -38,6 +38,7 @@ pub struct Attempt<'a> {
     pub state: &'a Bytes,
     pub delivers_all: bool,
     pub fates: Vec<Fate>,
+    pub requests: Vec<u8>,
     /// In values.
     pub region_lens: Vec<usize>,
 }
@@ -51,6 +52,7 @@ impl<'a> Attempt<'a> {
             state: Bytes::new(state),
             delivers_all: codec.delivers_all(),
             fates: codec.fates().to_vec(),
+            requests: codec.requests().to_vec(),
             region_lens: regions.iter().map(|(floats, _)| floats.len()).collect(),
         }
     }

@@ -81,6 +81,7 @@ impl Server {
         codec.load_state(attempt.state).map_err(io::Error::other)?;
         begin(codec, attempt.delivers_all);
         codec.fates_mut().copy_from_slice(&attempt.fates);
+        codec.requests_mut().copy_from_slice(&attempt.requests);
         Ok(attempt.region_lens)
     }
 

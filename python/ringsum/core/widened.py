@@ -1,0 +1,72 @@
+"""Says when the codec spends more bytes to keep its accuracy, and when a spike's error waits."""
+
+import logging
+import math
+from collections.abc import Mapping, Sequence
+
+logger = logging.getLogger("ringsum")
+
+_NAMED = 3
+# Fewer of the model's values than this, as in a few biases, cost too little for a warning.
+_COSTLY_SHARE = 0.05
+# A tensor on the edge may widen and narrow by turns, which is said only this often.
+_QUIET_STEPS = 1000
+
+
+class WidthWatch:
+    """Warns each time that the widened tensors' share of the model has doubled."""
+
+    def __init__(self, worker: str, shapes: Mapping[str, Sequence[int]]) -> None:
+        self._worker = worker
+        self._sizes = {name: math.prod(shape) for name, shape in shapes.items()}
+        self._total = sum(self._sizes.values())
+        self._said_share = 0.0
+        self._last_wide: int | None = None
+
+    def note(self, step: int, widened: Mapping[str, int]) -> None:
+        if not widened:
+            if self._last_wide == step - 1:
+                logger.info(
+                    "%s: from step %d, all tensors have their usual bits", self._worker, step
+                )
+            elif self._last_wide is not None and step > self._last_wide + _QUIET_STEPS:
+                self._said_share, self._last_wide = 0.0, None
+            return
+        self._last_wide = step
+        share = sum(self._sizes[name] for name in widened) / self._total
+        if share < 2 * self._said_share and not self._said_share < _COSTLY_SHARE <= share:
+            return
+        self._said_share = share
+        largest = sorted(widened, key=self._sizes.__getitem__, reverse=True)[:_NAMED]
+        logger.log(
+            logging.WARNING if share >= _COSTLY_SHARE else logging.INFO,
+            "%s: from step %d, %d of the tensors, with %.3g%% of the values, travel at more bits, "
+            "such as %s. Their steps differ much in size, or the workers' gradients cancel, so the "
+            "usual bits would hurt training. They narrow again once that ends",
+            *(self._worker, step, len(widened), 100 * share),
+            ", ".join(f"{name} at {widened[name]}" for name in largest),
+        )
+
+
+class StaleWatch:
+    """Warns of residuals that are too large for any ordinary step, and that nothing drops."""
+
+    def __init__(self, worker: str) -> None:
+        self._worker, self._is_said = worker, False
+
+    def note(self, step: int, stale: Sequence[str], flushed: bool) -> None:
+        if stale and flushed:
+            logger.warning(
+                "%s: step %d is a flush, and has delivered the error of an earlier spike or fall "
+                "in %d of the tensors, such as %s. Their sums are mostly noise: clip or skip them",
+                *(self._worker, step, len(stale), stale[0]),
+            )
+        elif stale and not self._is_said:
+            logger.warning(
+                "%s: at step %d, a spike or a fall has left the residual far above the gradient in "
+                "%d of the tensors, such as %s. It waits, and they travel at 8 bits, until a flush "
+                "delivers it as noise. If an optimizer takes the sums, drop it with ring.discard, "
+                'or join with tuning={"stale_above": 16}',
+                *(self._worker, step, len(stale), stale[0]),
+            )
+        self._is_said = bool(stale) and not flushed

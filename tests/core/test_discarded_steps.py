@@ -109,6 +109,37 @@ def test_a_discard_holds_for_a_worker_that_died_before_it_and_takes_a_copy(job, 
     job.each([*others, None], lambda ring: train_until_all_are_back(ring or restart.result()))
 
 
+@pytest.mark.parametrize("last", [3, 6])
+def test_a_discard_holds_for_a_restart_that_is_back_before_the_others_decide(job, last):
+    def join(rank):
+        settings = {"min_workers": 2, "straggler_wait": math.inf}
+        return job.join(f"w{rank}", SHAPES, workers=3, **settings)
+
+    def gradient(name, step):
+        rng = np.random.default_rng([step, int(name[1:])])
+        return rng.standard_normal(SHAPES["a"], "f4")
+
+    def surplus_by_the_flush(ring):
+        surplus = 0
+        while ring.next_step <= last:
+            step = train(ring)
+            assert len(step.members) == 3
+            surplus += step.sums["a"] - sum(gradient(name, step.number) for name in step.members)
+        assert step.flushed
+        return np.abs(surplus).max()
+
+    *others, victim = rings = job.each(range(3), join)
+    rings[0].request_flush(last)
+    throw_first_step_away(job, rings)
+    job.each(rings, lambda ring: [train(ring) for _ in range(2)])
+    crash(victim)
+    restart = join(2)
+    until(lambda: all(len(ring.members) == 3 for ring in (*others, restart)))
+    for ring in others:
+        ring.discard(2)
+    assert max(job.each([*others, restart], surplus_by_the_flush)) < 1e-4
+
+
 def test_a_discard_that_comes_too_late_or_names_no_tensor_is_refused(job):
     (ring,) = job.found(1, SHAPES)
     first, second = train(ring), train(ring)

@@ -186,6 +186,11 @@ impl Codec {
         (first..first + MEASURED_TENSORS.min(tensors)).map(move |place| place % tensors)
     }
 
+    /// Whether this attempt's result, once decoded, says that the last sum was thrown away.
+    pub fn is_discarded(&self, tensor: usize) -> bool {
+        self.measures.marks(tensor).is_discarded
+    }
+
     /// The steps that have committed since the last whose sum of this tensor was thrown away.
     pub fn steps_since_discard(&self, tensor: usize) -> Option<u64> {
         Some(self.state.recent(tensor).since_discard.into()).filter(|&steps| steps > 0)

@@ -43,6 +43,11 @@ pub trait Backend: Keeper {
     ) -> Result<Encoded, BadValue>;
     /// Without a room, only the codec sees the sums.
     fn decode(&self, step: u64, chunk: &Chunk, result: &[u8], room: Option<Self::Room>);
+    /// Every chunk is decoded. Whether the result shows that our own part in it was wrong, and that
+    /// another attempt would put that right.
+    fn needs_another_attempt(&self, _step: u64) -> bool {
+        false
+    }
     /// Every chunk is decoded. The summary is of this member's values alone.
     fn measure(&self, step: u64) -> (Self::Sums, Summary);
     /// Swaps the staged residual in, and moves the codec on. Unless the `sums` were delivered, they

@@ -334,7 +334,12 @@ impl<B: Backend> Reduction<B> {
         }
         self.send(outbox);
         let finished = self.running.take_if(|running| running.run.is_finished())?;
-        Some(self.become_ready(finished, consensus.position(), &*backend.read()))
+        let (at, backend) = (consensus.position(), backend.read());
+        if finished.refusal.is_none() && backend.needs_another_attempt(at.step) {
+            consensus.reject_frame(now);
+            return None;
+        }
+        Some(self.become_ready(finished, at, &*backend))
     }
 
     fn become_ready(&mut self, finished: Running, at: Position, backend: &B) -> Summary {

@@ -3,6 +3,9 @@
 //! A member whose caller has said so takes its residual for zero in the next step, and marks its
 //! messages. The mark reaches the result, and so the codec's shared state. From that, a worker that
 //! was late or away learns that its own residual is older than the discard.
+//!
+//! A restart that is back before the others have decided is never given the step to throw away. It
+//! learns of the discard from its first result, and has that attempt made again.
 
 use std::collections::BTreeSet;
 
@@ -14,6 +17,9 @@ use serde::{Deserialize, Serialize};
 pub struct Discard {
     step: u64,
     tensors: BTreeSet<usize>,
+    /// The step before which we took a copy, so that our caller never saw the one before.
+    #[serde(skip)]
+    pub unjudged_before: Option<u64>,
 }
 
 impl Discard {
@@ -25,6 +31,18 @@ impl Discard {
         let was_empty = self.tensors.is_empty();
         self.tensors.extend(tensors);
         was_empty && !self.tensors.is_empty()
+    }
+
+    /// Takes up the discards that our caller could not know of, from the decoded result of `step`.
+    /// Returns whether there were any, in a residual that step `counted` staged.
+    pub fn learn(&mut self, codec: &Codec, (step, counted): (u64, Option<u64>)) -> bool {
+        if self.unjudged_before != Some(step) || counted.is_none_or(|it| it + 1 != step) {
+            return false;
+        }
+        let is_news = |&it: &usize| codec.is_discarded(it) && codec.fates()[it] == Fate::Counts;
+        let news = Vec::from_iter((0..codec.fates().len()).filter(is_news));
+        self.add(step - 1, news.iter().copied());
+        !news.is_empty()
     }
 
     /// Sets the fates of an attempt at `step`, for a residual that step `counted` staged with the

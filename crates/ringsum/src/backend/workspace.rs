@@ -301,10 +301,15 @@ impl Workspace {
         step.wrapping_add(self.step_offset)
     }
 
-    fn apply_discards(&mut self, step: u64) {
+    /// The step that staged our residual, unless that is zero.
+    fn counted_step(&self) -> Option<u64> {
         let version = self.residual.stamp().map(|stamp| stamp.version);
         let version = version.filter(|version| !version.is_zero(self.residual.epoch));
-        let counted = version.and_then(|version| version.counted).map(|attempt| attempt.step);
+        version.and_then(|version| version.counted).map(|attempt| attempt.step)
+    }
+
+    fn apply_discards(&mut self, step: u64) {
+        let counted = self.counted_step();
         let last_fates = self.last_fates.as_ref().filter(|(step, _)| Some(*step) == counted);
         let last_fates = last_fates.map_or(&[][..], |(_, fates)| fates);
         if self.discard.get_mut().apply(&mut self.codec, (step, counted), last_fates) {
@@ -467,6 +472,10 @@ impl Backend for Workspace {
         }
     }
 
+    fn needs_another_attempt(&self, step: u64) -> bool {
+        self.delivers && self.discard.lock().learn(&self.codec, (step, self.counted_step()))
+    }
+
     fn measure(&self, step: u64) -> (Sums, Summary) {
         failpoint::reach("ready", step);
         let mut measures = self.codec.measures();
@@ -544,6 +553,7 @@ impl Backend for Workspace {
         self.load_codec(step, codec)?;
         self.set_epoch(epoch);
         *self.discard.get_mut() = discard;
+        self.discard.get_mut().unjudged_before = Some(step);
         Ok(())
     }
 

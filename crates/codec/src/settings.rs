@@ -83,8 +83,7 @@ impl Settings {
             release: 0.02,
             early_steps: 100,
             flush_above: 7.0,
-            // A milder spike is flushed at once, which costs less than to keep its error.
-            stale_above: 48.0,
+            stale_above: 16.0,
             // Gains that not even a flush takes back a large spike's error. Off since the sums then
             // no longer add up to the gradients. Tuning `stale_above` turns it on: do so if an
             // optimizer takes the sums, as `ringsum.torch` does. See journal/after-a-fall.md.

@@ -32,6 +32,8 @@ const USUAL_RISE: f64 = 2.0;
 /// How fast it may fall in steps that lack some member, whose gradient may be the largest. That is
 /// as fast as residuals fall at the least feedback, so such a fall never calls for a flush.
 const PARTIAL_FALL: f64 = 0.85;
+/// After a rise that lasts, a flush has about as much energy. After one that ends, this much less.
+const VISIBLE_FALL: f64 = 1.4;
 /// Gradients make at least this share of a drowned block's energy, by the limit on its feedback.
 const LEAST_FRESH_SHARE: f64 = 1.0 / 128.0;
 /// Stale residuals wait for so many steps, since a loss may have a large term in every 16th.
@@ -158,11 +160,16 @@ impl SpikeWatch {
     /// The energy of the latest sum over that of the one just `seen`, as their errors would compare.
     pub fn fall(&self, Seen { energies, flush_bits, load, .. }: &Seen) -> f64 {
         let energy = energies.fresh.total() + energies.drowned.total() / DROWNED_ABOVE;
-        // A flush's sum says little of its gradient.
-        if flush_bits.is_some() || energy == 0.0 {
-            return 1.0;
+        let fall = self.latest * square(load.weight.min(load.residual_weight).into()) / energy;
+        match flush_bits {
+            _ if energy == 0.0 => 1.0,
+            None => fall,
+            // The error of a rise hides how far its flush has fallen. It is taken to be all the way.
+            Some(_) if self.flush_bits.is_some() && fall > VISIBLE_FALL && self.usual > 0.0 => {
+                USUAL_RISE * self.latest / self.usual
+            }
+            Some(_) => 1.0,
         }
-        self.latest * square(load.weight.min(load.residual_weight).into()) / energy
     }
 
     /// Whether the residuals are so in the next step. They `cannot_wait` if it delivers them all.
@@ -238,13 +245,11 @@ impl SpikeWatch {
             let residual =
                 if self.is_overdue(false) { self.residual } else { self.residual.max(before) };
             let most = stale_energy(settings, is_sparse);
-            // What a drowned sum's gradient would have been, beside residuals that are just stale.
-            let hidden = drowned / (1.0 + square(Feedback::least_fraction(settings)) * most);
             // Once a flush has left a backlog, another would leave it too.
             let is_stuck = self.stale_steps > 0 || flush_bits.is_some();
             let most_backlog = if is_stuck { most.sqrt() } else { most };
             if backlog > most_backlog * energies.peak
-                || error_share * residual > most * (square(weight) * gradient + hidden)
+                || error_share * residual > most * square(weight) * gradient
             {
                 self.residual = residual.max(backlog / error_share);
                 return self.stale_steps = (self.stale_steps + 1).min(MOST_STALE_STEPS);

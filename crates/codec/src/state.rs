@@ -14,7 +14,6 @@ use crate::scales::Matrix;
 use crate::settings::{PLAIN_BITS, Settings};
 use crate::spikes::{CHEAP_FLUSH_BITS, Seen, SpikeWatch};
 use crate::tally::Tallies;
-use crate::widening::MOST_BITS;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StateError {
@@ -30,6 +29,9 @@ pub enum StateError {
 /// A job whose whole gradient has been zero for this many steps in a row is draining its residuals,
 /// and in its next step each member delivers those of the tensors that it still has only zeros for.
 const DRAIN_AFTER: u8 = 8;
+
+/// New errors wait with an overdue residual, and so are not fed back. These extra bits make up for it.
+const BITS_FOR_NO_FEEDBACK: u8 = 2;
 
 /// The lists are by tensor.
 #[derive(Clone, Debug)]
@@ -91,11 +93,8 @@ impl SharedState {
 
     /// Of a tensor's next ordinary step.
     pub fn extra_bits(&self, tensor: usize) -> u8 {
-        match self.watches[tensor].is_overdue(false) {
-            // New errors are lost in such a residual, and wait with it.
-            true => MOST_BITS,
-            false => self.recent[tensor].widening.extra_bits(),
-        }
+        let least = if self.watches[tensor].is_overdue(false) { BITS_FOR_NO_FEEDBACK } else { 0 };
+        self.recent[tensor].widening.extra_bits().max(least)
     }
 
     /// Of each tensor, in the next step.

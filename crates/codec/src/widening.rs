@@ -26,9 +26,6 @@ pub const MEASURED_TENSORS: usize = 8;
 const GAIN_OF_A_BIT: f64 = 4.0;
 /// After a fall in energy of this much, a step gets as much old error as it makes itself.
 const HARMLESS_FALL: f64 = 4.0;
-/// A wide tensor bears its worst fall if the extra bits make up for all but this much of it, since
-/// a block feeds back less of a residual that is large beside its input.
-const BEARABLE_FALL: f64 = 16.0;
 /// Steps add their falls to the pressure, and take this off. Steady ones fall by about 1.
 const LEAK: u16 = 3;
 /// No fall counts for more, so it takes one in every 64 steps to outrun the leak.
@@ -74,13 +71,13 @@ pub struct Widening {
 impl Widening {
     /// Of the next step.
     pub fn extra_bits(self) -> u8 {
-        if self.is_wide { self.needed.max(1) } else { 0 }
+        if self.is_wide { self.needed } else { 0 }
     }
 
     /// Takes in a step of a job of so many `tensors`. The sum before it had `fall` times its energy,
     /// and some member `asked` for so many extra bits.
     pub fn follow(&mut self, fall: f64, asked: u8, tensors: usize) {
-        let needed = bits_to_divide(fall / BEARABLE_FALL).max(asked);
+        let needed = bits_to_divide(fall / HARMLESS_FALL).max(asked);
         self.calm_steps = self.calm_steps.saturating_add(1);
         if needed >= self.needed {
             // So that a lone spike does not take a tensor that is already wide to 8 bits.

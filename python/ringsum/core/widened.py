@@ -64,7 +64,7 @@ class StaleWatch:
         elif stale and not self._is_said:
             logger.warning(
                 "%s: at step %d, a spike or a fall has left the residual far above the gradient in "
-                "%d of the tensors, such as %s. It waits, and they travel at 8 bits, until a flush "
+                "%d of the tensors, such as %s. It waits, and they take more bits, until a flush "
                 "delivers it as noise. If an optimizer takes the sums, drop it with ring.discard, "
                 'or join with tuning={"stale_above": 16}',
                 *(self._worker, step, len(stale), stale[0]),

@@ -18,6 +18,7 @@ from ringsum.core.widths import (
     SHARED_BITS,
     is_compression_off,
 )
+from ringsum.torch.optimizers import is_zero_redundancy
 
 logger = logging.getLogger("ringsum")
 
@@ -62,7 +63,9 @@ def _choose_bits(
         settings.get(key) is not None or os.environ.get(f"RINGSUM_{key.upper()}")
         for key in ("bits", "compression")
     )
-    needs = [(_needed_bits(each), type(each).__name__) for each in optimizers if _matrices(each)]
+    needs = [
+        (_needed_bits(each), _class_of(each).__name__) for each in optimizers if _matrices(each)
+    ]
     if needs and not is_asked:
         logger.warning(
             "gradients will travel at %d bits a value, since %s loses accuracy at the usual %d. "
@@ -98,7 +101,7 @@ def _choose_shared_bits(
 
 def _choose_tuning(optimizers: Sequence[Optimizer], settings: Mapping[str, Any]) -> dict[str, Any]:
     """`tuning` for `join`. The caller's own keys come first."""
-    has_lion = any("lion" in type(each).__name__.lower() for each in optimizers)
+    has_lion = any("lion" in _class_of(each).__name__.lower() for each in optimizers)
     tuning = {**(LION_TUNING if has_lion else {}), **(settings.get("tuning") or {})}
     momentum = max(map(_momentum, optimizers), default=0.0)
     is_held_back = "shrink" not in tuning and not is_compression_off()
@@ -126,7 +129,7 @@ def widths_of(
 
 
 def warn_of_harm(optimizer: Optimizer, widths: Mapping[Tensor, int]) -> None:
-    title = type(optimizer).__name__
+    title = _class_of(optimizer).__name__
     is_unchecked = _kind(optimizer) in (_Kind.LIKE_MUON, _Kind.UNCHECKED)
     least = min((widths.get(matrix, 32) for matrix in _matrices(optimizer)), default=32)
     if least < _needed_bits(optimizer):
@@ -143,8 +146,14 @@ def warn_of_harm(optimizer: Optimizer, widths: Mapping[Tensor, int]) -> None:
         )
 
 
+def _class_of(optimizer: Optimizer) -> type:
+    """The one that makes the updates, which ZeRO keeps inside."""
+    inner = getattr(optimizer, "optim", optimizer) if is_zero_redundancy(optimizer) else optimizer
+    return type(inner)
+
+
 def _kind(optimizer: Optimizer) -> _Kind:
-    names = [kind.__name__.lower() for kind in type(optimizer).__mro__]
+    names = [kind.__name__.lower() for kind in _class_of(optimizer).__mro__]
     if any("muon" in name for name in names):
         return _Kind.MUON
     # A subclass of a checked optimizer may do anything, so only its own name counts.

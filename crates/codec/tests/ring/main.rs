@@ -3,6 +3,7 @@
 mod bad_values;
 mod bias;
 mod bytes;
+mod changing;
 mod conservation;
 mod damage;
 mod error;
@@ -12,4 +13,5 @@ mod scales;
 mod simulation;
 mod spikes;
 mod stale;
+mod widening;
 mod zeros;

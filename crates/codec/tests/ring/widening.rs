@@ -1,0 +1,75 @@
+//! A tensor has more bits while its steps are uneven or members ask for them, and no longer.
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+use crate::simulation::{Ring, Tree, tensor, tuned};
+
+fn ring(tuning: &[(&str, &str)]) -> Ring {
+    Ring::new(Tree::both_ways(&[2, 3]), vec![tensor(&[16, 128])], tuned(2, tuning))
+}
+
+fn bits(ring: &Ring) -> u8 {
+    ring.codec.widened().first().map_or(2, |&(_, bits)| bits)
+}
+
+/// The mean over the steps of each one's squared error, relative to its own energy.
+fn mean_error(ring: &mut Ring, sizes: impl Iterator<Item = f32>) -> f64 {
+    let errors = Vec::from_iter(sizes.map(|it| ring.gaussian_step(it) / f64::from(it * it)));
+    errors.iter().sum::<f64>() / errors.len() as f64
+}
+
+#[test]
+fn uneven_steps_have_no_more_error_than_steady_ones_and_cost_bits_only_while_they_last() {
+    let kinds: [&[f32]; 5] = [
+        &[1.0, 2.0, 4.0, 8.0, 16.0],
+        &[1.0, 5.0],
+        &[1.0, 32.0],
+        &[1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 10.0],
+        &[20.0, 20.0, 20.0, 20.0, 20.0, 20.0, 1.0, 1.0, 1.0],
+    ];
+    for (sizes, are_drawn) in kinds.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        for tuning in [&[][..], &[("stale_above", "16")]] {
+            let (mut ring, mut random) = (ring(tuning), SmallRng::seed_from_u64(3));
+            let steady = mean_error(&mut ring, [1.0; 200].into_iter());
+            let mut uneven = (0..).map(|step| match are_drawn {
+                true => *sizes.choose(&mut random).unwrap(),
+                false => sizes[step % sizes.len()],
+            });
+            mean_error(&mut ring, uneven.by_ref().take(150));
+            let error = mean_error(&mut ring, uneven.take(400));
+            assert!(error < steady, "{sizes:?}, {are_drawn}: {error} for {steady}");
+            mean_error(&mut ring, [sizes[0]; 330].into_iter());
+            assert!(ring.codec.layout().is_usual(), "{sizes:?}, {are_drawn}");
+        }
+    }
+}
+
+#[test]
+fn steps_that_waver_or_die_away_or_seldom_spike_keep_their_bits() {
+    let wavering = [1.0, 1.5, 0.8, 2.0, 1.0, 0.7].repeat(100);
+    let dying = Vec::from_iter((0..100).map(|step| 0.4_f32.powi(step.min(12))));
+    let spiking = Vec::from_iter((0..900).map(|step| if step % 100 == 50 { 12.0 } else { 1.0 }));
+    for (case, sizes) in [wavering, dying, spiking].into_iter().enumerate() {
+        let mut ring = ring(&[]);
+        for (step, size) in sizes.into_iter().enumerate() {
+            ring.gaussian_step(size);
+            assert_eq!(bits(&ring), 2, "case {case}, step {step}");
+        }
+    }
+}
+
+#[test]
+fn a_joiner_that_loads_the_state_at_any_step_widens_and_narrows_in_the_same_steps() {
+    let (mut member, mut joiner, mut widths) = (ring(&[]), ring(&[]), Vec::new());
+    for step in 0..400 {
+        joiner.codec = ring(&[]).codec;
+        joiner.codec.load_state(&member.codec.save_state()).unwrap();
+        let size = if step < 40 && step % 2 == 0 { 8.0 } else { 1.0 };
+        assert_eq!(joiner.gaussian_step(size), member.gaussian_step(size));
+        assert_eq!(joiner.codec.state_digest(), member.codec.state_digest());
+        widths.push(bits(&member));
+    }
+    assert!(widths[0] == 2 && widths[40] > 2 && widths[399] == 2, "{widths:?}");
+}

@@ -1,12 +1,14 @@
-"""What `ring.state_dict()` gave in release ace43432 still loads."""
+"""What `ring.state_dict()` gave in each release still loads."""
 
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 
-def test_a_released_state_loads_and_gives_the_bits_that_its_job_went_on_with(job):
-    saved = np.load(Path(__file__).parent / "fixtures/ring_state_ace43432.npz")
+@pytest.mark.parametrize("release", ["ace43432", "a7a2fd91"])
+def test_a_released_state_loads_and_gives_the_bits_that_its_job_went_on_with(job, release):
+    saved = np.load(Path(__file__).parent / f"fixtures/ring_state_{release}.npz")
     given = {name: saved[name] for name in ("weight", "bias", "count")}
     shapes = {name: values.shape for name, values in given.items()}
     (ring,) = job.found(1, shapes, bits=2, exact=["count"])

@@ -3,6 +3,7 @@
 import pytest
 import torch
 from ringsum.torch import DataParallel
+from ringsum.torch.widths import for_optimizers
 from torch import nn
 
 
@@ -36,6 +37,23 @@ def errors(job):
 def test_exact_names_may_come_from_a_generator(errors):
     exact, compressed = errors(muon_and_adamw, exact=(name for name in ["0.weight"]))
     assert exact == 0 < compressed
+
+
+def test_a_parameter_of_two_optimizers_gets_8_bits_unless_the_script_has_chosen(errors, caplog):
+    def both(module):
+        return [torch.optim.AdamW(each.parameters()) for each in (module, module[0])]
+
+    shared, own = errors(both, job="default")
+    assert shared < 1e-3 and own > 0.1
+    assert "2 of the parameters, such as 0.weight, will travel at 8 bits" in caplog.text
+    assert min(errors(both, job="chosen", tensor_bits={"0.weight": 2})) > 0.1
+
+
+def test_the_width_is_that_of_the_optimizer_inside_zero():
+    layer = nn.Linear(8, 8)
+    zero = torch.optim.Optimizer(layer.parameters(), {})
+    zero.optim, zero.consolidate_state_dict = torch.optim.Adafactor([layer.bias]), None
+    assert for_optimizers(dict(layer.named_parameters()), [zero], {})["bits"] == 3
 
 
 def test_a_job_with_muon_gets_4_bits_and_is_told(errors, caplog):

@@ -174,7 +174,9 @@ impl Codec {
         let widened = |tensor| {
             let usual = self.layout.usual_bits(tensor);
             let bits = (usual + self.state.extra_bits(tensor)).min(MOST_BITS);
-            (bits > usual).then_some((tensor, bits))
+            let is_dropped = self.settings.writes_off && self.state.watch(tensor).is_overdue(false);
+            let is_sparse = self.state.recent(tensor).is_sparse();
+            (bits > usual && !is_dropped && !is_sparse).then_some((tensor, bits))
         };
         (0..self.fates.len()).filter_map(widened).collect()
     }

@@ -184,7 +184,7 @@ impl SpikeWatch {
             _ if settings.feedback_is_fixed() => f64::INFINITY,
             // Enough for what gradients of the input's own size have left.
             _ if self.stale_steps > 0 => 4.0,
-            true => 4.0 * stale_energy(settings, is_sparse),
+            true => 4.0 * flushed_energy(settings, is_sparse),
             // The least fraction of this is 8 times the input's norm.
             false if is_cleared_later => 1e4,
             false => f64::INFINITY,
@@ -244,9 +244,9 @@ impl SpikeWatch {
             // Overdue residuals may be draining, which only their backlog shows.
             let residual =
                 if self.is_overdue(false) { self.residual } else { self.residual.max(before) };
-            let most = stale_energy(settings, is_sparse);
+            let most = square(settings.stale_above.into());
             // Once a flush has left a backlog, another would leave it too.
-            let is_stuck = self.stale_steps > 0 || flush_bits.is_some();
+            let is_stuck = self.stale_steps > 0 || flush_bits.is_some() && !is_sparse;
             let most_backlog = if is_stuck { most.sqrt() } else { most };
             if backlog > most_backlog * energies.peak
                 || error_share * residual > most * square(weight) * gradient
@@ -305,9 +305,9 @@ impl SpikeWatch {
     }
 }
 
-/// Residuals are stale above this many times a sum's energy. A sparse tensor's are far smaller as a
-/// rule, and would come back over many steps, row by row.
-fn stale_energy(settings: &Settings, is_sparse: bool) -> f64 {
+/// A flush takes residuals of about this many times a sum's energy. A sparse tensor's are far smaller
+/// as a rule, and would come back over many steps, row by row.
+fn flushed_energy(settings: &Settings, is_sparse: bool) -> f64 {
     square(f64::from(settings.stale_above) / if is_sparse { 16.0 } else { 1.0 })
 }
 

@@ -50,8 +50,10 @@ class Outcomes:
         report = Report(raw, self._measured, time.perf_counter() - began)
         self._growth.note(report, raw.waiting_share)
         self._outliers.note(raw.model_step, report)
-        self._widths.note(raw.model_step, {names[number]: bits for number, bits in raw.widened})
-        self._stale.note(raw.model_step, [names[number] for number in raw.kept_stale], raw.flushed)
+        stale = {number: names[number] for number in raw.kept_stale}
+        widened = {names[number]: bits for number, bits in raw.widened if number not in stale}
+        self._widths.note(raw.model_step, widened)
+        self._stale.note(raw.model_step, [*stale.values()], raw.flushed)
         absent, skipped = frozenset(names[number] for number in raw.absent), tuple(raw.skipped)
         sums = self._tensors.sums.deliver(set() if raw.flushed else absent)
         return Step(raw.number, raw.members, sums, report, skipped, raw.flushed, raw.notes, absent)

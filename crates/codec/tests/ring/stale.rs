@@ -100,6 +100,22 @@ fn by_default_a_large_spikes_error_waits_whole_and_spoils_no_step() {
     }
 }
 
+#[test]
+fn a_sparse_table_whose_gradient_falls_a_few_times_loses_no_residual() {
+    for (first_size, steps) in [2.0, 4.0, 8.0].into_iter().flat_map(|it| [(it, 5), (it, 6)]) {
+        let settings = tuned(2, &[("stale_above", "16")]);
+        let mut ring = Ring::new(Tree::both_ways(&[2]), vec![tensor(&[100, 256])], settings);
+        for step in 0..80 {
+            let size = if step < steps { first_size } else { 1.0 };
+            let is_used = |row| step < 2 || row == 0 || row == 1 + step % 7 || row == 10 + step;
+            let gradients = ring.gradients(|_, at| if is_used(at / 256) { size } else { 0.0 });
+            ring.step(&gradients).unwrap();
+            ring.codec.begin_flush();
+            assert_eq!(ring.codec.written_off(), [0; 0], "{first_size}, in step {step}");
+        }
+    }
+}
+
 /// Rarer or larger ones travel as outliers, and leave none.
 #[test]
 fn large_gradients_that_keep_coming_lose_no_residual() {

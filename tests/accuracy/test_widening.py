@@ -1,0 +1,112 @@
+"""A tensor gets more bits while its usual ones would hurt, alike on all members, and aloud."""
+
+import numpy as np
+import pytest
+from support import until
+from threaded_job import bits_of, copy
+
+SHAPES = {"odd": (32, 256), "steady": (32, 256)}
+WORKERS = 4
+
+
+def gradients(step, kind):
+    """Of each worker. Those of "odd" are of this `kind`."""
+    odd, steady = np.random.default_rng(step).standard_normal((2, WORKERS, 32, 256), "f4")
+    if kind == "uneven":
+        odd *= [1, 12, 1, 3][step % 4]
+    elif kind == "cancelling":
+        odd -= 0.85 * odd.mean(axis=0)
+    return [{"odd": each, "steady": other} for each, other in zip(odd, steady, strict=True)]
+
+
+def train(job, rings, steps, kind):
+    """The sums and the report of each step, on which all must agree."""
+
+    def run(ring):
+        for _ in range(steps):
+            step = ring.allreduce(gradients(ring.next_step, kind)[int(ring.name[1:])])
+            yield step.number, copy(step.sums), step.report
+
+    first, *others = job.each(rings, lambda ring: [*run(ring)])
+    for other in others:
+        assert [bits_of(sums) for _, sums, _ in other] == [bits_of(sums) for _, sums, _ in first]
+    return first
+
+
+def error_of(step, sums, kind, names):
+    truth = np.array([sum(each[name] for each in gradients(step, kind)) for name in names])
+    return np.square([sums[name] for name in names] - truth).sum() / np.square(truth).sum()
+
+
+def bytes_of_a_step(job, rings):
+    before = sum(ring.bytes_sent for ring in rings)
+    train(job, rings, 20, "steady")
+    return (sum(ring.bytes_sent for ring in rings) - before) / 20
+
+
+@pytest.mark.parametrize("kind", ["uneven", "cancelling"])
+def test_a_tensor_has_more_bits_for_as_long_as_its_error_would_be_too_high(job, caplog, kind):
+    rings = job.found(WORKERS, SHAPES)
+    usual_bytes = bytes_of_a_step(job, rings)
+    assert "more bits" not in caplog.text
+
+    steps = train(job, rings, 200, kind)[120:]
+    assert max(error_of(step, sums, kind, ["odd"]) for step, sums, _ in steps) < 1.5
+    assert min(error_of(step, sums, kind, ["steady"]) for step, sums, _ in steps) > 0.2
+    assert caplog.text.count("with 50% of the values, travel at more bits, such as odd") == WORKERS
+    job.step(rings, gradients(220, kind))
+
+    train(job, rings, 330, "steady")
+    assert bytes_of_a_step(job, rings) < 1.2 * usual_bytes
+
+
+@pytest.mark.parametrize("kind", ["uneven", "cancelling"])
+def test_a_worker_that_was_away_replays_a_widening_to_the_same_bits(job, caplog, kind):
+    *rings, away = job.found(WORKERS + 1, SHAPES, step_timeout=1, straggler_wait=float("inf"))
+    missed = [bits_of(sums) for _, sums, _ in train(job, rings, 90, kind)]
+    assert [bits_of(step.sums) for step in away.catch_up()] == missed
+    until(lambda: "w4: from step" in caplog.text)
+
+
+@pytest.mark.parametrize("kind", ["uneven", "cancelling"])
+@pytest.mark.parametrize("saved_at", [6, 70])
+def test_a_job_that_resumes_widens_as_if_unbroken(job, caplog, kind, saved_at):
+    def go_on(ring):
+        steps = range(saved_at, 90)
+        given = (gradients(step, kind)[int(ring.name[1:])] for step in steps)
+        return [bits_of(ring.allreduce(each).sums) for each in given]
+
+    rings = job.found(WORKERS, SHAPES)
+    rings[0].request_flush(saved_at - 1)
+    train(job, rings, saved_at, kind)
+    state, unbroken = rings[0].state_dict(), job.each(rings, go_on)
+    assert "more bits" in caplog.text
+
+    resumed = job.found(WORKERS, SHAPES, job="resumed")
+    job.each(resumed, lambda ring: ring.load_state_dict(state))
+    assert job.each(resumed, go_on) == unbroken
+
+
+@pytest.mark.parametrize("kind", ["steady", "uneven", "cancelling"])
+def test_the_reported_error_is_over_the_true_sum_with_or_without_a_holdback(job, kind):
+    for step, sums, report in train(job, job.found(WORKERS, SHAPES), 160, kind):
+        if (error := error_of(step, sums, kind, SHAPES)) < 10:
+            assert report.error == pytest.approx(error, rel=0.15), step
+        else:
+            assert report.error > 5, step
+
+
+def test_a_spikes_error_waits_aloud_until_a_flush_that_is_asked_for_delivers_it(job, caplog):
+    rings = job.found(WORKERS, SHAPES)
+    job.step(rings, [each | {"odd": 1e6 * each["odd"]} for each in gradients(0, "steady")])
+    steps = train(job, rings, 60, "steady")
+    errors = [error_of(step, sums, "steady", ["odd"]) for step, sums, _ in steps]
+    assert max(errors) < 1
+    assert caplog.text.count("far above the gradient in 1 of the tensors, such as odd") == WORKERS
+
+    rings[0].request_flush(62)
+    for step in range(61, 64):
+        job.step(rings, gradients(step, "steady"))
+    assert caplog.text.count("step 62 is a flush, and has delivered the error") == WORKERS
+    assert not any(ring.write_offs for ring in rings)
+    assert all(np.abs(ring.residuals()["odd"]).max() < 10 for ring in rings)

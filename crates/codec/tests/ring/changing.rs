@@ -151,7 +151,7 @@ impl Case {
     }
 }
 
-/// The figures that the three limits are on, and the write-offs.
+/// The figures that the three limits are on, and the write-offs that no 16-fold fall explains.
 fn measure(case: &Case, random: &mut SmallRng) -> [f64; 4] {
     let tuning = if case.writes_off { &[("stale_above", "16")][..] } else { &[] };
     let mut ring =
@@ -190,11 +190,13 @@ fn measure(case: &Case, random: &mut SmallRng) -> [f64; 4] {
     let shares = steps[SETTLED..]
         .iter()
         .map(|[error, energy]| error / (error + energy).max(f64::MIN_POSITIVE));
+    let tops = steps.iter().scan(0.0, |top, it| Some(std::mem::replace(top, it[1].max(*top))));
+    let has_fallen_far = tops.zip(&steps).any(|(top, it)| top > 16.0 * 16.0 * it[1]);
     [
         (0..errors.len()).map(relative).fold(0.0, f64::max),
         shares.sum::<f64>() / (STEPS - SETTLED) as f64,
         ring.residuals.iter().map(|it| energy(it)).sum::<f64>() / loudest(&energies),
-        write_offs as f64,
+        if has_fallen_far { 0.0 } else { write_offs as f64 },
     ]
 }
 

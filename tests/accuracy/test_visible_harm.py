@@ -23,15 +23,16 @@ def test_the_report_matches_the_true_error_and_names_the_worst_tensor(schedule):
             members.gradients[:] = rng.standard_normal(members.gradients.shape, np.float32)
             conflict -= 0.9 * conflict.mean(axis=0)
             sums = members.sum()
-        error = sums - members.gradients.sum(axis=0)
+        truth = members.gradients.sum(axis=0)
+        error = sums - truth
         estimate = members.estimates[-1]
         assert estimate.residual == pytest.approx(energy(members.residuals()) / energy(sums), 1e-3)
-    assert estimate.error == pytest.approx(energy(error) / energy(sums), rel=0.05)
+    assert estimate.error == pytest.approx(energy(error) / energy(truth), rel=0.05)
 
-    errors, sums = views(error, shapes), views(sums, shapes)
+    errors, truth = views(error, shapes), views(truth, shapes)
     assert estimate.worst[0].tensor == "layer13"
     for name, reported, _ in estimate.worst:
-        assert reported == pytest.approx(energy(errors[name]) / energy(sums[name]), rel=0.15)
+        assert reported == pytest.approx(energy(errors[name]) / energy(truth[name]), rel=0.15)
 
 
 @pytest.mark.parametrize(("tuning", "warns"), [({"feedback": 0}, True), ({}, False)])

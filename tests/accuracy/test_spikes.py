@@ -1,5 +1,7 @@
 """A spike's error ends with the spike, on real rings and through faults, and its cause is named."""
 
+import re
+
 import numpy as np
 import pytest
 from ringsum.core.widths import TRAINING_TUNING
@@ -130,7 +132,7 @@ def test_a_skipped_worker_relays_a_flush_and_does_not_shift_the_blame(job):
 
 
 @pytest.mark.parametrize("size", [30, 100])
-def test_a_worker_with_large_gradients_that_comes_and_goes_causes_no_flush(job, size):
+def test_a_worker_with_large_gradients_that_comes_and_goes_causes_no_flush(job, caplog, size):
     rings, rng = job.found(WORKERS, SHAPES), np.random.default_rng(0)
 
     def bytes_of_step(takes_part):
@@ -141,8 +143,11 @@ def test_a_worker_with_large_gradients_that_comes_and_goes_causes_no_flush(job, 
         job.each(pending, lambda each: each.finish())
         return rings[0].bytes_sent - before
 
-    sent = [bytes_of_step(part == "x") for part in "xxxxxx..xxx.x..x..xxxx...xxxx"][1:]
-    assert max(sent) < 2 * min(sent)
+    sent = [bytes_of_step(part == "x") for part in "xxxxxx..xxx.x..x..xxxx...xxxx"]
+    # Its steps are so uneven that they are widened. That lasts, where a flush is one long step.
+    widened = int(re.search(r"from step (\d+), .* more bits", caplog.text)[1])
+    assert max(sent[1:widened]) < 2 * min(sent[1:])
+    assert all(sent[step] < 1.2 * min(sent[step:]) for step in range(widened, len(sent)))
 
 
 @pytest.mark.parametrize("away", [{"step_timeout": 1}, {"straggler_wait": 0.2}])

@@ -29,10 +29,12 @@ def test_the_report_matches_the_true_error_and_names_the_worst_tensor(schedule):
         assert estimate.residual == pytest.approx(energy(members.residuals()) / energy(sums), 1e-3)
     assert estimate.error == pytest.approx(energy(error) / energy(truth), rel=0.05)
 
-    errors, truth = views(error, shapes), views(truth, shapes)
+    errors, sums, truth = (views(each, shapes) for each in (error, sums, truth))
     assert estimate.worst[0].tensor == "layer13"
     for name, reported, _ in estimate.worst:
-        assert reported == pytest.approx(energy(errors[name]) / energy(truth[name]), rel=0.15)
+        share_of_noise, true = (energy(errors[name]) / energy(of[name]) for of in (sums, truth))
+        assert reported / (1 + reported) == pytest.approx(share_of_noise, rel=0.15)
+        assert min(reported, 10) == pytest.approx(min(true, 10), rel=0.15)
 
 
 @pytest.mark.parametrize(("tuning", "warns"), [({"feedback": 0}, True), ({}, False)])

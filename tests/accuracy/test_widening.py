@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from ringsum.tools.watch import Observer
 from support import until
 from threaded_job import bits_of, copy
 
@@ -110,3 +111,17 @@ def test_a_spikes_error_waits_aloud_until_a_flush_that_is_asked_for_delivers_it(
     assert caplog.text.count("step 62 is a flush, and has delivered the error") == WORKERS
     assert not any(ring.write_offs for ring in rings)
     assert all(np.abs(ring.residuals()["odd"]).max() < 10 for ring in rings)
+
+
+def test_the_status_counts_only_the_tensors_that_were_added_and_says_how_many_are_widened(job):
+    def run(ring):
+        for step in range(40):
+            pending = ring.begin()
+            for name, values in gradients(step, "uneven")[int(ring.name[1:])].items():
+                pending.add(name, values)
+            pending.finish()
+
+    job.each(job.found(WORKERS, SHAPES | {"unused": (1000, 256)}), run)
+    recent = Observer(job.coordinator.url, "default").look().metrics.recent
+    assert recent[-1].widened_tensors == 1
+    assert 1 < np.median([sample.compression for sample in recent]) < 20

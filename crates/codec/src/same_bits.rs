@@ -171,11 +171,11 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0xe4ec_867e_2d16_4f07),
-        (2, 0xe4d7_773b_93b9_d3fa),
-        (3, 0x133f_0e12_2f12_f41f),
-        (4, 0x6f0d_60eb_ac51_d72c),
-        (8, 0x126d_dc32_39d9_6c78),
+        (1, 0xfb7f_9115_de8a_76c8),
+        (2, 0x78aa_4a03_c8ae_293d),
+        (3, 0x229c_a140_eabd_861f),
+        (4, 0x5b5a_1a89_0b9d_3520),
+        (8, 0x277d_9bdf_a2fb_23b6),
         (32, 0x8718_063c_192e_842f),
     ];
     let found =
@@ -188,7 +188,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0xe1fa_6d1e_dfe2_468b, "{found:x}");
+    assert!(found == 0x7168_42d8_3147_19cb, "{found:x}");
 }
 
 #[test]

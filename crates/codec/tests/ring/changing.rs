@@ -72,7 +72,7 @@ impl Case {
             *choices.choose(random).unwrap()
         }
         use {Change::*, Sizes::*, Texture::*};
-        let is_large = seed % 40 == 0;
+        let is_large = seed.is_multiple_of(40);
         let columns = one(random, &[1, 9, 16, 31, 64, 80, 144, 256, 300]);
         let rows = (random.random_range(1000..if is_large { 2000 } else { 6000 }) / columns).max(8);
         let (side, quiet) = (one(random, &[0, 1]), one(random, &[0.0, 0.01, 0.1]));
@@ -137,7 +137,9 @@ impl Case {
                 * match self.change {
                     Change::Wakes(of, quiet) if is_chosen(of) && !is_after => quiet,
                     Change::Sleeps(of, quiet) if is_chosen(of) && is_after => quiet,
-                    Change::Blinks(of, period) if is_chosen(of) && step % period > 0 => 0.0,
+                    Change::Blinks(of, period) if is_chosen(of) && !step.is_multiple_of(period) => {
+                        0.0
+                    }
                     Change::Grows(of)
                         if of == side && line > natures.len() >> (3 - 4 * step / STEPS) =>
                     {

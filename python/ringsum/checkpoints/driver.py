@@ -11,7 +11,7 @@ from copy import deepcopy
 from dataclasses import asdict, fields
 from typing import Any
 
-from ringsum.checkpoints import background, lease, opening
+from ringsum.checkpoints import background, lease, opening, restarts
 from ringsum.checkpoints.errors import Refused, Unavailable
 from ringsum.checkpoints.folder import Folder
 from ringsum.checkpoints.identity import accepted_names, flatten
@@ -24,7 +24,6 @@ from ringsum.checkpoints.saving import Confirming, Resting, Writing
 from ringsum.checkpoints.stage import OVERDUE, WELL, Ledger, Member, News, Note, Stage, half_say
 from ringsum.checkpoints.state import Replica, State
 from ringsum.core.buffers import Buffer
-from ringsum.core.launchers import is_restart
 from ringsum.core.ring import Ring
 from ringsum.core.step import Array
 
@@ -101,7 +100,7 @@ class Checkpoints:
         self._recovery: futures.Future[None] | None = None
         self._applied_at, self._has_failed = time.monotonic(), False
         self._incoming: dict[str, Any] = {}
-        if self._member.leads and not is_restart():
+        if self._member.leads and not restarts.expects_a_folder():
             background.start(self.folder.mark)
 
     def open(self, ring: Ring) -> None:
@@ -109,6 +108,7 @@ class Checkpoints:
         if ring.tensor_bits.get(CARRIER) != 32:
             raise ValueError("give join() checkpoints.shapes among its shapes, and in exact=")
         self._ring, self._applied_at = ring, time.monotonic()
+        self._member.is_closed.clear()
         self._member.name, self._member.run = ring.name, f"{ring.run_id:016x}"
 
     @property
@@ -227,6 +227,8 @@ class Checkpoints:
                 raise
         if news.started or news.confirmed:
             member.waited = 0.0
+        if news.confirmed:
+            restarts.note_saved(self.folder.location)
         self._advance()
         return news
 
@@ -241,6 +243,7 @@ class Checkpoints:
         """With `is_over`, the whole run has ended, so the next need not wait for its lease."""
         if self._ring and isinstance(self._stage, _UNCLAIMED) and self._has_failed:
             opening.remove_probe(self._member)
+        self._member.is_closed.set()
         if self._renewal:
             self._renewal.stop(release=is_over or self._has_failed)
         futures.wait(self._member.tidying, self._member.deadline)

@@ -1,5 +1,6 @@
 """Named files on a disk or in an object store. Each appears whole, and every failure is OSError."""
 
+import errno
 import fcntl
 import os
 import re
@@ -8,13 +9,13 @@ import uuid
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple, Protocol
+from pickle import PickleBuffer
+from typing import Any, NamedTuple, Protocol
 from urllib.parse import quote
 
-import obstore
-from obstore.exceptions import AlreadyExistsError, BaseError, InvalidPathError
-from obstore.store import from_url
+from obstore.exceptions import BaseError
 
+from ringsum.core import object_store
 from ringsum.core.errors import SettingError
 from ringsum.core.files import is_url, rename, sync
 
@@ -24,8 +25,20 @@ _DRAFT = re.compile(r"\.draft-[0-9a-f]{32}")
 """What a writer that was killed leaves of a file. Nothing ever reads one."""
 
 
+class Outage(OSError):
+    """An object store is overloaded, or has stopped answering."""
+
+
 class Unlistable(OSError):
     """obstore lists no folder in which anyone has made a key such as "exp//config.yaml"."""
+
+
+_BUSY = "408", "429", "500", "502", "503", "504"
+_ERRORS = {
+    "FileNotFoundError": FileNotFoundError,
+    "AlreadyExistsError": FileExistsError,
+    "InvalidPathError": Unlistable,
+}
 
 
 class Stat(NamedTuple):
@@ -48,6 +61,11 @@ class Storage(Protocol):
 
     def remove_folder(self, folder: str, names: Sequence[str]) -> None:
         """Removes those of its files, and then it if it is empty. A link to one is left alone."""
+
+
+def may_pass(error: OSError) -> bool:
+    """Unlike a wrong name or key, which is better reported at once."""
+    return isinstance(error, Outage) or error.errno in (errno.EIO, errno.ESTALE, errno.ETIMEDOUT)
 
 
 def storage_at(location: str) -> Storage:
@@ -140,26 +158,25 @@ class Bucket:
         bucket, _, prefix = path.rstrip("/").partition("/")
         if not re.fullmatch(r"[\w.@-]+", bucket):
             raise SettingError(f"{url} cannot be used as a folder: {bucket!r} is no bucket's name")
-        self._url, self._root = url, f"{scheme}://{bucket}"
+        self._text, self._root = url, f"{scheme}://{bucket}"
+        self._url = f"{self._root}/{quote(prefix)}"
+        self._helper, self._has_answered = object_store.helper(), False
         try:
-            self._store = from_url(
-                f"{self._root}/{quote(prefix)}",
-                client_options={"allow_http": True, "timeout": "600s"},
-            )
+            self._prefix = object_store.store_at(self._url).prefix
         except (BaseError, ValueError) as error:
             raise SettingError(f"{url} cannot be used as a folder: {_brief(error)}") from None
 
     def as_a_url(self) -> str | None:
         """Where its text would lead if # ? and % were special, unless that is here too."""
         with suppress(BaseError, ValueError):
-            if (prefix := from_url(self._url.rstrip("/")).prefix) != self._store.prefix:  # type: ignore[union-attr]
+            if (prefix := object_store.store_at(self._text.rstrip("/")).prefix) != self._prefix:
                 return f"{self._root}/{prefix or ''}"
         return None
 
     def create(self, name: str, data: bytes | memoryview) -> bool:
         for attempt in range(_ATTEMPTS):
-            with _as_os_error(), suppress(AlreadyExistsError):
-                obstore.put(self._store, name, data, mode="create")
+            with suppress(FileExistsError):
+                self._ask("put", name, PickleBuffer(memoryview(data).toreadonly()), "create")
                 return True
             if self.stat(name):
                 return False
@@ -167,35 +184,44 @@ class Bucket:
         raise OSError(f"{name} can neither be created nor found")
 
     def replace(self, name: str, data: bytes) -> None:
-        with _as_os_error():
-            obstore.put(self._store, name, data)
+        self._ask("put", name, data, "overwrite")
 
     def read(self, name: str) -> memoryview:
-        with _as_os_error():
-            return memoryview(obstore.get(self._store, name).bytes())
+        return memoryview(self._ask("get", name))
 
     def stat(self, name: str) -> Stat | None:
-        with _as_os_error(), suppress(FileNotFoundError):
-            found = obstore.head(self._store, name)
+        with suppress(FileNotFoundError):
+            found = self._ask("head", name)
             return Stat(found["size"], found["last_modified"].timestamp())
         return None
 
     def children(self, folder: str) -> list[str]:
-        with _as_os_error():
-            found = obstore.list_with_delimiter(self._store, folder or None)
+        found = self._ask("list", folder or None)
         paths = [*found["common_prefixes"], *(each["path"] for each in found["objects"])]
         return [path.rpartition("/")[2] for path in paths]
 
     def remove(self, name: str) -> None:
-        with _as_os_error(), suppress(FileNotFoundError):
-            obstore.delete(self._store, name)
+        with suppress(FileNotFoundError):
+            self._ask("delete", name)
 
     def remove_folder(self, folder: str, names: Sequence[str]) -> None:
-        with _as_os_error(), suppress(FileNotFoundError):
-            return obstore.delete(self._store, [f"{folder}/{name}" for name in names])
-        for name in names:  # Some stores give up at the first that another has removed.
-            self.remove(f"{folder}/{name}")
-        return None
+        try:
+            self._ask("delete", [f"{folder}/{name}" for name in names])
+        except FileNotFoundError:  # Some stores give up at the first that another has removed.
+            for name in names:
+                self.remove(f"{folder}/{name}")
+
+    def _ask(self, verb: str, *arguments: object) -> Any:
+        try:
+            answer = self._helper.ask(self._url, verb, *arguments)
+        except object_store.Failed as failure:
+            kind, text = failure.args[0], _brief(failure.args[1])
+            # obstore gives the status only as text. Silence from the start may be a wrong endpoint.
+            status = re.search(r"status code: (\d{3})", text)
+            is_out = status[1] in _BUSY if status else kind == "GenericError" and self._has_answered
+            raise _ERRORS.get(kind, Outage if is_out else OSError)(text) from None
+        self._has_answered = True
+        return answer
 
 
 def _write_past_cache(descriptor: int, data: memoryview) -> int:
@@ -216,15 +242,5 @@ def _write_past_cache(descriptor: int, data: memoryview) -> int:
         fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
 
 
-@contextmanager
-def _as_os_error() -> Iterator[None]:
-    try:
-        yield
-    except BaseError as error:
-        raise (Unlistable if isinstance(error, InvalidPathError) else OSError)(
-            _brief(error)
-        ) from None
-
-
-def _brief(error: Exception) -> str:
+def _brief(error: object) -> str:
     return str(error).partition("\n\nDebug source")[0].replace("\n", " ")

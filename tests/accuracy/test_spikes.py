@@ -147,6 +147,7 @@ def test_a_worker_with_large_gradients_that_comes_and_goes_causes_no_flush(job, 
     # Its steps are so uneven that they are widened. That lasts, where a flush is one long step.
     widened = int(re.search(r"from step (\d+), .* more bits", caplog.text)[1])
     assert max(sent[1:widened]) < 2 * min(sent[1:])
+    assert max(sent[widened:]) < 4 * min(sent[1:])
     assert all(sent[step] < 1.2 * min(sent[step:]) for step in range(widened, len(sent)))
 
 

@@ -101,7 +101,7 @@ def test_a_ring_of_another_size_finds_the_residuals_that_have_waited(job):
 
 @pytest.mark.parametrize("size", [10, 30, 1e6, 1e-4])
 def test_the_flush_after_a_spike_or_a_fall_waits_for_its_tensor(job, size):
-    rings = job.found(3, SHAPES, tuning={"stale_above": "inf"})
+    rings = job.found(3, SHAPES)
     for _ in range(5):
         turn(job, rings, "ab")
     usual = np.linalg.norm(rings[0].residuals()["a"]) * min(size, 1)

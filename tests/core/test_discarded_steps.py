@@ -1,7 +1,6 @@
 """A step that the script throws away does not come back through the residuals."""
 
 import math
-from functools import partial
 
 import numpy as np
 import pytest
@@ -12,13 +11,6 @@ from threaded_job import crash
 SHAPES = {"a": (300, 700), "b": (300, 512)}
 JUNK = 500.0
 """The size of the first step, which has no past to be a spike against."""
-
-
-@pytest.fixture
-def job(job):
-    """Its residuals never wait, so that nothing but a discard keeps the first step away."""
-    job.join = partial(job.join, tuning={"stale_above": "inf"})
-    return job
 
 
 def train(ring):

@@ -153,7 +153,7 @@ impl Case {
     }
 }
 
-/// The figures that the three limits are on, and the write-offs that no 16-fold fall explains.
+/// The figures that the three limits are on, and the write-offs that no recent 16-fold fall explains.
 fn measure(case: &Case, random: &mut SmallRng) -> [f64; 4] {
     let tuning = if case.writes_off { &[("stale_above", "16")][..] } else { &[] };
     let mut ring =
@@ -178,7 +178,11 @@ fn measure(case: &Case, random: &mut SmallRng) -> [f64; 4] {
             }
             truth.iter_mut().zip(gradient).for_each(|(sum, value)| *sum += *value);
         }
-        write_offs += ring.codec.written_off().len();
+        let energies = || steps.iter().map(|it: &[f64; 2]| it[1]);
+        let top = energies().fold(0.0, f64::max);
+        if !energies().rev().take(32).any(|energy| top > 16.0 * 16.0 * energy) {
+            write_offs += ring.codec.written_off().len();
+        }
         steps.push([energy(&ring.errors(&gradients)), energy(&truth)]);
     }
 
@@ -192,13 +196,11 @@ fn measure(case: &Case, random: &mut SmallRng) -> [f64; 4] {
     let shares = steps[SETTLED..]
         .iter()
         .map(|[error, energy]| error / (error + energy).max(f64::MIN_POSITIVE));
-    let tops = steps.iter().scan(0.0, |top, it| Some(std::mem::replace(top, it[1].max(*top))));
-    let has_fallen_far = tops.zip(&steps).any(|(top, it)| top > 16.0 * 16.0 * it[1]);
     [
         (0..errors.len()).map(relative).fold(0.0, f64::max),
         shares.sum::<f64>() / (STEPS - SETTLED) as f64,
         ring.residuals.iter().map(|it| energy(it)).sum::<f64>() / loudest(&energies),
-        if has_fallen_far { 0.0 } else { write_offs as f64 },
+        write_offs as f64,
     ]
 }
 

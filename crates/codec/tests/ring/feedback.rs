@@ -5,16 +5,8 @@ use crate::simulation::{Ring, Tree, tensor, tuned};
 /// A ring in each steady state, with its usual error: one that stays as in a job's first 100 steps,
 /// and one that is well past them.
 pub fn settled(tree: Tree, bits: u8) -> [(Ring, f64); 2] {
-    settled_with(tree, bits, &[])
-}
-
-/// No residual is stale, so a flush takes back a spike's error however large it is.
-pub const ALWAYS_FLUSHES: &[(&str, &str)] = &[("stale_above", "inf")];
-
-pub fn settled_with(tree: Tree, bits: u8, more: &[(&str, &str)]) -> [(Ring, f64); 2] {
     [(&[("early_steps", "1000000")][..], 100), (&[], 300)].map(|(tuning, steps)| {
-        let mut ring =
-            Ring::new(tree.clone(), vec![tensor(&[8, 128])], tuned(bits, &[tuning, more].concat()));
+        let mut ring = Ring::new(tree.clone(), vec![tensor(&[8, 128])], tuned(bits, tuning));
         let errors: Vec<_> = (0..steps).map(|_| ring.gaussian_step(1.0)).collect();
         (ring, errors[steps - 50..].iter().sum::<f64>() / 50.0)
     })

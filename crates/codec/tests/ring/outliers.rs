@@ -1,6 +1,6 @@
 //! However large a spike is, the error of the steps after it is bounded.
 
-use crate::feedback::{ALWAYS_FLUSHES, settled};
+use crate::feedback::settled;
 use crate::simulation::{Ring, Tree, tensor, tuned};
 
 const SIZES: [f32; 11] = [4.0, 8.0, 12.0, 16.0, 24.0, 50.0, 256.0, 1e4, 1e9, 1e19, 1e35];
@@ -44,8 +44,7 @@ fn a_spike_that_comes_first_or_lasts_is_taken_back_in_one_step() {
             [300.0, 1e4, 1e9, 1e19].into_iter().flat_map(|size| cases.map(|case| (size, case)))
         {
             for workers in [1, tree.workers()] {
-                let mut ring =
-                    Ring::new(tree.clone(), vec![tensor(&[8, 128])], tuned(2, ALWAYS_FLUSHES));
+                let mut ring = Ring::new(tree.clone(), vec![tensor(&[8, 128])], tuned(2, &[]));
                 (0..before).for_each(|_| _ = ring.gaussian_step(1.0));
                 for _ in 0..steps {
                     let spike =

@@ -15,7 +15,7 @@ steps must have errors that add up to `-E`. A codec can therefore do only one of
 | **Write it off.** | A job with no fault would lose residuals that it never asked to lose. A script that wants this calls `discard`. |
 | **Take it back at once.** | That step is noise, of about the spike's own size. Clipping catches it as it did the spike. |
 
-`ringsum.join` kept the last, and now [lets it wait](#letting-it-wait). Jobs that train now [write it off](#writing-it-off). Two ways to move the limit were thought through and not built:
+`ringsum.join` keeps the last, since [letting it wait](#letting-it-wait) proved worse. Jobs that train now [write it off](#writing-it-off). Two ways to move the limit were thought through and not built:
 
 - *A first step in float32* costs a real job 8 s once. But a job of 100 steps would get 14x and not 16x, and a spike in its first two steps is the same case again.
 - *Letting the usual size rise only 4-fold a step* would protect a 1e6-fold spike for about 12 steps and not 4. Every true rise of that size would pay 17 times the bytes for as long.
@@ -102,14 +102,12 @@ Under `join`, the spoilt step still came with no word. There were three choices:
 |---|---|
 | Leave it | An ordinary step has an error of 7e5 times its sum, in silence. |
 | `stale_above=16` for `join` too | It is best for an optimizer. But a job with no fault would lose residuals, and conservation is what `join` promises. |
-| **Let it wait, and say so** | The noisy step comes at the next flush that the script asks for. The tensor costs more bytes until then. |
+| Let it wait, and say so | The noisy step comes at the next flush that the script asks for. The tensor costs more bytes until then. |
 
-The last was chosen, since it breaks no promise. The rule is the one above, without the write-off. The script is warned after 32 steps, and can call `discard`.
-**For an optimizer that does not clip, a late noisy step may be worse than an early one**, so the warning says how to have it written off.
+The last was built, since it breaks no promise: the rule above with no write-off, a warning, and two more bits while the tensor had no error feedback. No ordinary step was spoilt.
 
-A waiting residual swallows the tensor's new errors, so there is no error feedback. The tensor therefore gets two more bits, which leave a twelfth of the error. At first it got 8, for twice the bytes again.
-
-A threshold of 48 was tried, so that a spike of 30 times would still be flushed at once. A worker that missed that flush then brought a second noisy step, so `join` has the same 16.
+**It was then undone.** An independent check trained a regression with clipping, a bad shard early on, and a flush for its final checkpoint. That flush delivered the old error, and the saved model's loss was 20% above float32's.
+Training mends an early noisy step, and nothing mends the last. So `join` takes the error back at once, as before.
 
 A sparse tensor's residuals used to be stale at the size of one sum. That [wrote off healthy tables](bugs/a-healthy-table-is-written-off.md). Their flush keeps its low limit, but they are stale at 16 times, as others are.
 

@@ -17,7 +17,7 @@ A width must come from results alone, since a worker that replays a step has not
 
 - **Falls.** The mean ratio of one sum's energy to the next is how much more old error the average step gets. A leaky sum of that ratio widens a tensor once the mean is above 3. The worst recent fall sets the width.
 - **Measured error.** Gradients that cancel between workers give a steady sum and a high error, which only the votes can show. A member that sees it asks for bits in its next message, so that the request reaches the result.
-  The tensors take turns by the codec's count of steps, and no request outlives a flush, so a resume has the same bits.
+  The tensors take turns by the codec's count of steps, and no request outlives a flush, so a resume has the same bits. A job in lockstep [makes no requests](bugs/a-reset-link-changes-a-widened-jobs-bits.md).
 
 The state takes four bytes a tensor. They were the upper half of a count of steps, so saved states keep their length, and old ones load as never widened.
 
@@ -40,6 +40,8 @@ Steady training keeps its bytes. These are the gate's small models on 8 members,
 | SGD, speech | 17.12x, 2.7063 | 17.09x, 2.7079 |
 
 ## What failed
+
+[Long turns](bugs/long-turns-are-not-widened.md) are still missed.
 
 | tried | result |
 |---|---|

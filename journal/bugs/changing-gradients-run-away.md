@@ -11,3 +11,5 @@
 **Cost.** No bytes. One more sum of squares for each block. The block's header has changed.
 
 **Test.** `drawn_gradients_that_change_keep_their_error_bounded_and_lose_no_residual`. 52 of its 120 cases failed before.
+
+The first checker still found one tensor of 200 just over its bound of 4: a softmax's rows with one dense column, on three workers. It was not traced.

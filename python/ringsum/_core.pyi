@@ -139,7 +139,6 @@ class RawStep:
     totals: list[float]
     error: float
     widened: list[tuple[int, int]]
-    kept_stale: list[int]
     waiting_share: float
     summary: tuple[float, float, int, float] | None
     outlier: tuple[int, float] | None

@@ -15,6 +15,11 @@ def gradients(step, kind):
     odd, steady = np.random.default_rng(step).standard_normal((2, WORKERS, 32, 256), "f4")
     if kind == "uneven":
         odd *= [1, 12, 1, 3][step % 4]
+    elif kind == "long turns":
+        odd *= [16, 1][step // 50 % 2]
+    elif kind == "opposed":
+        common = np.random.default_rng([1, 1]).standard_normal(SHAPES["odd"], "f4")
+        odd += np.multiply.outer(np.float32([3, -3, 3, -3]), common)
     elif kind == "cancelling":
         odd -= 0.85 * odd.mean(axis=0)
     return [{"odd": each, "steady": other} for each, other in zip(odd, steady, strict=True)]
@@ -97,20 +102,48 @@ def test_the_reported_error_is_over_the_true_sum_with_or_without_a_holdback(job,
             assert report.error > 5, step
 
 
-def test_a_spikes_error_waits_aloud_until_a_flush_that_is_asked_for_delivers_it(job, caplog):
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="join conserves a spike's error, so some step must take it",
+)
+def test_under_join_a_spike_in_the_first_step_spoils_no_later_step(job):
     rings = job.found(WORKERS, SHAPES)
     job.step(rings, [each | {"odd": 1e6 * each["odd"]} for each in gradients(0, "steady")])
-    steps = train(job, rings, 60, "steady")
-    errors = [error_of(step, sums, "steady", ["odd"]) for step, sums, _ in steps]
-    assert max(errors) < 1
-    assert caplog.text.count("far above the gradient in 1 of the tensors, such as odd") == WORKERS
+    steps = train(job, rings, 10, "steady")
+    assert max(error_of(step, sums, "steady", ["odd"]) for step, sums, _ in steps) < 1e4
 
-    rings[0].request_flush(62)
-    for step in range(61, 64):
-        job.step(rings, gradients(step, "steady"))
-    assert caplog.text.count("step 62 is a flush, and has delivered the error") == WORKERS
-    assert not any(ring.write_offs for ring in rings)
-    assert all(np.abs(ring.residuals()["odd"]).max() < 10 for ring in rings)
+
+def test_an_early_spike_leaves_nothing_for_a_checkpoints_flush(job):
+    rings = job.found(WORKERS, SHAPES)
+    rings[0].request_flush(60)
+    job.step(rings, [each | {"odd": 1e3 * each["odd"]} for each in gradients(0, "steady")])
+    step, sums, _ = train(job, rings, 60, "steady")[-1]
+    assert error_of(step, sums, "steady", ["odd"]) < 4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one fall in 100 steps is too rare to widen a tensor"
+)
+def test_tasks_that_take_long_turns_do_not_get_each_others_error(job):
+    steps = train(job, job.found(WORKERS, SHAPES), 400, "long turns")[200:]
+    assert max(error_of(step, sums, "long turns", ["odd"]) for step, sums, _ in steps) < 10
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="in lockstep the votes, which can be lost, change no width",
+)
+def test_gradients_that_cancel_get_more_bits_in_lockstep(job):
+    step, sums, _ = train(job, job.found(WORKERS, SHAPES, lockstep=True), 90, "cancelling")[-1]
+    assert error_of(step, sums, "cancelling", ["odd"]) < 1.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes errors to be independent")
+def test_the_reported_error_is_true_if_each_worker_keeps_a_large_part_that_cancels(job):
+    for step, sums, report in train(job, job.found(WORKERS, SHAPES), 50, "opposed"):
+        assert report.error == pytest.approx(error_of(step, sums, "opposed", SHAPES), rel=0.2), step
 
 
 def test_the_status_counts_only_the_tensors_that_were_added_and_says_how_many_are_widened(job):

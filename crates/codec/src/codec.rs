@@ -137,17 +137,8 @@ impl Codec {
 
     /// The tensors whose stale residuals this attempt drops, on all members. The caller must say so.
     pub fn written_off(&self) -> Vec<usize> {
-        if self.settings.writes_off { self.overdue() } else { Vec::new() }
-    }
-
-    /// Those whose stale residuals it keeps instead, or delivers if it delivers all. Likewise.
-    pub fn kept_stale(&self) -> Vec<usize> {
-        if self.settings.writes_off { Vec::new() } else { self.overdue() }
-    }
-
-    fn overdue(&self) -> Vec<usize> {
         let cannot_wait = self.delivers_all || self.state.is_draining();
-        let is_due = |&tensor: &usize| self.state.watch(tensor).is_overdue(cannot_wait);
+        let is_due = |&tensor: &usize| self.state.watch(tensor).is_written_off(cannot_wait);
         (0..self.fates.len()).filter(is_due).collect()
     }
 
@@ -173,10 +164,9 @@ impl Codec {
     pub fn widened(&self) -> Vec<(usize, u8)> {
         let widened = |tensor| {
             let usual = self.layout.usual_bits(tensor);
-            let bits = (usual + self.state.extra_bits(tensor)).min(MOST_BITS);
-            let is_dropped = self.settings.writes_off && self.state.watch(tensor).is_overdue(false);
+            let bits = (usual + self.state.recent(tensor).widening.extra_bits()).min(MOST_BITS);
             let is_sparse = self.state.recent(tensor).is_sparse();
-            (bits > usual && !is_dropped && !is_sparse).then_some((tensor, bits))
+            (bits > usual && !is_sparse).then_some((tensor, bits))
         };
         (0..self.fates.len()).filter_map(widened).collect()
     }

@@ -17,6 +17,7 @@ use crate::message::Message;
 use crate::offload::{self, ResidentSource};
 use crate::outliers::{Outliers, Sieve};
 use crate::plain::Sends;
+use crate::settings::Scale;
 use crate::simd::{self, Level};
 use crate::source::{Largest, Source};
 use crate::sparse::{self, Extras, Marks, Part, Reader};
@@ -200,6 +201,11 @@ pub(crate) fn encode(
         if !extras.is_none() {
             all_extras.resize_with(index, Extras::default);
             all_extras.push(extras);
+        }
+        // On average a hop's error adds just its own energy. What it adds beside a partial sum says
+        // little of the total, which may be far smaller. Only an owner's input is that total.
+        if job.holdback.is_none() && settings.scale == Scale::Unbiased {
+            outcome.measure.added_energy = outcome.measure.error_energy;
         }
         if holds_back && job.holdback.is_none() && !run.is_flush && run.form != Form::Plain {
             let intake = f64::from(Pacing::new(settings, run.bits).intake);

@@ -8,10 +8,9 @@
 //! So all members keep the same estimate of them, and flush when that is far above the gradient.
 //! A flush waits for a step in which its tensor has a gradient.
 //!
-//! A flush conserves, so its error is as large as the spike's was. No ordinary step should have
-//! that. So residuals that are `stale_above` the sums are *stale*: they wait for a gradient of their
-//! own size. If none comes they are *overdue*, and are either written off, or kept for a flush on
-//! request. See journal/after-a-fall.md.
+//! A flush conserves, so its error is as large as the spike's was. An optimizer is better off
+//! without that. Under `stale_above`, residuals that far above the sums are *stale*: they wait for
+//! a gradient of their own size, and are written off if none comes. See journal/after-a-fall.md.
 
 use crate::compressed::DROWNED_ABOVE;
 use crate::feedback::{Feedback, Load};
@@ -172,14 +171,14 @@ impl SpikeWatch {
         }
     }
 
-    /// Whether the residuals are so in the next step. They `cannot_wait` if it delivers them all.
-    pub fn is_overdue(&self, cannot_wait: bool) -> bool {
+    /// Whether the next step drops the residuals. They `cannot_wait` if it would deliver them all.
+    pub fn is_written_off(&self, cannot_wait: bool) -> bool {
         self.stale_steps >= if cannot_wait { 1 } else { MOST_STALE_STEPS }
     }
 
     /// The most energy that a block's share of its residual may have, relative to its input's.
     pub fn backlog_limit(&self, is_flush: bool, is_sparse: bool, settings: &Settings) -> f64 {
-        let is_cleared_later = settings.flush_above.is_finite() || settings.has_stale_limit();
+        let is_cleared_later = settings.flush_above.is_finite() || settings.writes_off();
         match is_flush {
             _ if settings.feedback_is_fixed() => f64::INFINITY,
             // Enough for what gradients of the input's own size have left.
@@ -235,15 +234,13 @@ impl SpikeWatch {
         let weight = f64::from(load.residual_weight_after(settings));
         let error_share = (ERRORS_IN_A_STEP * grid::noise(bits)).min(1.0);
         let backlog = energies.marks.backlog.energy();
-        if settings.has_stale_limit() && load.weight > 0.0 {
+        if settings.writes_off() && load.weight > 0.0 {
             if flush_bits.is_some() {
                 gradient = (fresh + drowned) / square(load.weight.into());
             } else if self.stale_steps > 0 {
                 gradient = self.latest;
             }
-            // Overdue residuals may be draining, which only their backlog shows.
-            let residual =
-                if self.is_overdue(false) { self.residual } else { self.residual.max(before) };
+            let residual = self.residual.max(before);
             let most = square(settings.stale_above.into());
             // Once a flush has left a backlog, another would leave it too.
             let is_stuck = self.stale_steps > 0 || flush_bits.is_some() && !is_sparse;
@@ -262,7 +259,7 @@ impl SpikeWatch {
         // A residual that came with a returning worker is not in the estimate.
         let is_drowned = drowned > fresh && limit.is_finite();
         // A backlog would have drowned the sum, if its least feedback outweighs every block.
-        if !settings.has_stale_limit()
+        if !settings.writes_off()
             && square(Feedback::least_fraction(settings)) * backlog > energies.peak
         {
             self.flush_bits = Some(PLAIN_BITS);
@@ -273,7 +270,7 @@ impl SpikeWatch {
             let least = self.usual.max(LEAST_FRESH_SHARE * drowned);
             let is_cheap = cheap_share * flushed.max(unseen) < limit / 2.0 * least;
             // At 32 bits there would be no limit on a backlog.
-            let is_cheap = is_cheap || settings.has_stale_limit();
+            let is_cheap = is_cheap || settings.writes_off();
             self.flush_bits = Some(if is_cheap { CHEAP_FLUSH_BITS } else { PLAIN_BITS });
         }
     }

@@ -30,9 +30,6 @@ pub enum StateError {
 /// and in its next step each member delivers those of the tensors that it still has only zeros for.
 const DRAIN_AFTER: u8 = 8;
 
-/// New errors wait with an overdue residual, and so are not fed back. These extra bits make up for it.
-const BITS_FOR_NO_FEEDBACK: u8 = 2;
-
 /// The lists are by tensor.
 #[derive(Clone, Debug)]
 pub struct SharedState {
@@ -91,18 +88,12 @@ impl SharedState {
         self.zero_steps == DRAIN_AFTER
     }
 
-    /// Of a tensor's next ordinary step.
-    pub fn extra_bits(&self, tensor: usize) -> u8 {
-        let least = if self.watches[tensor].is_overdue(false) { BITS_FOR_NO_FEEDBACK } else { 0 };
-        self.recent[tensor].widening.extra_bits().max(least)
-    }
-
     /// Of each tensor, in the next step.
     pub fn widths(&self) -> impl Iterator<Item = Width> + Clone {
-        self.watches.iter().zip(&self.recent).enumerate().map(|(tensor, (watch, recent))| {
+        self.watches.iter().zip(&self.recent).map(|(watch, recent)| {
             match watch.flush_bits().or(recent.is_sparse().then_some(CHEAP_FLUSH_BITS)) {
                 Some(bits) => Width::Flush { bits },
-                None => Width::Ordinary { extra_bits: self.extra_bits(tensor) },
+                None => Width::Ordinary { extra_bits: recent.widening.extra_bits() },
             }
         })
     }
@@ -133,7 +124,7 @@ impl SharedState {
             let spec = &layout.tensors()[tensor];
             let (recent, bits) = (&mut self.recent[tensor], layout.usual_bits(tensor));
             let fall = watch.fall(&seen);
-            match is_sparse && !settings.has_stale_limit() {
+            match is_sparse && !settings.writes_off() {
                 true => *watch = SpikeWatch::default(),
                 false => watch.follow(&seen, bits, settings),
             }

@@ -52,8 +52,6 @@ struct RawStep {
     error: f64,
     /// The tensors that have more than their usual bits, with how many they have.
     widened: Vec<(usize, u8)>,
-    /// Those whose residual is far above their gradient, and is not written off.
-    kept_stale: Vec<usize>,
     /// The share of our residual's energy that waits for a gradient.
     waiting_share: f64,
     /// All members' error and residual energies, who was last to hand in, and by how many seconds.
@@ -438,16 +436,8 @@ impl Ring {
         };
         *self.names.lock() = Some((members, tuple.clone_ref(py)));
 
-        let Some(Report {
-            measures,
-            error,
-            widened,
-            kept_stale,
-            waiting_share,
-            summary,
-            tensors,
-            attempts,
-        }) = report
+        let Some(Report { measures, error, widened, waiting_share, summary, tensors, attempts }) =
+            report
         else {
             let refusal = refusal.expect("only a refusal has no sums");
             let (message, repeats) = (refusal.to_string(), refusal.rounds());
@@ -476,7 +466,6 @@ impl Ring {
             totals,
             error,
             widened,
-            kept_stale,
             waiting_share,
             summary,
             outlier,

@@ -16,9 +16,8 @@ pub struct Report {
     pub measures: Vec<Measure>,
     /// The sums' squared error, over the energy of the true sums.
     pub error: f64,
-    /// See [`Sums`] for these three.
+    /// See [`Sums`] for these two.
     pub waiting_share: f64,
-    pub kept_stale: Vec<usize>,
     pub widened: Vec<(usize, u8)>,
     /// Over all members, unless the step was replayed or committed through a view change.
     pub summary: Option<Summary>,
@@ -29,7 +28,7 @@ pub struct Report {
 
 impl Report {
     pub(crate) fn new(sums: Sums, summary: Option<Summary>, members: usize, attempts: u32) -> Self {
-        let Sums { measures, waiting_share, kept_stale, widened, turn, .. } = sums;
+        let Sums { measures, waiting_share, widened, turn, .. } = sums;
         let measured = summary.iter().flat_map(|summary| turn.figures(summary));
         let tensors = measured.map(|(slot, figures)| (slot.tensor, figures)).collect();
         // Without the members' totals, we take the others to be like us.
@@ -40,7 +39,7 @@ impl Report {
         let delivered = measures.iter().map(|measure| measure.sum_energy).sum();
         let error =
             relative_error(times * totals.error_energy, times * totals.added_energy, delivered);
-        Self { measures, error, waiting_share, kept_stale, widened, summary, tensors, attempts }
+        Self { measures, error, waiting_share, widened, summary, tensors, attempts }
     }
 }
 

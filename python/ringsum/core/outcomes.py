@@ -9,7 +9,7 @@ from ringsum.core.growth import GrowthWatch
 from ringsum.core.outliers import OutlierWatch
 from ringsum.core.step import Report, Step
 from ringsum.core.tensors import Tensors
-from ringsum.core.widened import StaleWatch, WidthWatch
+from ringsum.core.widened import WidthWatch
 
 logger = logging.getLogger("ringsum")
 
@@ -21,7 +21,7 @@ class Outcomes:
         self._name, self._tensors = name, tensors
         self._measured: dict[str, list[float]] = {}
         self._growth, self._outliers = GrowthWatch(name), OutlierWatch(name)
-        self._widths, self._stale = WidthWatch(name, tensors.shapes), StaleWatch(name)
+        self._widths = WidthWatch(name, tensors.shapes)
         self._wasted_gradients = 0
 
     def make(self, raw: "_core.RawStep | _core.RawError", began: float) -> Step | Error:
@@ -50,10 +50,8 @@ class Outcomes:
         report = Report(raw, self._measured, time.perf_counter() - began)
         self._growth.note(report, raw.waiting_share)
         self._outliers.note(raw.model_step, report)
-        stale = {number: names[number] for number in raw.kept_stale}
-        widened = {names[number]: bits for number, bits in raw.widened if number not in stale}
+        widened = {names[number]: bits for number, bits in raw.widened}
         self._widths.note(raw.model_step, widened)
-        self._stale.note(raw.model_step, [*stale.values()], raw.flushed)
         absent, skipped = frozenset(names[number] for number in raw.absent), tuple(raw.skipped)
         sums = self._tensors.sums.deliver(set() if raw.flushed else absent)
         return Step(raw.number, raw.members, sums, report, skipped, raw.flushed, raw.notes, absent)

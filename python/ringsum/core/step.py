@@ -48,7 +48,8 @@ class Report:
     def error(self) -> float:
         """The squared error of this step's sums, over the energy of the true sums.
 
-        Later steps make up for it. The estimate is rough above 10, and stops near 1,000.
+        Later steps make up for it. The estimate is rough above 10, and can be far off if workers'
+        gradients are nearly opposite.
         """
         return self._raw.error if self._raw.summary or self.attempts else math.nan
 

@@ -1,4 +1,4 @@
-"""Says when the codec spends more bytes to keep its accuracy, and when a spike's error waits."""
+"""Says when the codec spends more bytes to keep its accuracy."""
 
 import logging
 import math
@@ -46,27 +46,3 @@ class WidthWatch:
             *(self._worker, step, len(widened), 100 * share),
             ", ".join(f"{name} at {widened[name]}" for name in largest),
         )
-
-
-class StaleWatch:
-    """Warns of residuals that are too large for any ordinary step, and that nothing drops."""
-
-    def __init__(self, worker: str) -> None:
-        self._worker, self._is_said = worker, False
-
-    def note(self, step: int, stale: Sequence[str], flushed: bool) -> None:
-        if stale and flushed:
-            logger.warning(
-                "%s: step %d is a flush, and has delivered the error of an earlier spike or fall "
-                "in %d of the tensors, such as %s. Their sums are mostly noise: clip or skip them",
-                *(self._worker, step, len(stale), stale[0]),
-            )
-        elif stale and not self._is_said:
-            logger.warning(
-                "%s: at step %d, a spike or a fall has left the residual far above the gradient in "
-                "%d of the tensors, such as %s. It waits, and they take more bits, until a flush "
-                "delivers it as noise. If an optimizer takes the sums, drop it with ring.discard, "
-                'or join with tuning={"stale_above": 16}',
-                *(self._worker, step, len(stale), stale[0]),
-            )
-        self._is_said = bool(stale) and not flushed

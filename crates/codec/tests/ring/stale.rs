@@ -80,27 +80,6 @@ fn the_error_after_a_spike_of_any_size_or_shape_is_bounded() {
 }
 
 #[test]
-fn by_default_a_large_spikes_error_waits_whole_and_spoils_no_step() {
-    let cases = [(0, 1, 0.0), (10, 5, 0.0), (10, 5, 0.5), (120, 30, 0.0), (10, 5, 0.98)];
-    for (size, (before, steps, zeros)) in
-        [300.0, 1e6].into_iter().flat_map(|size| cases.map(|case| (size, case)))
-    {
-        let tree = Tree::both_ways(&[2]);
-        let ring = Ring::new(tree.clone(), vec![tensor(&[16, 256])], tuned(2, &[]));
-        let mut training = Training { ring, ..Training::new(&tree, 2, zeros) };
-        training.ordinary_steps(before);
-        (0..steps).for_each(|_| _ = training.step(size, 4));
-        let (left, what) = (training.ring.residual_energy(), (size, before, steps, zeros));
-        let errors = training.ordinary_steps(200);
-        // Until the fall is known, a block may feed back 8 times its input.
-        assert!(errors[0] < 8.0 && worst(&errors[1..]) < 1.5, "{what:?}: {errors:.1?}");
-        assert!(zeros > 0.9 || training.ring.residual_energy() > 0.9 * left, "{what:?}");
-        assert!(zeros > 0.9 || training.ring.codec.kept_stale() == [0], "{what:?}");
-        assert_eq!(training.write_offs, 0);
-    }
-}
-
-#[test]
 fn a_sparse_table_whose_gradient_falls_a_few_times_loses_no_residual() {
     for (first_size, steps) in [2.0, 4.0, 8.0].into_iter().flat_map(|it| [(it, 5), (it, 6)]) {
         let settings = tuned(2, &[("stale_above", "16")]);

@@ -71,8 +71,7 @@ pub struct Sums {
     pub absent: Vec<usize>,
     /// The tensors whose stale residuals the step dropped.
     pub written_off: Vec<usize>,
-    /// See [`Codec::kept_stale`] and [`Codec::widened`].
-    pub kept_stale: Vec<usize>,
+    /// See [`Codec::widened`].
     pub widened: Vec<(usize, u8)>,
     pub turn: Turn,
     /// In the model's tensors that are not absent.
@@ -340,7 +339,6 @@ impl Workspace {
             waiting_share: 0.0,
             absent,
             written_off: codec.written_off(),
-            kept_stale: codec.kept_stale(),
             widened: codec.widened(),
             turn: Turn::of(codec),
             result: None,

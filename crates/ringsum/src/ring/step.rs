@@ -165,7 +165,9 @@ impl Ring {
         *self.last_result.lock() = sums.as_ref().and_then(|sums| sums.result.clone());
         let absent = sums.as_ref().map(|sums| sums.absent.clone()).unwrap_or_default();
         sums.iter().for_each(|sums| self.announce_stale(at.step, &sums.written_off));
-        let requests = sums.as_ref().zip(summary).map(|(sums, votes)| sums.turn.requests(&votes));
+        // A reset link can lose a step's votes, and in lockstep it must not change any bits.
+        let votes = summary.filter(|_| self.node.config.lockstep.is_none());
+        let requests = sums.as_ref().zip(votes).map(|(sums, votes)| sums.turn.requests(&votes));
         if let Some(requests) = requests.filter(|requests| !requests.is_empty()) {
             self.node.workspace.read().requests.lock().0.extend(requests);
         }

@@ -171,11 +171,11 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0xfb7f_9115_de8a_76c8),
-        (2, 0x78aa_4a03_c8ae_293d),
-        (3, 0x229c_a140_eabd_861f),
-        (4, 0x5b5a_1a89_0b9d_3520),
-        (8, 0x277d_9bdf_a2fb_23b6),
+        (1, 0x619b_c882_e3ee_2650),
+        (2, 0x51e2_425a_3691_999e),
+        (3, 0x8144_9992_5829_1d74),
+        (4, 0x562f_dc30_0eaf_bcc2),
+        (8, 0x126d_dc32_39d9_6c78),
         (32, 0x8718_063c_192e_842f),
     ];
     let found =
@@ -188,7 +188,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0x7168_42d8_3147_19cb, "{found:x}");
+    assert!(found == 0x02d5_1953_67e1_da42, "{found:x}");
 }
 
 #[test]

@@ -171,10 +171,10 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x1acd_a13e_3323_463f),
-        (2, 0x1d14_5692_0a2d_f7fe),
-        (3, 0x4a26_8892_3cd3_6836),
-        (4, 0x1930_c5fa_0b52_1f14),
+        (1, 0x619b_c882_e3ee_2650),
+        (2, 0x51e2_425a_3691_999e),
+        (3, 0x8144_9992_5829_1d74),
+        (4, 0x562f_dc30_0eaf_bcc2),
         (8, 0x126d_dc32_39d9_6c78),
         (32, 0x8718_063c_192e_842f),
     ];
@@ -188,7 +188,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0xf791_0cc3_44ec_1e86, "{found:x}");
+    assert!(found == 0x02d5_1953_67e1_da42, "{found:x}");
 }
 
 #[test]

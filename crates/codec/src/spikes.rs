@@ -12,6 +12,7 @@
 //! without that. Under `stale_above`, residuals that far above the sums are *stale*: they wait for
 //! a gradient of their own size, and are written off if none comes. See journal/after-a-fall.md.
 
+use crate::compressed::DROWNED_ABOVE;
 use crate::feedback::{Feedback, Load};
 use crate::grid;
 use crate::header::Content;
@@ -30,6 +31,10 @@ const USUAL_RISE: f64 = 2.0;
 /// How fast it may fall in steps that lack some member, whose gradient may be the largest. That is
 /// as fast as residuals fall at the least feedback, so such a fall never calls for a flush.
 const PARTIAL_FALL: f64 = 0.85;
+/// After a rise that lasts, a flush has about as much energy. After one that ends, this much less.
+const VISIBLE_FALL: f64 = 1.4;
+/// Gradients make at least this share of a drowned block's energy, by the limit on its feedback.
+const LEAST_FRESH_SHARE: f64 = 1.0 / 128.0;
 /// Stale residuals wait for so many steps, since a loss may have a large term in every 16th.
 const MOST_STALE_STEPS: u8 = 32;
 /// Marks the saved byte as a count of stale steps, where it is otherwise the width of a flush.
@@ -113,6 +118,7 @@ impl Energies {
         self.marks.is_absent |= other.marks.is_absent;
         self.marks.is_discarded |= other.marks.is_discarded;
         self.marks.backlog = self.marks.backlog.max(other.marks.backlog);
+        self.marks.request = self.marks.request.max(other.marks.request);
     }
 }
 
@@ -120,6 +126,7 @@ impl Energies {
 pub struct Seen {
     pub energies: Energies,
     pub flush_bits: Option<u8>,
+    pub sent_bits: u8,
     /// The tensor had no gradient other than zeros, so its residuals have waited.
     pub has_waited: bool,
     pub load: Load,
@@ -149,6 +156,21 @@ impl SpikeWatch {
         self.flush_bits
     }
 
+    /// The energy of the latest sum over that of the one just `seen`, as their errors would compare.
+    pub fn fall(&self, Seen { energies, flush_bits, load, .. }: &Seen) -> f64 {
+        let energy = energies.fresh.total() + energies.drowned.total() / DROWNED_ABOVE;
+        let fall = self.latest * square(load.weight.min(load.residual_weight).into()) / energy;
+        match flush_bits {
+            _ if energy == 0.0 => 1.0,
+            None => fall,
+            // The error of a rise hides how far its flush has fallen. It is taken to be all the way.
+            Some(_) if self.flush_bits.is_some() && fall > VISIBLE_FALL && self.usual > 0.0 => {
+                USUAL_RISE * self.latest / self.usual
+            }
+            Some(_) => 1.0,
+        }
+    }
+
     /// Whether the next step drops the residuals. They `cannot_wait` if it would deliver them all.
     pub fn is_written_off(&self, cannot_wait: bool) -> bool {
         self.stale_steps >= if cannot_wait { 1 } else { MOST_STALE_STEPS }
@@ -161,7 +183,7 @@ impl SpikeWatch {
             _ if settings.feedback_is_fixed() => f64::INFINITY,
             // Enough for what gradients of the input's own size have left.
             _ if self.stale_steps > 0 => 4.0,
-            true => 4.0 * stale_energy(settings, is_sparse),
+            true => 4.0 * flushed_energy(settings, is_sparse),
             // The least fraction of this is 8 times the input's norm.
             false if is_cleared_later => 1e4,
             false => f64::INFINITY,
@@ -173,7 +195,8 @@ impl SpikeWatch {
         if bits == PLAIN_BITS || settings.feedback_is_fixed() {
             return *self = Self::default();
         }
-        let Seen { energies, flush_bits, has_waited, load, is_partial, is_sparse } = *seen;
+        let Seen { energies, flush_bits, sent_bits, has_waited, load, is_partial, is_sparse } =
+            *seen;
         if energies.marks.is_discarded {
             (self.residual, self.flush_bits, self.stale_steps) = (0.0, None, 0);
         }
@@ -188,7 +211,7 @@ impl SpikeWatch {
         self.flush_bits = None;
         let share = load.share();
         match flush_bits {
-            Some(PLAIN_BITS) => return self.residual = 0.0,
+            Some(PLAIN_BITS) => return (self.residual, self.stale_steps) = (0.0, 0),
             Some(_) => self.residual = cheap_share * (fresh + drowned),
             None if load.weight == 0.0 => return,
             None if fresh + drowned == 0.0 => {
@@ -196,8 +219,10 @@ impl SpikeWatch {
                 return self.residual *= square(1.0 - drained * f64::from(share));
             }
             None => {
-                let fed = Feedback::new(settings, 1.0).fraction(share, fresh, self.residual);
-                self.residual = square(1.0 - f64::from(fed)) * self.residual + fresh + drowned;
+                let noise = grid::noise(sent_bits) / grid::noise(bits);
+                let fed = Feedback::new(settings, noise).fraction(share, fresh, self.residual);
+                let left = square(1.0 - f64::from(fed)) * self.residual;
+                self.residual = left + noise * (fresh + drowned);
                 let is_partial = is_partial || energies.outlier_peak > 0.0;
                 let least = if is_partial { PARTIAL_FALL * self.usual } else { 0.0 };
                 let fresh = (fresh / square(load.weight.into())).max(least);
@@ -215,9 +240,10 @@ impl SpikeWatch {
             } else if self.stale_steps > 0 {
                 gradient = self.latest;
             }
-            let (residual, most) = (self.residual.max(before), stale_energy(settings, is_sparse));
+            let residual = self.residual.max(before);
+            let most = square(settings.stale_above.into());
             // Once a flush has left a backlog, another would leave it too.
-            let is_stuck = self.stale_steps > 0 || flush_bits.is_some();
+            let is_stuck = self.stale_steps > 0 || flush_bits.is_some() && !is_sparse;
             let most_backlog = if is_stuck { most.sqrt() } else { most };
             if backlog > most_backlog * energies.peak
                 || error_share * residual > most * square(weight) * gradient
@@ -241,7 +267,8 @@ impl SpikeWatch {
             let flushed = error_share * self.residual;
             // What drowned the gradient may be only the least part of such a residual.
             let unseen = drowned / square(Feedback::least_fraction(settings) * f64::from(share));
-            let is_cheap = cheap_share * flushed.max(unseen) < limit / 2.0 * self.usual;
+            let least = self.usual.max(LEAST_FRESH_SHARE * drowned);
+            let is_cheap = cheap_share * flushed.max(unseen) < limit / 2.0 * least;
             // At 32 bits there would be no limit on a backlog.
             let is_cheap = is_cheap || settings.writes_off();
             self.flush_bits = Some(if is_cheap { CHEAP_FLUSH_BITS } else { PLAIN_BITS });
@@ -275,9 +302,9 @@ impl SpikeWatch {
     }
 }
 
-/// Residuals are stale above this many times a sum's energy. A sparse tensor's are far smaller as a
-/// rule, and would come back over many steps, row by row.
-fn stale_energy(settings: &Settings, is_sparse: bool) -> f64 {
+/// A flush takes residuals of about this many times a sum's energy. A sparse tensor's are far smaller
+/// as a rule, and would come back over many steps, row by row.
+fn flushed_energy(settings: &Settings, is_sparse: bool) -> f64 {
     square(f64::from(settings.stale_above) / if is_sparse { 16.0 } else { 1.0 })
 }
 

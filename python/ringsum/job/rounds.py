@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, closing
 from typing import TYPE_CHECKING, Any, cast
 
-from ringsum.checkpoints import Checkpoints, News, Refused, Unavailable
+from ringsum.checkpoints import Checkpoint, Checkpoints, News, Refused, Unavailable
 from ringsum.core.buffers import Buffer
 from ringsum.core.coordinator import Coordinator
 from ringsum.core.errors import LOST, Cancelled, Error
@@ -74,6 +74,9 @@ class Rounds:
         self._copies = 0
         self._save_began = time.monotonic()
         self._ending: str | None = None
+        self._last_saved: Checkpoint | None = None
+        self._is_unchecked = False
+        """It was late for the last save, so nobody may have compared its state with that."""
         self._ends_for_all = False
         self.is_applying = False
 
@@ -98,6 +101,8 @@ class Rounds:
                 "the job in %s has ended already, at step %d", folder.location, final.step
             )
             folder.load(final, self._machine.state)
+        elif self._is_unchecked and self._last_saved:
+            self._checkpoints.folder.load(self._last_saved, self._machine.state)
         report_finished()
 
     def _take_part(self, quorum_timeout: float, options: Mapping[str, Any]) -> None:
@@ -129,7 +134,7 @@ class Rounds:
             self._machine.absences.step_timeout = settings.step_timeout
             stack.push(self._answer_orders)
             stack.callback(lambda: self._checkpoints.close(is_over=self._ends_for_all))
-            stack.enter_context(self._requests.hearing_signals())
+            stack.enter_context(self._requests.hearing_signals(lambda: self._ending == PAUSED))
             if replica:
                 stack.enter_context(replica.failing_together())
             self._watchdog.cancel = exchange.ring.cancel
@@ -207,7 +212,7 @@ class Rounds:
         """After the work, by when a quick log has written all of the last round."""
         if self._machine.log.holds_save:
             note.details["holds save"] = True
-        if self._machine.log.is_far_behind:
+        if self._machine.log.holds_training():
             note.details["far behind"] = True
             time.sleep(_SECONDS_FOR_THE_LOG)
 
@@ -218,6 +223,7 @@ class Rounds:
         notes = Notes(self._format, outcome.notes)
         crew = frozenset((*outcome.members, *outcome.skipped))
         is_held, self._is_new = self._is_held, self._is_new and ring.name not in notes.names
+        self._is_unchecked |= machine.is_done and ring.name not in notes.names
         sums = outcome.sums if isinstance(outcome, Step) else {}
         # A pause may have little time, and its checkpoint matters more than the log.
         is_put_off = course.pause_at is None and bool(notes.details("holds save"))
@@ -254,7 +260,7 @@ class Rounds:
             self.is_applying = False
         if is_due(self._recipe.save_every, step, course.step):
             self._checkpoints.want()
-        self._follow_requests(exchange, notes, len(crew))
+        self._follow_requests(exchange, notes, crew)
         if news.confirmed:
             ring.note_save(news.confirmed.name, time.monotonic() - self._save_began)
         self._follow_saves(news)
@@ -276,7 +282,7 @@ class Rounds:
         exchange.abandon()
         exchange.ring.take_copy()
 
-    def _follow_requests(self, exchange: Exchange, notes: Notes, crew: int) -> None:
+    def _follow_requests(self, exchange: Exchange, notes: Notes, names: frozenset[str]) -> None:
         course, ring = self._course, exchange.ring
         if ring.name in notes.names:
             self._requests.note_heard()
@@ -286,7 +292,11 @@ class Rounds:
         if notes.having(Flag.STOP):
             course.stopped_under = [self._recipe.steps, self._recipe.epochs]
 
-        signalled = len(notes.having(Flag.SIGNALLED))
+        # The others' notes may have left before the signal came, so none goes in its first round.
+        may_leave = ring.name in course.signalled and ring.name in notes.having(Flag.LEAVING)
+        silent = [name for name in course.signalled if name in names and name not in notes.names]
+        course.signalled = sorted(silent + notes.having(Flag.SIGNALLED))
+        signalled, crew = len(course.signalled), len(names)
         is_too_many = signalled and (2 * signalled >= crew or crew - signalled < ring.min_workers)
         if course.pause_at is None and (is_too_many or notes.having(Flag.PAUSE)):
             # The time may run out during the flush, so an ordinary save begins at once.
@@ -296,7 +306,7 @@ class Rounds:
         if course.pause_at is not None:
             if course.round + 1 < course.pause_at:
                 ring.request_flush(ring.next_step + 1)
-        elif ring.name in notes.having(Flag.LEAVING) and not self._machine.is_done:
+        elif may_leave and not self._machine.is_done:
             exchange.abandon()
             ring.leave(_SECONDS_TO_LEAVE)
             raise _paused(f"the job goes on without {ring.name}", _SIGNALLED)
@@ -304,6 +314,7 @@ class Rounds:
     def _follow_saves(self, news: News) -> None:
         course = self._course
         if saved := news.confirmed:
+            self._last_saved = saved
             self._machine.log.add(step=saved.step, saved=saved.name, tags=saved.tags)
             self._ending = next((tag for tag in (FINAL, PAUSED) if tag in saved.tags), None)
             self._ends_for_all = self._ending is not None

@@ -15,6 +15,7 @@ from torch import Tensor
 
 from ringsum.core.step import Array
 from ringsum.job.errors import JobError
+from ringsum.torch import private
 
 _FIRST_PAGE = 256
 _DIGIT_BITS, _DIGITS = 11, 6
@@ -34,6 +35,7 @@ class Sums:
         self._kinds: dict[str, list[Any]] = {}
         """For each name: its shape, whether it is an integer, and whether it is on the CPU."""
         self.added: dict[str, Tensor] = {}
+        self._in_forward: set[str] = set()
 
     def state_dict(self) -> dict[str, Any]:
         return {"kinds": self._kinds}
@@ -46,7 +48,14 @@ class Sums:
     def begin(self, added: Mapping[str, Tensor] = {}) -> None:
         self.added = dict(added)
 
+    def begin_forward(self) -> None:
+        self._in_forward = set()
+
     def add(self, name: str, value: Any) -> None:
+        if private.running_pass() < 0:
+            self._in_forward.add(name)
+        elif name in self._in_forward:
+            return  # Activation checkpointing is running that line again.
         try:
             tensor = torch.as_tensor(value).detach()
         except (TypeError, ValueError, RuntimeError):

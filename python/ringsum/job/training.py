@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor
+from torch.optim import Optimizer
 
 from ringsum.checkpoints.resuming import CARRIER
 from ringsum.core.errors import BadInput
@@ -48,6 +49,7 @@ from ringsum.torch.optimizers import parameters_of
 logger = logging.getLogger("ringsum")
 
 _MOST_REFUSALS = 40
+_SECONDS_FOR_THE_LATE = 0.5
 _STEPS_BEFORE_GROWTH = 2000
 _LEAST_SCALE, _MOST_SCALE = 2.0**-14, 2.0**40
 
@@ -121,6 +123,11 @@ class Training:
             if parameter not in summed
         }
         """What the optimizers in `state=` have besides. Only an update or a task may train it."""
+        self._reached: set[Tensor] = set()
+        """Those of them that a loss has given a gradient."""
+        for optimizer in {one for each in recipe.objects.values() for one in optimizers_in(each)}:
+            if not summed.issuperset(parameters_of(optimizer)):
+                optimizer.register_step_pre_hook(self._check_unsummed)
         self._all_parameters: list[Tensor] = [*self._unsummed]
         self._all_parameters += [p for each in recipe.modules.values() for p in each.parameters()]
         self._not_summed = {*self._all_parameters} - summed
@@ -172,8 +179,8 @@ class Training:
                 if batches:
                     seconds = (time.monotonic() - began) / (len(batches) - bool(carried))
                     note.paces = [self._pace.mark(seconds) | CARRIED * bool(carried)]
-                    repeat = partial(self._repeat, loaders, max(batches))
-                    self._failures.note_own_success(self._catalogue.name, repeat)
+                    repeat = partial(self._repeat, loaders)
+                    self._failures.note_own_success(self._catalogue.name, max(batches), repeat)
                 if not (kinds := self.sums.unannounced()):
                     note.flags |= Flag.PLAYED
                     if self._recipe.carry and self._may_carry(exchange, batches):
@@ -335,19 +342,21 @@ class Training:
                         raise
                     _total({batch: loss})
                     raise _NotFinite(batch, str(error) or repr(error)) from None
-                self._check_unsummed()
+                self._reached.update(each for each in self._unsummed if each.grad is not None)
                 self._graph = loss if exchange else None
                 return loss.detach(), weight
         finally:
             self.batch = None
             self._buffers.put_back()
 
-    def _check_unsummed(self) -> None:
-        if name := next((k for each, k in self._unsummed.items() if each.grad is not None), None):
+    def _check_unsummed(self, optimizer: Optimizer, *_: object) -> None:
+        """Before it steps. An update may give such a parameter a gradient of its own."""
+        lost = (p for p in parameters_of(optimizer) if p in self._reached and p.grad is None)
+        if self.update and (name := next(map(self._unsummed.get, lost), None)):
             raise JobError(
-                f"the loss uses a parameter of {name} that the model lacks, so its gradient would "
-                "not be summed. Put all that the loss trains in one nn.ModuleDict, and give Job "
-                "that, with a list of the optimizers"
+                f"the loss uses a parameter of {name} that the model lacks, so its gradient is "
+                "not summed. Put all that the loss trains in one nn.ModuleDict, and give Job "
+                "that, with a list of the optimizers. If the loss is not to train it, detach() it"
             )
 
     def _may_sit_out(self, exchange: Exchange) -> bool:
@@ -364,6 +373,7 @@ class Training:
         turn, values = self._recipe.turns[self._course.turn], read.batch()
         seed_everything(self._recipe.seed, self._catalogue.name, *batch)
         before = marks_of_gradients(turn.parameters)
+        self.sums.begin_forward()
         result = _loss_and_weight(turn.loss(values))
         if marks_of_gradients(turn.parameters) != before:
             raise JobError(
@@ -406,9 +416,11 @@ class Training:
 
     def apply(self, exchange: Exchange, outcome: Step | BadInput, notes: Notes) -> None:
         course, ledger, epoch = self._course, self.ledger, self.ledger.epoch
-        counted = self._count(outcome, notes) if isinstance(outcome, Step) else None
+        counted = (
+            self._count(outcome, notes, exchange.ring.name) if isinstance(outcome, Step) else None
+        )
         has_counted = counted is not None and len(counted) > 0
-        if counted is not None and isinstance(outcome, Step) and has_counted:
+        if counted is not None and isinstance(outcome, Step) and not _is_all_masked(outcome):
             self._update(exchange, outcome, epoch, counted, notes)
         self._clear_gradients()
         self._follow_paces(exchange, notes)
@@ -418,7 +430,9 @@ class Training:
         for each in kinds.values():
             self.sums.announce(each)
         is_last_turn = course.turn == len(self._recipe.turns) - 1
-        self._failures.judge(self._catalogue, failed, has_good_ones=has_counted and is_last_turn)
+        self._failures.judge(
+            self._catalogue, failed, ledger, has_good_ones=has_counted and is_last_turn
+        )
         doubted = self._failures.suspects(self._catalogue.name) if failed else {}
         if names := [name for name, (batch, *_) in failed.items() if batch[1] in doubted]:
             ledger.pass_on(names)
@@ -430,11 +444,14 @@ class Training:
             if is_last_turn and course.has_updated:
                 course.step, course.has_updated = course.step + 1, False
 
-    def _count(self, step: Step, notes: Notes) -> Integers:
+    def _count(self, step: Step, notes: Notes, worker: str) -> Integers:
         ledger, is_skipping = self.ledger, self.ledger.to_skip > 0
         played = notes.having(Flag.PLAYED)
         is_same = tuple(played) == step.members or set(played) == set(step.members)
         assert is_same, "a note and a gradient count together"
+        if is_skipping and self._lacks_any(played):
+            time.sleep(_SECONDS_FOR_THE_LATE * (worker in notes.names))
+            played = []  # Or the others' good batches would be passed over in place of its own.
         seats = ledger.all_seats_of(played)
         when = self._course.step, self._course.turn
         counted = ledger.count(seats, notes.ended(), *when, notes.checksums())
@@ -442,6 +459,10 @@ class Training:
             for batch in batches:
                 counted = counted[(counted[:, 1:] != batch).any(axis=1)]
         return counted[:0] if is_skipping else counted
+
+    def _lacks_any(self, played: list[str]) -> bool:
+        others = {*self.ledger.seats} - {*self.ledger.names_of(played)}
+        return any(self._peek(seat, self._recipe.micro_batches) for seat in others)
 
     def _follow_paces(self, exchange: Exchange, notes: Notes) -> None:
         if self._recipe.carry:
@@ -529,6 +550,10 @@ class Training:
             course.loss_scale = min(max(scale, _LEAST_SCALE), _MOST_SCALE)
             course.scaled_at = course.step
             self._log.add(loss_scale=course.loss_scale)
+
+
+def _is_all_masked(step: Step) -> bool:
+    return not (step.sums["(weight)"][0] or step.sums["(loss)"][0])
 
 
 def _total(losses: Mapping[BatchId, Tensor]) -> float:

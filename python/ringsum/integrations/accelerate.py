@@ -17,6 +17,7 @@ from torch.utils.data import RandomSampler, SequentialSampler
 from ringsum.integrations import epochs, group, saves
 from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatched
 from ringsum.integrations.hooks import FILE, Hooks
+from ringsum.integrations.numbering import Numbering
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.flushes import Flushes
 from ringsum.torch.hook import HookState
@@ -50,6 +51,7 @@ class Accelerator(accelerate.Accelerator):
         self._given_optimizers: list[Optimizer] = []
         self._loaders: list[epochs.Epochs] = []
         self._trained: list[Any] = []
+        self._numbering = Numbering()
         group.start_for_accelerate()
         super().__init__(*args, **kwargs)
         check_accelerator(self)
@@ -117,13 +119,12 @@ class Accelerator(accelerate.Accelerator):
     def save_state(self, output_dir: Any = None, *args: Any, **kwargs: Any) -> Path:
         """Every worker calls it. When it returns, the checkpoint is whole."""
         config = self.project_configuration
-        if is_automatic := config.automatic_checkpoint_naming:
-            output_dir = Path(self.project_dir, "checkpoints", f"checkpoint_{self.save_iteration}")
-            if output_dir.exists():
-                raise ValueError(f"{output_dir} exists; set project_configuration.iteration")
+        is_automatic = config.automatic_checkpoint_naming
         alone = threading.Timer(_ALONE_SECONDS, logger.warning, (_ALONE, self.process_index))
         alone.start()
         try:
+            if is_automatic:
+                output_dir = self._numbering.next_folder(config)
             with saves.filling(self.ringsum, os.path.realpath(output_dir)) as draft:
                 alone.cancel()
                 config.automatic_checkpoint_naming = False  # It deletes before it has written.
@@ -134,14 +135,14 @@ class Accelerator(accelerate.Accelerator):
             alone.cancel()
             config.automatic_checkpoint_naming = is_automatic
         if is_automatic and config.total_limit and self.is_main_process:
-            surplus = self._numbered()[: -config.total_limit]
-            saves.writer(self.ringsum).remove({*surplus} - {output_dir})
+            saves.writer(self.ringsum).remove(self._numbering.surplus(config))
         return Path(output_dir)
 
     def load_state(self, input_dir: Any = None, *args: Any, **kwargs: Any) -> None:
         if input_dir is None and self.project_configuration.automatic_checkpoint_naming:
-            input_dir = next(reversed(self._numbered()), None)
+            input_dir = self._numbering.newest(config)
         super().load_state(input_dir, *args, **kwargs)
+        self._numbering.has_loaded = True
         path = Path(input_dir, FILE).expanduser()
         saved = torch.load(path, weights_only=True) if path.exists() else {}
         self.ringsum.load_state_dict(saved)
@@ -176,10 +177,6 @@ class Accelerator(accelerate.Accelerator):
             "steps": [vars(model)["step"] - each.get("is_mid_step", 0) for model, each in counts],
             "places": [loader.place(unapplied) for loader in self._loaders],
         }
-
-    def _numbered(self) -> list[Path]:
-        found = Path(self.project_dir, "checkpoints").glob("checkpoint_[0-9]*")
-        return sorted(found, key=lambda each: int(each.name.rpartition("_")[2]))
 
 
 def _refuse_the_wrappers_method(*_: object) -> NoReturn:

@@ -5,11 +5,13 @@ import os
 import sys
 from collections.abc import Callable
 from importlib import util
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
 
+from ringsum.core import files
 from ringsum.integrations import group, saves
 from ringsum.integrations.hooks import Hooks
 from ringsum.torch import backend
@@ -77,6 +79,18 @@ class Strategy:
         name = os.fspath(path).removeprefix("file://")
         with saves.failing_together():
             if self.global_rank == 0 and "://" not in name:
-                saves.save_alone(self.ringsum, write, name)
+                self._save_locally(write, name)
             else:
                 write(path)  # An object store takes a file whole, and other ranks write nothing.
+
+    def _save_locally(self, write: Callable[[Any], None], path: str) -> None:
+        """As Lightning does, it replaces a link, such as its own `last.ckpt`."""
+        if not os.path.islink(path):
+            saves.save_alone(self.ringsum, write, path)
+            return
+        beside = os.path.join(os.path.dirname(path), ".ringsum-for-a-link")
+        saves.writer(self.ringsum).remove([beside])
+        saves.save_alone(self.ringsum, write, beside)
+        if os.path.isdir(beside):  # No rename puts a folder in a link's place.
+            os.unlink(path)
+        files.put_in_place(Path(beside), Path(path))

@@ -1,16 +1,14 @@
 """Lightning: `Trainer(strategy=RingsumStrategy())`."""
 
 import math
-import os
 import signal
-import subprocess
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import islice
-from pathlib import Path
 from typing import Any
 
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
+from ringsum.integrations import lightning_signals, signals
 from ringsum.integrations.batches import BalancedBatches, check_is_plain, old_place, rebatched
 from ringsum.integrations.hooks import KEY
 from ringsum.integrations.strategy import Strategy, fabric, pl
@@ -41,6 +39,7 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
 
     def setup(self, trainer: pl.Trainer) -> None:
         super().setup(trainer)
+        lightning_signals.answer_between_steps(trainer)
         if trainer.state.fn == "fit":
             self.ringsum.close()  # Each fit has a new DDP.
             found = {"scaler": getattr(self.precision_plugin, "scaler", None)}
@@ -51,11 +50,12 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
                 optimizer=self.optimizers,
                 **found,
             )
-            is_slurm = fabric.plugins.environments.SLURMEnvironment.detect()
-            if self.broadcast(is_slurm) and _Requeuing not in map(type, trainer.callbacks):
-                trainer.callbacks.append(_Requeuing())
 
     def process_dataloader(self, dataloader: Any) -> Any:
+        if isinstance(dataloader, DataLoader):
+            # Lightning adds its own only to a loader that has none.
+            fabric.utilities.data._auto_add_worker_init_fn(dataloader, self.global_rank)
+            signals.outlasting_sigterm(dataloader)
         if not self.lightning_module.trainer.training:
             return dataloader
         if self._lengths is not None:
@@ -66,6 +66,7 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
         return dataloader if self._place is None else _Resumed(dataloader, *self._place)
 
     def on_train_start(self) -> None:
+        lightning_signals.catch_slurms_warning()
         self._place = None  # A loader that is made from now on is of a later epoch.
         loop = self.lightning_module.trainer.fit_loop
         epochs, is_mid_epoch = loop.epoch_progress, getattr(loop, "restarted_mid_epoch", False)
@@ -167,31 +168,3 @@ class _Resumed:
         if is_indexed and loader.batch_sampler is not None:
             return rebatched(loader, [*islice(loader.batch_sampler, skipped, None)])
         return islice(loader, skipped, None)
-
-
-class _Requeuing(pl.Callback):
-    """Slurm warns of its time limit by SIGUSR1. Lightning's handler would save wherever each worker
-    happens to be, so the workers agree on the end of a step, and save there."""
-
-    _is_warned = False
-
-    def on_train_start(self, *_: Any) -> None:
-        if signal.getsignal(signal.SIGUSR1) == signal.SIG_DFL:
-            signal.signal(signal.SIGUSR1, lambda *_: setattr(_Requeuing, "_is_warned", True))
-
-    def on_train_batch_end(self, trainer: pl.Trainer, *arguments: Any) -> None:
-        if (arguments[-1] + 1) % trainer.accumulate_grad_batches and not trainer.is_last_batch:
-            return
-        if not trainer.strategy.reduce_boolean_decision(self._is_warned, all=False):
-            return
-        # Under Slurm, Lightning resumes from the last file of such a name.
-        folder = Path(trainer.default_root_dir)
-        numbers = [int(each.stem.rpartition("_")[2]) for each in folder.glob("hpc_ckpt_*.ckpt")]
-        trainer.save_checkpoint(folder / f"hpc_ckpt_{max(numbers, default=0) + 1}.ckpt")
-        _Requeuing._is_warned = False
-        for logger in trainer.loggers:
-            logger.finalize("finished")
-        if trainer.is_global_zero:
-            array = [os.environ.get(f"SLURM_ARRAY_{part}_ID", "") for part in ("JOB", "TASK")]
-            job = "_".join(array) if all(array) else os.environ["SLURM_JOB_ID"]
-            subprocess.run(["scontrol", "requeue", job], check=False)

@@ -1,22 +1,31 @@
 """Hugging Face's Trainer: import `Trainer` or `Seq2SeqTrainer` from here."""
 
+import logging
 import math
 import os
 import re
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 import torch
+import torch.distributed as dist
 import transformers
 from transformers.trainer_utils import get_last_checkpoint, has_length
 
+from ringsum.core.errors import LOST
 from ringsum.integrations import group, saves
 from ringsum.integrations.accelerate import check_accelerator, on_device
 from ringsum.integrations.batches import BalancedBatches, old_place, rebatched
 from ringsum.integrations.hooks import FILE, Hooks
-from ringsum.integrations.pausing import outlasting_sigterm, pausing_on_sigterm
+from ringsum.integrations.pausing import Pausing, pausing_on_sigterm
+from ringsum.integrations.signals import outlasting_sigterm
 from ringsum.torch.errors import Unsupported
+
+logger = logging.getLogger("ringsum")
+
+_PAUSED = "ringsum.paused"
+"""An empty file in each checkpoint that only a pause has asked for."""
 
 if group.is_due_at_import():
     group.start_for_accelerate()  # Or TrainingArguments would make a group of its own.
@@ -25,7 +34,7 @@ if group.is_due_at_import():
 class Trainer(transformers.Trainer):
     """As Hugging Face's, with two more keywords.
 
-    Trainer has no public way to write a checkpoint elsewhere first, so this overrides three private
+    Trainer has no public way to write a checkpoint elsewhere first, so this overrides some private
     methods, and the package's extra has an upper bound.
 
     Args:
@@ -34,6 +43,9 @@ class Trainer(transformers.Trainer):
     """
 
     _draft: str | None = None
+    _pausing: Pausing | None = None
+    _saved_step: int | None = None
+    """Of the last checkpoint that Trainer itself has asked for."""
 
     def __init__(
         self,
@@ -65,10 +77,11 @@ class Trainer(transformers.Trainer):
             folder = get_last_checkpoint(self.args.output_dir)
         self.callback_handler.callbacks.insert(0, events := _Events(self, folder))
         try:
-            with pausing_on_sigterm(self):
+            with pausing_on_sigterm(self) as self._pausing:
                 return super().train(resume_from_checkpoint, *args, **kwargs)
         finally:
             self.remove_callback(events)
+            self._pausing = self._saved_step = None
 
     def get_train_dataloader(self) -> Any:
         loader, args = outlasting_sigterm(super().get_train_dataloader()), self.args
@@ -93,28 +106,57 @@ class Trainer(transformers.Trainer):
             self.push_to_hub(commit_message="Model save", revision=self.args.hub_revision)
 
     def remove_checkpoints(self, run: Path, keep: int, *spared: str | None) -> None:
-        """The oldest first, as Trainer does, but each in one step, so that none is left torn."""
+        """The oldest first, as Trainer does, but each in one step, so that none is left torn.
+
+        A pause's checkpoint does not count, or it would push out one that Trainer keeps.
+        """
         found = [each for each in run.glob("*") if re.fullmatch(r"checkpoint-\d+", each.name)]
         found.sort(key=lambda each: (each.stat().st_mtime, int(each.name.partition("-")[2])))
         kept = {Path(each).resolve() for each in spared if each}
-        others = [each for each in found if each.resolve() not in kept]
-        saves.writer(self.ringsum).remove(others[: max(0, len(found) - keep)])
+        counted = [each for each in found if not (each / _PAUSED).exists()]
+        others = [each for each in counted if each.resolve() not in kept]
+        pauses = [each for each in found if each not in counted and each.resolve() not in kept]
+        saves.writer(self.ringsum).remove(others[: max(0, len(counted) - keep)] + pauses)
+
+    def _maybe_log_save_evaluate(
+        self, loss: Any, norm: Any, model: Any, trial: Any, *args: Any, **kwargs: Any
+    ) -> None:
+        self._has_just_saved = False
+        super()._maybe_log_save_evaluate(loss, norm, model, trial, *args, **kwargs)
+        if self._pausing and self._pausing.is_due(self):
+            self._pause(model, trial)
+
+    def _pause(self, model: Any, trial: Any) -> NoReturn:
+        if not self._has_just_saved:
+            self._save_checkpoint(model, trial)
+            self.control = self.callback_handler.on_save(self.args, self.state, self.control)
+        dist.barrier()  # Rank 0's callbacks may still be at work on the checkpoint.
+        logger.warning("saved step %d after SIGTERM, and paused", self.state.global_step)
+        raise SystemExit(LOST)
 
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
         run, state, args = self._get_output_dir(trial), self.state, self.args
         path = os.path.join(run, f"checkpoint-{state.global_step}")
         best = os.path.join(run, f"checkpoint-{state.best_global_step}")
+        is_pausing = self._pausing is not None and self._pausing.is_agreed
+        is_extra = is_pausing and self._saved_step != state.global_step
         with saves.filling(self.ringsum, path) as draft:
             try:
-                self._draft = draft
+                self._draft, chosen = draft, state.best_model_checkpoint
                 super()._save_checkpoint(model, trial)
             finally:
-                self._draft = None
-            if args.save_strategy != "no" and (best == path or os.path.exists(best)):
+                self._draft, state.best_model_checkpoint = None, chosen
+            has_best = os.path.exists(best) and not Path(best, _PAUSED).exists()
+            if args.save_strategy != "no" and (not is_extra if best == path else has_best):
                 state.best_model_checkpoint = best
+            if args.should_save and is_extra:
+                Path(draft, _PAUSED).touch()
             if args.should_save:
                 state.save_to_json(os.path.join(draft, "trainer_state.json"))
                 torch.save(self.ringsum.state_dict(), os.path.join(draft, FILE))
+        self._saved_step, self._has_just_saved = state.global_step, True
+        if args.should_save and not is_extra:
+            Path(path, _PAUSED).unlink(missing_ok=True)
         if args.push_to_hub:
             self._push_from_checkpoint(path)
         if args.should_save and (args.save_total_limit or 0) > 0:

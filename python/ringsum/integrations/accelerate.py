@@ -140,7 +140,7 @@ class Accelerator(accelerate.Accelerator):
 
     def load_state(self, input_dir: Any = None, *args: Any, **kwargs: Any) -> None:
         if input_dir is None and self.project_configuration.automatic_checkpoint_naming:
-            input_dir = self._numbering.newest(config)
+            input_dir = self._numbering.newest(self.project_configuration)
         super().load_state(input_dir, *args, **kwargs)
         self._numbering.has_loaded = True
         path = Path(input_dir, FILE).expanduser()

@@ -14,6 +14,8 @@ LOST = 75
 
 def compare(framework, folder, fault=None, stock_fault=None, workers=3, **options):
     options |= {"workers": workers, "restarts": int(fault is not None), "habits": True}
+    if framework == "lightning":  # By default it ends as with no kill, which the sweep checks.
+        options["more"] = options.get("more", {}) | {"strategy": {"resume_in_epoch": False}}
     ours = run(framework, folder / "ours", fault=fault, **options).succeeded()
     stock = run(framework, folder / "stock", fault=stock_fault or fault, stock=True, **options)
     assert len(stock.succeeded().codes) == len(ours.codes) == 1 + options["restarts"]
@@ -70,7 +72,6 @@ def test_the_kill_in_a_save_tears_a_checkpoint_of_stock_ddp(framework, tmp_path)
 @pytest.mark.parametrize(
     ("framework", "data"),
     [
-        ("transformers", "stream"),
         ("accelerate", "stream"),
         ("accelerate", "lazy"),
         ("lightning", "lazy"),
@@ -79,6 +80,19 @@ def test_the_kill_in_a_save_tears_a_checkpoint_of_stock_ddp(framework, tmp_path)
 )
 def test_a_scripts_own_sampler_or_stream_gives_ddps_batches_after_a_kill(framework, data, tmp_path):
     compare(framework, tmp_path, [1, "pass", 21], data=data)
+
+
+def test_trainer_resumes_a_streams_second_pass_with_the_batches_of_an_unbroken_run(tmp_path):
+    options = {"data": "stream", "habits": True}
+    stock = run("transformers", tmp_path / "stock", stock=True, **options).succeeded()
+    ours = run("transformers", tmp_path / "ours", fault=[1, "pass", 21], restarts=1, **options)
+    assert ours.succeeded().codes[0] == [LOST, -9, LOST] and ours.recorded("step")[0][0] == 9
+    for kind in "samples", "validated", "step", "best", "score":
+        for rest, whole in zip(ours.recorded(kind), stock.recorded(kind), strict=True):
+            tail = whole[-len(rest) :]
+            assert rest == (pytest.approx(tail, rel=1e-4, abs=1e-6) if kind == "score" else tail)
+    torch.testing.assert_close(ours.weights, stock.weights, rtol=0, atol=1e-6)
+    assert ours.files == stock.files
 
 
 @pytest.mark.parametrize(

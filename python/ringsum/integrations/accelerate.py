@@ -9,15 +9,17 @@ from typing import Any, NoReturn
 
 import accelerate
 import torch
-from accelerate.data_loader import prepare_data_loader
+from accelerate.data_loader import DataLoaderShard, prepare_data_loader
 from accelerate.utils import DistributedType, broadcast_object_list
 from torch.optim import Optimizer
-from torch.utils.data import RandomSampler, SequentialSampler
+from torch.utils.data import BatchSampler, RandomSampler, SequentialSampler
 
 from ringsum.integrations import epochs, group, saves
 from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatched
 from ringsum.integrations.hooks import FILE, Hooks
 from ringsum.integrations.numbering import Numbering
+from ringsum.torch.data.prefetch import loading_settings
+from ringsum.torch.data.samplers import is_stream
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.flushes import Flushes
 from ringsum.torch.hook import HookState
@@ -69,6 +71,8 @@ class Accelerator(accelerate.Accelerator):
 
         def count_step() -> bool:
             names["step"] += 1
+            for loader in self._loaders:
+                loader.note_step()
             flushes.request(names["ring"], names["step"] + 1)
             return False
 
@@ -94,7 +98,10 @@ class Accelerator(accelerate.Accelerator):
     def prepare_data_loader(self, data_loader: Any, *args: Any, **kwargs: Any) -> Any:
         if isinstance(data_loader, epochs.Epochs):
             return data_loader
-        if self._lengths is None or self._loaders:
+        is_balanced = self._lengths is not None and not self._loaders
+        if _has_unbatched_sampler(data_loader) and not (self.dispatch_batches or is_balanced):
+            prepared = _with_its_sampler(self, data_loader)
+        elif self._lengths is None or self._loaders:
             prepared = super().prepare_data_loader(data_loader, *args, **kwargs)
         else:
             check_is_plain(data_loader.sampler, RandomSampler, SequentialSampler)
@@ -127,10 +134,11 @@ class Accelerator(accelerate.Accelerator):
                 output_dir = self._numbering.next_folder(config)
             with saves.filling(self.ringsum, os.path.realpath(output_dir)) as draft:
                 alone.cancel()
+                ours = self._state_dict()
                 config.automatic_checkpoint_naming = False  # It deletes before it has written.
                 super().save_state(draft, *args, **kwargs)
                 if self.is_main_process:
-                    torch.save(self._state_dict(), os.path.join(draft, FILE))
+                    torch.save(ours, os.path.join(draft, FILE))
         finally:
             alone.cancel()
             config.automatic_checkpoint_naming = is_automatic
@@ -173,10 +181,8 @@ class Accelerator(accelerate.Accelerator):
         unapplied = self.step % self.gradient_accumulation_steps
         states = self.ringsum.state_dict()
         counts = zip(self._trained, states.values(), strict=False)
-        return states | {
-            "steps": [vars(model)["step"] - each.get("is_mid_step", 0) for model, each in counts],
-            "places": [loader.place(unapplied) for loader in self._loaders],
-        }
+        steps = [vars(model)["step"] - each.get("is_mid_step", 0) for model, each in counts]
+        return states | {"steps": steps} | epochs.state_dict(self._loaders, unapplied)
 
 
 def _refuse_the_wrappers_method(*_: object) -> NoReturn:
@@ -201,6 +207,25 @@ def check_accelerator(accelerator: accelerate.Accelerator) -> None:
         )
     if accelerator.project_configuration.save_on_each_node:
         raise Unsupported("leave save_on_each_node off, and save to a folder that all share")
+
+
+def _has_unbatched_sampler(loader: Any) -> bool:
+    """As with lhotse's. Accelerate would drop that sampler, or fail at the first batch."""
+    if is_stream(loader) or loader.batch_sampler is not None:
+        return False
+    return not isinstance(loader.sampler, BatchSampler)
+
+
+def _with_its_sampler(accelerator: accelerate.Accelerator, loader: Any) -> Any:
+    sampler, workers = loader.sampler, accelerator.num_processes
+    if getattr(sampler, "world_size", getattr(sampler, "num_replicas", 1)) != workers:
+        raise Unsupported(
+            "Accelerate cannot share out a loader with batch_size=None. Give it a sampler that "
+            f"takes this worker's part, and whose world_size or num_replicas is {workers}"
+        )
+    device = accelerator.device if accelerator.device_placement else None
+    settings = {"sampler": sampler, "batch_size": None, **loading_settings(loader)}
+    return DataLoaderShard(loader.dataset, device, **settings)
 
 
 def on_device(accelerator: accelerate.Accelerator, loader: Any) -> Any:

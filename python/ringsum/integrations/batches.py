@@ -76,6 +76,8 @@ def check_is_plain(sampler: Any, *kinds: type) -> None:
 class OldPlace(NamedTuple):
     epoch: int
     batches: int
+    seed: int | None
+    """By which that epoch's order was drawn, unless the sampler drew it by itself."""
 
 
 def old_place(saved: Mapping[str, Any], accumulation: int = 1) -> OldPlace | None:
@@ -87,11 +89,14 @@ def old_place(saved: Mapping[str, Any], accumulation: int = 1) -> OldPlace | Non
         is_uneven = deal["number"] or deal["extra"] or loader["lost"] or rules["lengths"]
         steps = loader["steps"] - loader.get("epoch_began", loader["steps"] - loader["position"])
         workers, accumulation = len(deal["workers"]), rules["accumulation"]
+        seed = rules["seed"] + loader["shift"]
     else:
         is_uneven, steps, workers = False, loader["position"], len(loader["layout"]["ranks"])
+        seed = loader["layout"].get("seed")
     if steps and (is_uneven or workers != dist.get_world_size()):
         logger.warning(
             "an older ringsum dealt the checkpoint's epoch in its own way, for a fault, lengths= "
             "or other workers. The rest of that epoch may repeat some samples and lack others"
         )
-    return OldPlace(loader["epoch"], steps * accumulation * workers // dist.get_world_size())
+    epoch, batches = loader["epoch"], steps * accumulation * workers // dist.get_world_size()
+    return OldPlace(epoch, batches, None if seed is None else seed + epoch)

@@ -1,16 +1,20 @@
 """Gives Accelerate's loaders `epochs(n)`, since Accelerate keeps no place in the data."""
 
 import math
+import sys
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import asdict, dataclass, replace
+from dataclasses import dataclass, field
 from typing import Any
 
 import torch
-from accelerate.data_loader import DataLoaderDispatcher, DataLoaderShard, skip_first_batches
+from accelerate.data_loader import DataLoaderDispatcher, DataLoaderShard
 from accelerate.state import GradientState
 from torch.utils.data import RandomSampler
 
-from ringsum.integrations.batches import old_place
+from ringsum.integrations import marks
+from ringsum.integrations.batches import OldPlace, old_place
+from ringsum.integrations.marks import Mark
+from ringsum.integrations.passes import Pass, Passes
 from ringsum.torch.data.old_states import is_unclear
 from ringsum.torch.errors import Unsupported
 
@@ -18,16 +22,15 @@ from ringsum.torch.errors import Unsupported
 @dataclass
 class Place:
     epoch: int = 0
-    batches: int = 0
-    """Of all workers together, so that a resume may have another number of those."""
+    mark: Mark = field(default_factory=Mark)
     order: torch.Tensor | None = None
-    """The state of the generator that shuffles, as the epoch began."""
+    """The generator that shuffles, as the epoch began, in a checkpoint that has no marks."""
     is_unclear: bool = False
     """An old checkpoint does not say whether the last epoch's end had been run."""
 
 
 class Epochs:
-    """Outside `epochs()` it is Accelerate's own loader.
+    """It is Accelerate's own loader, unless the script loops over `epochs()` or reads `epoch`.
 
     Attributes:
         flush_epochs: Makes each epoch's last step a flush, so that a checkpoint there is exact. It
@@ -36,25 +39,35 @@ class Epochs:
 
     flush_epochs = is_in_epochs = False
     trained: Sequence[Any]
+    passes: Passes
+    _open: list[Pass]
     _loaded: Place | None = None
     _start: Place | None = None
-    """Where each pass of the epoch under way begins."""
-    _now: Place | None = None
+    """Where the epoch under way began, in this launch."""
+    _training: Pass | None = None
+    """The pass of that epoch in which a model has stepped."""
+    _latest: Pass | None = None
+    _counts_itself = _is_read = _has_trained = False
 
     def epochs(self, total: int) -> Iterator[int]:
         """`range(total)`, except that it goes on from a state that was loaded before it."""
-        self._start, self._loaded, self.is_in_epochs = self._known() or Place(), None, True
+        self._begin(start := self._known() or Place())
+        self.is_in_epochs, self._counts_itself = True, False
         try:
-            while (epoch := self._start.epoch) < total:
-                self._now = self._start
+            for epoch in range(start.epoch, total):
                 yield epoch
-                self._now = self._start = Place(epoch + 1, 0, self._order())
+                self._begin(Place(epoch + 1))
         finally:
             self.is_in_epochs = False
 
     @property
-    def epoch(self) -> int:
-        return (self._known() or self._start or Place()).epoch
+    def epoch(self: Any) -> int:
+        """A script that reads it before training, as in `range(loader.epoch, n)`, goes on there."""
+        self._counts_itself |= not (self.is_in_epochs or self._has_trained)
+        if self._has_trained and self._start is None:
+            return int(self.iteration)
+        place: Place = self._known() or self._start or Place()
+        return place.epoch + bool(self._counts_itself and not self._loaded and self._has_ended())
 
     @property
     def steps_per_epoch(self: Any) -> int:
@@ -62,21 +75,33 @@ class Epochs:
 
     @property
     def is_resuming(self) -> bool:
-        return bool(self.is_in_epochs and self._start and self._start.batches)
+        start = self._loaded or (None if self._training else self._start)
+        return bool((self.is_in_epochs or self._counts_itself) and start and start.mark.batches)
 
     def resume_at(self, steps: int) -> None:
         """For a checkpoint that has no place, such as one of DDP's. 0 begins the data afresh."""
         epoch, position = divmod(steps, self.steps_per_epoch) if steps else (0, 0)
-        place = Place(epoch, position * GradientState().num_steps * _workers())
-        if self._loaded and self._loaded.epoch == epoch:
-            place.order = self._loaded.order
-        self._loaded = place
+        old = self._loaded if self._loaded and self._loaded.epoch == epoch else Place()
+        mark = old.mark.moved_to(position * GradientState().num_steps)
+        self._loaded = Place(epoch, mark, old.order)
 
-    def place(self, unapplied: int) -> dict[str, Any] | None:
+    def place(self, unapplied: int) -> Place | None:
         """For a checkpoint, which has no gradient of the last `unapplied` batches."""
-        if (now := self._loaded or self._now) is None:
+        start = self._loaded or self._start
+        if start is None or start is _UNKNOWN or (self._has_trained and self._start is None):
             return None
-        return asdict(replace(now, batches=max(0, now.batches - unapplied * _workers())))
+        if self._loaded or (start.mark.batches and not self._training):
+            return start
+        if self._training is None or self._has_ended():
+            return Place(start.epoch + self._has_ended(), self.passes.mark_between())
+        return Place(start.epoch, self._training.mark(max(0, self._training.given - unapplied)))
+
+    def note_step(self) -> None:
+        """A pass in which no model steps is a look at the data, and moves no place."""
+        if self._open and self._training not in self._open:
+            self._training = self._open[-1]
+        self._training = self._training or self._latest
+        self._has_trained |= self._is_read
 
     def load_place(self, place: Place) -> None:
         """As under DDP, going back to an earlier state does not send a running loop back."""
@@ -92,27 +117,44 @@ class Epochs:
         return super().__getattr__(name)  # type: ignore[misc]
 
     def __iter__(self: Any) -> Iterator[Any]:
-        batches = super().__iter__()  # type: ignore[misc]
-        if not self.is_in_epochs:
-            yield from batches
+        begin, self._is_read = super().__iter__, True  # type: ignore[misc]
+        is_look = self._training in self._open or not torch.is_grad_enabled()
+        if is_look or not (self.is_in_epochs or self._counts_itself):
+            yield from begin()
             return
-        start, workers = self._start, _workers()
-        if start.order is not None and (generator := self._generator()):
+        if self._counts_itself and (self._loaded or not self._start or self._has_ended()):
+            self._begin(self._known() or Place(self.epoch))
+        self.set_epoch(self._start.epoch)
+        if self.batch_sampler is None:
+            self.passes.tell_epoch(self._start.epoch)
+        reading = self.passes.open(begin, None if self._training else self._start.mark)
+        self._open.append(record := reading.record)
+        self._latest = record
+        try:
+            for batch in reading:
+                step = (record.given - 1) // GradientState().num_steps
+                if self.flush_epochs and step == self.steps_per_epoch - 2:
+                    for model in self.trained:
+                        model.flush_at(model.step + 2)
+                yield batch
+        finally:
+            self._open.remove(record)
+        if record.given == record.skipped:  # The checkpoint was from the epoch's last step.
+            self._training = self._training or record
+
+    def _begin(self, start: Place) -> None:
+        self._start, self._loaded, self._training, self._latest = start, None, None, None
+        if (generator := self._generator()) and start.order is not None:
             generator.set_state(start.order)
-        now = self._now = replace(start, order=self._order())
-        self.set_epoch(start.epoch)
-        if skipped := start.batches // workers:
-            (batches := skip_first_batches(self, skipped)).set_epoch(start.epoch)
-        for index, batch in enumerate(batches, skipped):
-            if batch is None and skipped:  # Older releases give that if nothing is left.
-                break
-            now.batches = (index + 1) * workers
-            if self.flush_epochs and index // GradientState().num_steps == self.steps_per_epoch - 2:
-                for model in self.trained:
-                    model.flush_at(model.step + 2)
-            yield batch
-        self._now = Place(start.epoch + 1, 0, self._order())
-        self._start = replace(self._now, epoch=start.epoch)
+        if start.mark.between is not None or (start.order is not None and start.epoch):
+            self.passes.resume_between(start.mark.between or {})
+
+    def _has_ended(self) -> bool:
+        """A `break` ends an epoch, as it does a `Loader`'s. An exception does not."""
+        if (training := self._training) is None or training in self._open:
+            return False
+        is_looping = self.is_in_epochs or self._counts_itself
+        return training.is_over or (is_looping and sys.exc_info()[1] is None)
 
     def _known(self) -> Place | None:
         if self._loaded is _UNKNOWN:
@@ -141,9 +183,6 @@ class Epochs:
             sampler.generator = torch.Generator().manual_seed(torch.initial_seed())
         return sampler.generator  # type: ignore[no-any-return]
 
-    def _order(self) -> torch.Tensor | None:
-        return generator.get_state() if (generator := self._generator()) else None
-
 
 class _Shard(Epochs, DataLoaderShard):
     pass
@@ -160,29 +199,50 @@ def extended(prepared: Any, trained: Sequence[Any]) -> Epochs:
     """It shares all its attributes with `prepared`, which Accelerate saves and loads."""
     loader = object.__new__(_Dispatcher if isinstance(prepared, DataLoaderDispatcher) else _Shard)
     loader.__dict__ = vars(prepared)
-    loader.trained = trained
+    loader.trained, loader.passes, loader._open = trained, passes_of(prepared), []
     return loader
+
+
+def passes_of(loader: Any) -> Passes:
+    """A dispatcher reads a batch for each worker at a time."""
+    is_joined = isinstance(loader, DataLoaderDispatcher) and not loader.split_batches
+    is_prepared = isinstance(loader, DataLoaderDispatcher | DataLoaderShard)
+    return Passes(loader.base_dataloader if is_prepared else loader, _workers() if is_joined else 1)
+
+
+def state_dict(loaders: Sequence[Epochs], unapplied: int) -> dict[str, Any]:
+    """All call it."""
+    places = [loader.place(unapplied) for loader in loaders]
+    return {
+        "places": [
+            x and {"epoch": x.epoch, "batches": x.mark.batches * _workers(), "order": x.order}
+            for x in places
+        ],
+        "marks": marks.gathered([each.mark if each else Mark() for each in places]),
+    }
 
 
 def load(loaders: Sequence[Epochs], saved: Mapping[str, Any]) -> bool:
     """Gives each loader its place in a checkpoint. Returns whether that has any."""
-    places = [each and Place(**each) for each in saved.get("places", [])]
+    places: list[Place | None] = []
+    for index, each in enumerate(saved.get("places", [])):
+        if each and "marks" in saved:
+            mark = marks.own(saved["marks"][index])
+        else:
+            mark = Mark(each["batches"] // _workers() if each else 0)
+        places.append(each and Place(each["epoch"], mark, each["order"]))
     if old := old_place(saved, GradientState().num_steps):
-        places = [_upgraded(saved["loader"], *old)] * len(loaders)
+        places = [_upgraded(saved["loader"], old)] * len(loaders)
     for index, loader in enumerate(loaders):
         loader.load_place(places[index] or _UNKNOWN if index < len(places) else _UNKNOWN)
     return any(places)
 
 
-def _upgraded(state: Mapping[str, Any], epoch: int, batches: int) -> Place:
+def _upgraded(state: Mapping[str, Any], old: OldPlace) -> Place:
     """Before lockstep, a state was in the next epoch as soon as one had had its last step."""
-    if state.get("is_ending") and epoch and not batches:
-        epoch, batches = epoch - 1, 2**40
-    order = None
-    if "rules" in state:
-        seed = state["rules"]["seed"] + epoch + state["shift"]
-        order = torch.Generator().manual_seed(seed).get_state()
-    return Place(epoch, batches * _workers(), order, is_unclear(state))
+    if state.get("is_ending") and old.epoch and not old.batches:
+        return Place(old.epoch - 1, Mark(2**40))
+    return Place(old.epoch, Mark(old.batches, seed=old.seed), is_unclear=is_unclear(state))
 
 
 def _workers() -> int:

@@ -50,7 +50,7 @@ class Hooks:
         self.states: list[HookState | DataParallel] = []
         self.skips_nans = False
         """The framework itself skips a step whose gradient is not finite."""
-        self._updates = Updates()
+        self.updates = Updates()
 
     def attach(
         self,
@@ -75,7 +75,7 @@ class Hooks:
                 self.states.append(state := kind(ddp, **found | self.next_settings()))
                 ddp.register_comm_hook(state, self._hook(ddp.module, saves_after_next, step))
                 _hooked.add(ddp)
-        self._updates.watch(model, as_list(found.get("optimizer", ())))
+        self.updates.watch(model, as_list(found.get("optimizer", ())))
 
     def next_settings(self) -> dict[str, Any]:
         """For one more ring, which after the first needs a name and a port of its own."""
@@ -93,8 +93,13 @@ class Hooks:
             settings[key] = later_port(address, _PORTS_OF_GROUPS + number)
         return settings
 
+    @property
+    def compresses(self) -> bool:
+        """Whether there may be residuals. Not every process of a replica has a ring to ask."""
+        return any(getattr(each.ring, "bits", 0) < 32 for each in self.states)
+
     def close(self) -> None:
-        self._updates.remove()
+        self.updates.remove()
         while self.states:
             self.states.pop().close()
 
@@ -130,7 +135,7 @@ class Hooks:
                 state.ring.request_flush(state.ring.next_step + 1)
             result = ddp_hook(state, bucket)
             if bucket.is_last():
-                self._updates.note_sum(summed)
+                self.updates.note_sum(summed)
                 outcome = state.ring.last_outcome
                 if isinstance(outcome, BadInput) and not (state.scaler or self.skips_nans):
                     # Twice, so as to come after DDP's own end of the pass.

@@ -2,15 +2,16 @@
 
 import math
 import signal
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import islice
+from collections.abc import Mapping, Sequence
 from typing import Any
 
-from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
+from torch.utils.data import DataLoader, DistributedSampler
 
 from ringsum.integrations import lightning_signals, signals
-from ringsum.integrations.batches import BalancedBatches, check_is_plain, old_place, rebatched
+from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatched
 from ringsum.integrations.hooks import KEY
+from ringsum.integrations.lightning_place import Place
+from ringsum.integrations.proxy import Proxy
 from ringsum.integrations.strategy import Strategy, fabric, pl
 
 
@@ -19,9 +20,9 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
 
     Args:
         lengths: The training samples' frames, to give every worker about as many in a step.
-        resume_in_epoch: A resume from inside an epoch leaves out the batches that it has had. It is
-            off since DDP reads them again, and lacks the epoch's last ones. Turn it on if you save
-            by steps or by the clock. See journal/integrations-in-lockstep.md.
+        resume_in_epoch: Whether a resume from inside an epoch leaves out the batches that it has
+            had. By default it does if the checkpoint shows that the order is the same again. With
+            False it reads them again, as DDP does, and lacks the epoch's last ones.
         settings: Keywords for DistributedDataParallel, or for `ringsum.torch.HookState`.
     """
 
@@ -29,19 +30,25 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
         self,
         *,
         lengths: Sequence[float] | None = None,
-        resume_in_epoch: bool = False,
+        resume_in_epoch: bool | None = None,
         **settings: Any,
     ) -> None:
         super().__init__(**settings)
         self._lengths, self._resumes_in_epoch = lengths, resume_in_epoch
-        self._place: tuple[int, int] | None = None
-        """The epoch that is resumed, and how many of its batches to leave out."""
+        self._place: Place | None = None
+
+    def setup_environment(self) -> None:
+        super().setup_environment()
+        if (trainer := self.lightning_module.trainer).state.fn == "fit":
+            self._place = Place(trainer, self._resumes_in_epoch)
 
     def setup(self, trainer: pl.Trainer) -> None:
         super().setup(trainer)
         lightning_signals.answer_between_steps(trainer)
         if trainer.state.fn == "fit":
             self.ringsum.close()  # Each fit has a new DDP.
+            # Weight averaging ends with an epoch that only clips and applies the last gradient.
+            self.ringsum.updates.has_backward = lambda: not trainer.fit_loop._skip_backward
             found = {"scaler": getattr(self.precision_plugin, "scaler", None)}
             self.ringsum.attach(
                 self.model,
@@ -52,30 +59,30 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
             )
 
     def process_dataloader(self, dataloader: Any) -> Any:
+        if type(dataloader) is Proxy:  # The script's CombinedLoader keeps what we have returned.
+            dataloader = dataloader.__wrapped__
         if isinstance(dataloader, DataLoader):
             # Lightning adds its own only to a loader that has none.
             fabric.utilities.data._auto_add_worker_init_fn(dataloader, self.global_rank)
             signals.outlasting_sigterm(dataloader)
-        if not self.lightning_module.trainer.training:
+        if self._place is None or not self.lightning_module.trainer.training:
             return dataloader
         if self._lengths is not None:
             check_is_plain(sampler := dataloader.sampler, DistributedSampler)
             order = {"shuffle": sampler.shuffle, "seed": sampler.seed}
             batches = BalancedBatches(dataloader, self._lengths, dataloader.batch_size, **order)
             dataloader = rebatched(dataloader, batches)
-        return dataloader if self._place is None else _Resumed(dataloader, *self._place)
+        return self._place.follow(dataloader)
 
     def on_train_start(self) -> None:
         lightning_signals.catch_slurms_warning()
-        self._place = None  # A loader that is made from now on is of a later epoch.
-        loop = self.lightning_module.trainer.fit_loop
-        epochs, is_mid_epoch = loop.epoch_progress, getattr(loop, "restarted_mid_epoch", False)
-        # After a resume from a last batch, Lightning does not count the next epoch's start.
-        # Each later checkpoint would then seem to be from between two epochs.
-        is_uncounted = is_mid_epoch and epochs.current.started == epochs.current.processed
-        if self._resumes_in_epoch and is_uncounted:
-            epochs.increment_ready()
-            epochs.increment_started()
+        assert self._place is not None
+        self._place.start()
+
+    def on_train_batch_start(self, *_: Any, **__: Any) -> None:
+        assert self._place is not None
+        saves_epochs = any(each.every_n_epochs for each in self._savers())
+        self._place.note_batch(needs_the_end=saves_epochs and self.ringsum.compresses)
 
     def save_checkpoint(
         self, checkpoint: dict[str, Any], filepath: Any, storage_options: Any = None
@@ -88,18 +95,15 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
             plugin = plugin.checkpoint_io  # The old checkpoint is deleted as soon as we return.
         if "optimizer_states" in checkpoint:
             checkpoint[KEY] = self.ringsum.state_dict()
+            if self._place is not None and "loops" in checkpoint:
+                checkpoint[KEY] |= self._place.state_dict(checkpoint["loops"]["fit_loop"])
         self.save_whole(write, filepath)
 
     def load_model_state_dict(self, checkpoint: Mapping[str, Any], strict: bool = True) -> None:
         super().load_model_state_dict(checkpoint, strict)
         trainer = self.lightning_module.trainer
-        if trainer.state.fn != "fit" or "loops" not in checkpoint:
-            return
-        loop = checkpoint["loops"]["fit_loop"]
-        if is_old := old_place(checkpoint.get(KEY, {})):
-            loop["state_dict"].pop("combined_loader", None)  # That loader was ringsum's.
-        if (is_old or self._resumes_in_epoch) and "combined_loader" not in loop["state_dict"]:
-            self._place = _rewind_to_a_step(loop, trainer.accumulate_grad_batches)
+        if self._place is not None and trainer.state.fn == "fit" and "loops" in checkpoint:
+            self._place.load(checkpoint["loops"]["fit_loop"], checkpoint.get(KEY, {}))
 
     def load_optimizer_state_dict(self, checkpoint: Mapping[str, Any]) -> None:
         super().load_optimizer_state_dict(checkpoint)
@@ -114,57 +118,26 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
     def _saves_after_next(self) -> bool:
         """Or may, if a metric has improved."""
         trainer = self.lightning_module.trainer
-        loop, length = trainer.fit_loop.epoch_loop, trainer.num_training_batches
+        assert self._place is not None
+        loop = trainer.fit_loop.epoch_loop
+        length = min(trainer.num_training_batches, self._place.stream_length)
         is_last = loop.batch_idx + 1 >= length
         epoch, before = trainer.current_epoch + is_last, 0 if is_last else loop.batch_idx + 1
         in_step = min(trainer.accumulate_grad_batches, length - before)
         counted = loop.total_batch_idx + 1 if trainer.check_val_every_n_epoch is None else before
         validates = (counted + in_step) % (trainer.val_check_batch or math.inf) < in_step
         is_occasion = (trainer.enable_validation and validates) or before + in_step == length
+        is_occasion |= trainer.global_step + 2 == trainer.max_steps
         return any(
             (trainer.global_step + 2) % (each._every_n_train_steps or math.inf) == 0
             or (is_occasion and (epoch + 1) % (each.every_n_epochs or math.inf) == 0)
-            for each in trainer.checkpoint_callbacks
-            if isinstance(each, pl.callbacks.ModelCheckpoint) and not each.save_weights_only
+            for each in self._savers()
         )
 
-
-def _rewind_to_a_step(loop: Mapping[str, Any], accumulation: int) -> tuple[int, int] | None:
-    """A checkpoint lacks the gradients of a step that is under way, so that begins again."""
-    epochs, batches = loop["epoch_progress"]["current"], loop["epoch_loop.batch_progress"]
-    if epochs["started"] == epochs["processed"]:
-        return None
-    unapplied = 0 if batches["is_last_batch"] else batches["current"]["processed"] % accumulation
-    if unapplied or pl.__version__.startswith("2.4."):  # That would repeat the batch that saved.
-        for counts in batches["current"], batches["total"]:
-            counts.update(dict.fromkeys(counts, counts["processed"] - unapplied))
-    if batches["is_last_batch"]:
-        return None
-    return epochs["processed"], batches["current"]["processed"]
-
-
-class _Resumed:
-    """A loader whose first pass is the rest of that epoch."""
-
-    def __init__(self, loader: Any, epoch: int, batches: int) -> None:
-        self._loader, self._epoch, self._batches = loader, epoch, batches
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._loader, name)
-
-    def __len__(self) -> int:
-        return len(self._loader)
-
-    def __iter__(self) -> Iterator[Any]:
-        loader, skipped, self._batches = self._loader, self._batches, 0
-        return iter(self._rest(loader, skipped) if skipped else loader)
-
-    def _rest(self, loader: Any, skipped: int) -> Iterable[Any]:
-        # Lightning begins the first pass before it tells the epoch.
-        for owner in (loader, getattr(loader, "batch_sampler", None)):
-            if hasattr(sampler := getattr(owner, "sampler", ()), "set_epoch"):
-                sampler.set_epoch(self._epoch)
-        is_indexed = type(loader) is DataLoader and not isinstance(loader.dataset, IterableDataset)
-        if is_indexed and loader.batch_sampler is not None:
-            return rebatched(loader, [*islice(loader.batch_sampler, skipped, None)])
-        return islice(loader, skipped, None)
+    def _savers(self) -> list[Any]:
+        """Those from whose checkpoints a fit can resume."""
+        return [
+            each
+            for each in self.lightning_module.trainer.checkpoint_callbacks
+            if isinstance(each, pl.callbacks.ModelCheckpoint) and not each.save_weights_only
+        ]

@@ -16,14 +16,19 @@ from transformers.trainer_utils import get_last_checkpoint, has_length
 from ringsum.core.errors import LOST
 from ringsum.integrations import group, saves
 from ringsum.integrations.accelerate import check_accelerator, on_device
-from ringsum.integrations.batches import BalancedBatches, old_place, rebatched
+from ringsum.integrations.batches import BalancedBatches, rebatched
 from ringsum.integrations.hooks import FILE, Hooks
 from ringsum.integrations.pausing import Pausing, pausing_on_sigterm
 from ringsum.integrations.signals import outlasting_sigterm
+from ringsum.integrations.trainer_place import Place
 from ringsum.torch.errors import Unsupported
 
 logger = logging.getLogger("ringsum")
 
+_UNSAVED = (
+    "paused after SIGTERM with no new checkpoint, since a resume could not find its batch in this "
+    "epoch. Leave ignore_data_skip off, and have the loader's order depend on set_epoch() alone"
+)
 _PAUSED = "ringsum.paused"
 """An empty file in each checkpoint that only a pause has asked for."""
 
@@ -44,6 +49,7 @@ class Trainer(transformers.Trainer):
 
     _draft: str | None = None
     _pausing: Pausing | None = None
+    _place: Place | None = None
     _saved_step: int | None = None
     """Of the last checkpoint that Trainer itself has asked for."""
 
@@ -75,13 +81,15 @@ class Trainer(transformers.Trainer):
         folder = resume_from_checkpoint
         if folder is True:
             folder = get_last_checkpoint(self.args.output_dir)
-        self.callback_handler.callbacks.insert(0, events := _Events(self, folder))
+        self._place = place = Place(self)
+        self.callback_handler.callbacks[:0] = place, (events := _Events(self, folder, place))
         try:
-            with pausing_on_sigterm(self) as self._pausing:
+            with place.following(), pausing_on_sigterm(self) as self._pausing:
                 return super().train(resume_from_checkpoint, *args, **kwargs)
         finally:
             self.remove_callback(events)
-            self._pausing = self._saved_step = None
+            self.remove_callback(place)
+            self._place = self._pausing = self._saved_step = None
 
     def get_train_dataloader(self) -> Any:
         loader, args = outlasting_sigterm(super().get_train_dataloader()), self.args
@@ -110,7 +118,7 @@ class Trainer(transformers.Trainer):
 
         A pause's checkpoint does not count, or it would push out one that Trainer keeps.
         """
-        found = [each for each in run.glob("*") if re.fullmatch(r"checkpoint-\d+", each.name)]
+        found = [*filter(_is_checkpoint, run.glob("*"))]
         found.sort(key=lambda each: (each.stat().st_mtime, int(each.name.partition("-")[2])))
         kept = {Path(each).resolve() for each in spared if each}
         counted = [each for each in found if not (each / _PAUSED).exists()]
@@ -127,7 +135,12 @@ class Trainer(transformers.Trainer):
             self._pause(model, trial)
 
     def _pause(self, model: Any, trial: Any) -> NoReturn:
+        assert self._place is not None
         if not self._has_just_saved:
+            # A checkpoint inside an epoch is no worse than those of a script that saves by steps.
+            if self.args.save_strategy != "steps" and not self._place.can_resume():
+                logger.warning(_UNSAVED)
+                raise SystemExit(LOST)
             self._save_checkpoint(model, trial)
             self.control = self.callback_handler.on_save(self.args, self.state, self.control)
         dist.barrier()  # Rank 0's callbacks may still be at work on the checkpoint.
@@ -140,6 +153,7 @@ class Trainer(transformers.Trainer):
         best = os.path.join(run, f"checkpoint-{state.best_global_step}")
         is_pausing = self._pausing is not None and self._pausing.is_agreed
         is_extra = is_pausing and self._saved_step != state.global_step
+        place = self._place.state_dict() if self._place else {}
         with saves.filling(self.ringsum, path) as draft:
             try:
                 self._draft, chosen = draft, state.best_model_checkpoint
@@ -153,7 +167,7 @@ class Trainer(transformers.Trainer):
                 Path(draft, _PAUSED).touch()
             if args.should_save:
                 state.save_to_json(os.path.join(draft, "trainer_state.json"))
-                torch.save(self.ringsum.state_dict(), os.path.join(draft, FILE))
+                torch.save(self.ringsum.state_dict() | place, os.path.join(draft, FILE))
         self._saved_step, self._has_just_saved = state.global_step, True
         if args.should_save and not is_extra:
             Path(path, _PAUSED).unlink(missing_ok=True)
@@ -175,12 +189,16 @@ class Seq2SeqTrainer(Trainer, transformers.Seq2SeqTrainer):
     pass
 
 
+def _is_checkpoint(path: Path) -> bool:
+    return re.fullmatch(r"checkpoint-\d+", path.name) is not None
+
+
 class _Events(transformers.TrainerCallback):
     """For one call of `train()`, which resumes from `folder` if that is given."""
 
-    def __init__(self, trainer: Trainer, folder: Any) -> None:
+    def __init__(self, trainer: Trainer, folder: Any, place: Place) -> None:
         self._trainer, self._folder, self._model = trainer, folder, trainer.model_wrapped
-        self._epoch_steps = 0
+        self._place, self._epoch_steps = place, 0
 
     def on_train_begin(self, args: Any, *_: Any, train_dataloader: Any, **__: Any) -> None:
         trainer, hooks = self._trainer, self._trainer.ringsum
@@ -195,9 +213,11 @@ class _Events(transformers.TrainerCallback):
             lambda: trainer.state.global_step,
             **found,
         )
-        if self._folder and (path := Path(self._folder, FILE)).exists():
-            hooks.load_state_dict(saved := torch.load(path, weights_only=True))
-            old_place(saved)  # For its warning. Trainer finds the place from its own step.
+        if self._folder:
+            path = Path(self._folder, FILE)
+            saved = torch.load(path, weights_only=True) if path.exists() else {}
+            hooks.load_state_dict(saved)
+            self._place.load(self._folder, saved)
 
     def on_log(self, args: Any, state: Any, *_: Any, logs: Any, **__: Any) -> None:
         """After its last log, Trainer would delete the newest checkpoint file by file."""
@@ -206,6 +226,12 @@ class _Events(transformers.TrainerCallback):
             run = Path(args.output_dir)
             if os.path.isdir(best) and run.samefile(Path(best).parent):
                 self._trainer.remove_checkpoints(run, 1, best)
+
+    def on_train_end(self, args: Any, state: Any, *_: Any, **__: Any) -> None:
+        """No later checkpoint may have followed a pause's, and removed it."""
+        if args.should_save and (args.save_total_limit or 0) > 0 and state.best_model_checkpoint:
+            pauses = [each.parent for each in Path(args.output_dir).glob(f"*/{_PAUSED}")]
+            saves.writer(self._trainer.ringsum).remove(filter(_is_checkpoint, pauses))
 
     def _saves_after_next(self) -> bool:
         args, state, epoch = self._trainer.args, self._trainer.state, self._epoch_steps

@@ -1,6 +1,7 @@
 """Stops an update by a gradient that was not summed, after which DDP trains on in silence."""
 
-from collections.abc import Iterable
+import weakref
+from collections.abc import Callable, Iterable
 
 from torch import Tensor, nn
 from torch.optim import Optimizer
@@ -16,6 +17,10 @@ class Updates:
         self._hooks: list[RemovableHandle] = []
         self._summed: dict[Optimizer, set[Tensor]] = {}
         """Since that optimizer's last update."""
+        self._applied: dict[int, tuple[Callable[[], Tensor | None], int]] = {}
+        """By a parameter's id, its summed gradient and that tensor's version at its last update."""
+        self.has_backward: Callable[[], bool] = lambda: True
+        """Whether the framework makes backward passes at present."""
 
     def watch(self, model: nn.Module, optimizers: Iterable[Optimizer]) -> None:
         """The check follows an update, since Lightning makes the backward pass inside that."""
@@ -31,12 +36,21 @@ class Updates:
     def remove(self) -> None:
         while self._hooks:
             self._hooks.pop().remove()
-        self._names, self._summed = {}, {}
+        self._names, self._summed, self._applied = {}, {}, {}
+
+    def _is_applied(self, parameter: Tensor, gradient: Tensor) -> bool:
+        """A second update by one gradient is the same on all workers too."""
+        last = self._applied.get(id(parameter))
+        return last is not None and last[0]() is gradient and last[1] == gradient._version
 
     def _check(self, optimizer: Optimizer, *_: object) -> None:
         summed, self._summed[optimizer] = self._summed[optimizer], set()
         for each in parameters_of(optimizer):
-            if each not in summed and has_gradient([each]):
+            if (gradient := each.grad) is None:
+                continue
+            if each in summed or self._is_applied(each, gradient) or not self.has_backward():
+                self._applied[id(each)] = weakref.ref(gradient), gradient._version
+            elif has_gradient([each]):
                 name = self._names.get(each, "a parameter outside the model")
                 raise Unsupported(
                     f"DDP has not summed the gradient of {name}, so each worker would train its "

@@ -1,0 +1,103 @@
+"""A worker's place in a pass over its loader, as a framework's checkpoint keeps it."""
+
+import logging
+import sys
+import zlib
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field, is_dataclass, replace
+from typing import Any
+
+import numpy as np
+import torch
+import torch.distributed as dist
+from torch.utils._pytree import tree_map_only
+
+from ringsum.integrations.generators import State
+
+logger = logging.getLogger("ringsum")
+
+_SAMPLED = 64
+"""About so many values of a tensor, or items of a list, go into a digest."""
+
+
+@dataclass(frozen=True)
+class Mark:
+    batches: int = 0
+    """Those of this worker that have counted."""
+    between: State | None = None
+    """The generators, if it was made between two epochs."""
+    opening: State = field(default_factory=dict)
+    first: State = field(default_factory=dict)
+    """The generators as the pass was opened, and at its first draw."""
+    now: State = field(default_factory=dict)
+    draws: int = 0
+    """The generators as the mark was made, and how far the loader had read ahead by then."""
+    digests: Sequence[int] = ()
+    """Of the first batch, and of all that have counted."""
+    seed: int | None = None
+    """By which a release from before lockstep drew the order."""
+
+    def moved_to(self, batches: int) -> "Mark":
+        """Another place in the same order."""
+        return replace(self, batches=batches, now={}, draws=0, digests=())
+
+
+def gathered(marks: Sequence[Mark]) -> list[Any]:
+    """All call it, with a mark for each loader. Rank 0 gets each loader's marks, by rank."""
+    parts: Any = [None] * dist.get_world_size() if dist.get_rank() == 0 else None
+    dist.gather_object([vars(each) for each in marks], parts)
+    # A state that the ranks share is then stored once.
+    shared = tree_map_only(str, sys.intern, parts or [])
+    return [list(each) for each in zip(*shared, strict=True)]
+
+
+def own(saved: Sequence[Mapping[str, Any]]) -> Mark:
+    """This worker's, out of one loader's."""
+    marks, workers = [Mark(**each) for each in saved], dist.get_world_size()
+    if len(marks) == workers:
+        return marks[dist.get_rank()]
+    first, batches = marks[0], marks[0].batches * len(marks) // workers
+    if first.batches and dist.get_rank() == 0:
+        logger.warning(
+            "the checkpoint is from inside an epoch of %d workers. On %d, the rest of that epoch "
+            "may repeat some samples and lack others",
+            len(marks),
+            workers,
+        )
+
+    def shared(name: str) -> State:
+        """Rank 0 may read for all. Another worker must not take on what was rank 0's alone."""
+        states = [getattr(each, name) or {} for each in (marks if dist.get_rank() else [first])]
+        return {k: v for k, v in states[0].items() if all(each.get(k) == v for each in states)}
+
+    between = None if first.between is None else shared("between")
+    return Mark(batches, between, shared("opening"), shared("first"), seed=first.seed)
+
+
+def digest(item: Any, before: int = 0, *, may_wait: bool = False) -> int:
+    """Of a batch, or of the indices of one. It reads a GPU's tensor only if it `may_wait`."""
+    if isinstance(item, torch.Tensor):
+        if item.layout != torch.strided or item.is_nested or not (item.is_cpu or may_wait):
+            return before
+        item = item.reshape(-1)[:: item.numel() // _SAMPLED | 1].tolist()
+    elif isinstance(item, np.ndarray) and item.dtype != object:
+        item = item.flat[:: item.size // _SAMPLED | 1].tolist()
+    elif (inner := _items_of(item)) is not None:
+        item = inner[:: len(inner) // _SAMPLED | 1]
+        if not all(type(each) is int for each in item):
+            for each in item:
+                before = digest(each, before, may_wait=may_wait)
+            return before
+    elif not isinstance(item, int | float | str | np.generic):
+        return before  # Its repr may hold an address.
+    return zlib.crc32(repr(item).encode(), before)
+
+
+def _items_of(item: Any) -> Sequence[Any] | None:
+    if isinstance(item, list | tuple | range):
+        return item
+    if isinstance(item, Mapping):
+        return [item[key] for key in sorted(item, key=str)]
+    if is_dataclass(item):
+        return [*getattr(item, "__dict__", {}).values()]
+    return [*item.ids] if type(item).__name__ == "CutSet" else None  # lhotse's samplers give those.

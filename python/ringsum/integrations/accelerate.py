@@ -76,6 +76,12 @@ class Accelerator(accelerate.Accelerator):
             flushes.request(names["ring"], names["step"] + 1)
             return False
 
+        def state_for_a_copy() -> dict[str, Any]:
+            """A copy, as for an average of the weights, is a plain DDP with no ring."""
+            kind: Any = type(prepared)
+            state = kind.__getstate__(prepared) | {"_comm_hooks": []}
+            return {name: each for name, each in state.items() if name not in ours}
+
         def is_its(optimizer: Optimizer) -> bool:
             return not own.isdisjoint(parameters_of(optimizer))
 
@@ -85,6 +91,7 @@ class Accelerator(accelerate.Accelerator):
         self.ringsum.attach(prepared, count_step, lambda: names["step"], **found)
         for state in self.ringsum.states[count:]:
             assert isinstance(state, HookState)
+            usual = {*names}
             names.update(step=0, ring=state.ring, save=state.save, collectives=state.collectives)
             names.update(is_leader=self.is_main_process, ringsum_state=state.ringsum_state)
             names.update(leader=0, last_step=None)
@@ -92,6 +99,8 @@ class Accelerator(accelerate.Accelerator):
             names["flush_every"] = lambda steps: setattr(flushes, "period", steps)
             names["flush_at"] = lambda step: flushes.add(step, names["step"])
             names.update(dict.fromkeys(("steps", "weigh", "track"), _refuse_the_wrappers_method))
+            names["__getstate__"] = state_for_a_copy
+            ours = names.keys() - usual
             self._trained.append(prepared)
         return prepared
 

@@ -125,8 +125,6 @@ class Epochs:
         if self._counts_itself and (self._loaded or not self._start or self._has_ended()):
             self._begin(self._known() or Place(self.epoch))
         self.set_epoch(self._start.epoch)
-        if self.batch_sampler is None:
-            self.passes.tell_epoch(self._start.epoch)
         reading = self.passes.open(begin, None if self._training else self._start.mark)
         self._open.append(record := reading.record)
         self._latest = record
@@ -144,6 +142,8 @@ class Epochs:
 
     def _begin(self, start: Place) -> None:
         self._start, self._loaded, self._training, self._latest = start, None, None, None
+        if getattr(self.passes.loader, "next_iter_state", None):
+            self.passes.loader.next_iter_state = None  # A StatefulDataLoader has loaded rank 0's.
         if (generator := self._generator()) and start.order is not None:
             generator.set_state(start.order)
         if start.mark.between is not None or (start.order is not None and start.epoch):

@@ -15,7 +15,7 @@ from ringsum.integrations.proxy import Proxy
 State = dict[str, str | int]
 """By name: a generator's state as text, or a count."""
 
-_GLOBAL = {"torch": torch.default_generator, "random": random, "numpy": np.random}
+_GLOBAL: dict[str, Any] = {"torch": torch.default_generator, "random": random, "numpy": np.random}
 _KINDS = torch.Generator, random.Random, np.random.RandomState, np.random.Generator
 _INNER = "base_dataloader", "batch_sampler", "sampler", "_sampler", "dataset"
 
@@ -34,7 +34,8 @@ def parts_of(loader: Any) -> list[Any]:
 class Generators:
     def __init__(self, loader: Any) -> None:
         self._loader = loader
-        self._first_counts = {k: each for k, each in self._own().items() if type(each) is int}
+        counts = ((name, each) for name, each in self._own().items() if type(each) is int)
+        self._first_counts = {name: each for name, each in counts if " epoch " not in name}
         self._used: set[str] = set()
         """The global generators that the loader has been seen to draw from."""
 

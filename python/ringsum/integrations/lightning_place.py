@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 from ringsum.integrations import marks
@@ -12,21 +12,26 @@ from ringsum.integrations.marks import Mark
 from ringsum.integrations.passes import Pass, Passes, Reading
 from ringsum.integrations.proxy import Proxy
 from ringsum.integrations.strategy import fabric, pl
-from ringsum.torch.data.samplers import is_stream, seeded_part
+from ringsum.torch.data.samplers import seeded_part
 
 
 class _Followed:
     """One of the training loaders. Lightning goes through a shorter one many times in an epoch."""
 
-    def __init__(self, loader: Any, mark: Mark, is_optional: bool) -> None:
-        self.loader, self.passes, self.between = loader, Passes(loader), mark.between
-        self._mark, self._is_optional = mark, is_optional
+    def __init__(self, loader: Any, is_put_off: bool) -> None:
+        self.loader, self.passes = loader, Passes(loader)
+        self.next_mark, self.is_optional = Mark(), False
+        self._is_put_off = is_put_off
+        """Lightning begins a pass before anyone tells the epoch. A resume begins another later."""
         self.trained: deque[tuple[int, Pass]] = deque()
         """This epoch's latest passes, each after the index of its first batch."""
 
-    def read(self) -> Reading:
-        mark, self._mark = self._mark, Mark()
-        return self.passes.open(lambda: iter(self.loader), mark, is_optional=self._is_optional)
+    def read(self) -> Iterator[Any]:
+        if self._is_put_off:
+            self._is_put_off = False
+            return iter(())
+        mark, self.next_mark = self.next_mark, Mark()
+        return self.passes.open(lambda: iter(self.loader), mark, is_optional=self.is_optional)
 
     def tell_epoch(self, epoch: int) -> None:
         """Lightning tells samplers alone."""
@@ -52,10 +57,10 @@ class Place:
     def __init__(self, trainer: pl.Trainer, resumes_in_epoch: bool | None) -> None:
         self._trainer, self._loop, self._is_wanted = trainer, trainer.fit_loop, resumes_in_epoch
         self._is_resuming = self._is_optional = False
+        """Lightning has yet to begin the pass with which the checkpoint goes on."""
         self._loaded: list[Mark] = []
-        """For the loaders that are yet to be made."""
         self._unchecked = Mark()
-        """For all of them, if the checkpoint has no marks."""
+        """For all loaders, if the checkpoint has no marks."""
         self._batches = self._next_epoch = 0
         """Those that the checkpoint's epoch has had, and the first epoch that it has not begun."""
         self._metrics: dict[str, Any] | None = None
@@ -65,17 +70,8 @@ class Place:
     def follow(self, loader: Any) -> Any:
         if isinstance(loader, fabric.utilities.types._Stateful):
             return loader
-        mark = self._loaded.pop(0) if self._loaded else self._unchecked
-        length = fabric.utilities.data.sized_len(loader) if mark.batches else None
-        if length and mark.batches > length and self._cycles():
-            mark = mark.moved_to(mark.batches % length)
-        is_endless = getattr(getattr(loader, "dataset", loader), "may_begin_again", False)
-        if self._is_optional and is_stream(loader) and is_endless:
-            mark = Mark()
-        data = _Followed(loader, mark, self._is_optional)
-        data.tell_epoch(epoch := self._loop.epoch_progress.current.processed)
-        if self._is_resuming:  # Lightning begins the first pass before it tells the epoch.
-            fabric.utilities.data._set_sampler_epoch(loader, epoch)
+        data = _Followed(loader, self._is_resuming)
+        data.tell_epoch(self._loop.epoch_progress.current.processed)
         return Proxy(loader, data.read, _followed=data)
 
     def load(self, loop: Mapping[str, Any], saved: Mapping[str, Any]) -> None:
@@ -84,20 +80,20 @@ class Place:
             loop["state_dict"].pop("combined_loader", None)  # That loader was ringsum's.
         if (self._is_wanted is False and not old) or "combined_loader" in loop["state_dict"]:
             return
-        self._is_resuming, self._is_optional = True, not (old or self._is_wanted)
-        self._loaded, self._metrics = (
-            [*map(marks.own, saved.get("marks", ()))],
-            saved.get("metrics"),
-        )
-        self._next_epoch = loop["epoch_progress"]["current"]["started"]
+        self._is_optional, self._metrics = not (old or self._is_wanted), saved.get("metrics")
+        self._loaded = [*map(marks.own, saved.get("marks", ()))]
+        epochs, progress = loop["epoch_progress"]["current"], loop["epoch_loop.batch_progress"]
+        self._next_epoch = max(epochs["started"], epochs["processed"])
         batches = _counted(loop, self._trainer.accumulate_grad_batches)
-        if batches is not None and (self._loaded or not self._is_optional):
-            self._batches, self._unchecked = batches, Mark(batches, seed=old.seed if old else None)
+        if batches is None:
+            self._is_resuming = progress["is_last_batch"]
+            _rewind(loop, progress["current"]["processed"])
+        elif self._loaded or not self._is_optional:
+            self._is_resuming, self._batches = True, batches
+            self._unchecked = Mark(batches, seed=old.seed if old else None)
             if self._loaded and len(saved["marks"][0]) != self._trainer.world_size:
                 self._loaded = [each.moved_to(batches) for each in self._loaded]
             _rewind(loop, batches)
-        elif batches is None:
-            _rewind(loop, loop["epoch_loop.batch_progress"]["current"]["processed"])
 
     def state_dict(self, loop: Mapping[str, Any]) -> dict[str, Any]:
         """All call it."""
@@ -110,14 +106,10 @@ class Place:
 
     def start(self) -> None:
         """After Lightning has made the loaders, and has worked out where it resumes."""
-        is_resuming, self._is_resuming = self._is_resuming, False
-        self._loaded, self._unchecked = [], Mark()  # A later loader is of a later epoch.
         vars(self._loop)["on_advance_start"] = self._begin_epoch
-        if not is_resuming:
-            return
-        if self._loop.epoch_progress.current.processed < self._next_epoch:
+        if self._is_resuming and self._loop.epoch_progress.current.processed < self._next_epoch:
             self._validate_if_due()
-        elif self._loop.epoch_loop.batch_progress.is_last_batch:
+        elif self._is_resuming:
             self._forget_the_restart()
 
     def note_batch(self, needs_the_end: bool) -> None:
@@ -144,19 +136,36 @@ class Place:
 
     def _begin_epoch(self) -> None:
         epoch, self.stream_length = self._loop.epoch_progress.current.processed, math.inf
+        if self._is_resuming and epoch >= self._next_epoch:
+            self._resume_between_epochs()
         for data in self._followed():
-            if data.between is not None and epoch >= self._next_epoch:
-                is_new = self._trainer.reload_dataloaders_every_n_epochs
-                data.passes.resume_between(only_globals(data.between) if is_new else data.between)
-                data.between = None
             data.trained.clear()
             data.tell_epoch(epoch)
-        combined = self._loop._combined_loader._iterator
-        if epoch < self._next_epoch and hasattr(combined, "_consumed"):
-            for index, each in enumerate(combined.iterators):  # The epoch ends once all have.
-                if isinstance(each, Reading):
-                    combined._consumed[index] |= each.record.start.batches < self._batches
         type(self._loop).on_advance_start(self._loop)
+        if self._is_resuming and not self._loop.epoch_loop.batch_progress.is_last_batch:
+            self._resume_inside_the_epoch()
+
+    def _resume_between_epochs(self) -> None:
+        self._is_resuming, is_new = False, self._trainer.reload_dataloaders_every_n_epochs
+        for data, mark in zip(self._followed(), self._loaded, strict=False):
+            state = mark.between or {}
+            data.passes.resume_between(only_globals(state) if is_new else state)
+
+    def _resume_inside_the_epoch(self) -> None:
+        self._is_resuming, combined = False, self._loop._combined_loader
+        for index, data in enumerate(self._followed()):
+            mark = self._loaded[index] if index < len(self._loaded) else self._unchecked
+            length = fabric.utilities.data.sized_len(data.loader)
+            if length and mark.batches > length and combined._mode == "max_size_cycle":
+                mark = mark.moved_to(mark.batches % length)
+            stream = getattr(data.loader, "dataset", data.loader)
+            if not (self._is_optional and getattr(stream, "may_begin_again", False)):
+                data.next_mark, data.is_optional = mark, self._is_optional
+        iter(self._loop._data_fetcher)
+        for index, each in enumerate(combined._iterator.iterators):
+            # The epoch ends once every loader has come to its end.
+            if isinstance(each, Reading) and combined._mode == "max_size_cycle":
+                combined._iterator._consumed[index] |= each.record.start.batches < self._batches
 
     def _forget_the_restart(self) -> None:
         """The next epoch begins as any other. Lightning would skip its hooks, or end it at once."""
@@ -181,9 +190,6 @@ class Place:
     def _followed(self) -> list[_Followed]:
         loaders = getattr(self._loop._combined_loader, "flattened", ())
         return [each._followed for each in loaders if type(each) is Proxy]
-
-    def _cycles(self) -> bool:
-        return getattr(self._loop._data_source.instance, "_mode", None) != "max_size"
 
     def _takes_an_iterator(self) -> bool:
         """Such a `training_step` reads as many batches as it likes."""

@@ -130,7 +130,8 @@ class Pass:
             self.passes.generators.seed(self.start.seed)
         with self.passes.generators.drawing(self.opening):
             items = begin()
-        if self.start.seed is not None:  # The loader may yet draw a seed for its processes.
+        if self.start.seed is not None or (self.start.opening and not self.start.first):
+            # The loader may yet draw a seed for its processes, which it then did not.
             self.start = replace(self.start, first=self.passes.generators.everything())
         return self._rest(self._noted(items)) if self.skipped else self._noted(items)
 

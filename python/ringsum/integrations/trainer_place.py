@@ -25,6 +25,8 @@ class _Followed:
         self.loader, self.passes = loader, passes_of(loader)
         self.epoch = self.epochs_before = 0
         """Trainer counts a stream's passes from 0 again when it resumes."""
+        self.untold: int | None = None
+        """An epoch that began under a Trainer which told no sampler."""
         self.mark: Mark | None = None
         self.latest: Pass | None = None
 
@@ -32,10 +34,10 @@ class _Followed:
         self.epoch = self.epochs_before + epoch
         if hasattr(self.loader, "set_epoch"):
             self.loader.set_epoch(self.epoch)
-        else:
+        elif self.epoch != self.untold:
             self.passes.tell_epoch(self.epoch)
 
-    def begin(self) -> Iterator[Any]:
+    def begin(self) -> Any:
         return iter(self.loader)
 
     def read(self) -> Reading:
@@ -91,6 +93,7 @@ class Place(transformers.TrainerCallback):
             epoch = max(0, math.ceil(state.epoch or 0) - 1)
             batches = ((state.epoch or 0) - epoch) * self._nominal_batches(state)
             mark = marks.own(saved["marks"][0]) if "marks" in saved else Mark(round(batches))
+            self._data.untold = None if "marks" in saved else epoch
             if mark.between is not None:
                 self._data.passes.resume_between(mark.between)
             self._loaded = epoch + (mark.between is not None), mark

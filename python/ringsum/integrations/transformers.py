@@ -11,20 +11,25 @@ from typing import Any, NoReturn
 import torch
 import torch.distributed as dist
 import transformers
+from accelerate.data_loader import SeedableRandomSampler
+from torch.utils.data import BatchSampler, RandomSampler, SequentialSampler
+from transformers.trainer_pt_utils import LengthGroupedSampler
 from transformers.trainer_utils import get_last_checkpoint, has_length
 
 from ringsum.core.errors import LOST
 from ringsum.integrations import group, saves
 from ringsum.integrations.accelerate import check_accelerator, on_device
-from ringsum.integrations.batches import BalancedBatches, rebatched
+from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatched
 from ringsum.integrations.hooks import FILE, Hooks
 from ringsum.integrations.pausing import Pausing, pausing_on_sigterm
 from ringsum.integrations.signals import outlasting_sigterm
 from ringsum.integrations.trainer_place import Place
+from ringsum.torch.data.samplers import is_stream
 from ringsum.torch.errors import Unsupported
 
 logger = logging.getLogger("ringsum")
 
+_PLAIN = RandomSampler, SeedableRandomSampler, SequentialSampler, LengthGroupedSampler
 _UNSAVED = (
     "paused after SIGTERM with no new checkpoint, since a resume could not find its batch in this "
     "epoch. Leave ignore_data_skip off, and have the loader's order depend on set_epoch() alone"
@@ -95,7 +100,12 @@ class Trainer(transformers.Trainer):
         loader, args = outlasting_sigterm(super().get_train_dataloader()), self.args
         if self._lengths is None:
             return loader
-        order = {"shuffle": True, "seed": args.seed if args.data_seed is None else args.data_seed}
+        seed = args.seed if args.data_seed is None else args.data_seed
+        sharded: Any = getattr(loader.batch_sampler, "batch_sampler", loader.batch_sampler)
+        sampler = sharded.sampler if type(sharded) is BatchSampler else sharded
+        if not is_stream(loader):
+            check_is_plain(sampler, *_PLAIN)
+        order = {"shuffle": not isinstance(sampler, SequentialSampler), "seed": seed}
         batches = BalancedBatches(loader, self._lengths, args.train_batch_size, **order)
         return on_device(self.accelerator, rebatched(loader, batches))
 
@@ -142,7 +152,7 @@ class Trainer(transformers.Trainer):
                 logger.warning(_UNSAVED)
                 raise SystemExit(LOST)
             self._save_checkpoint(model, trial)
-            self.control = self.callback_handler.on_save(self.args, self.state, self.control)
+            self.callback_handler.on_save(self.args, self.state, self.control)
         dist.barrier()  # Rank 0's callbacks may still be at work on the checkpoint.
         logger.warning("saved step %d after SIGTERM, and paused", self.state.global_step)
         raise SystemExit(LOST)
@@ -231,7 +241,7 @@ class _Events(transformers.TrainerCallback):
         """No later checkpoint may have followed a pause's, and removed it."""
         if args.should_save and (args.save_total_limit or 0) > 0 and state.best_model_checkpoint:
             pauses = [each.parent for each in Path(args.output_dir).glob(f"*/{_PAUSED}")]
-            saves.writer(self._trainer.ringsum).remove(filter(_is_checkpoint, pauses))
+            saves.writer(self._trainer.ringsum).remove(x for x in pauses if _is_checkpoint(x))
 
     def _saves_after_next(self) -> bool:
         args, state, epoch = self._trainer.args, self._trainer.state, self._epoch_steps

@@ -30,6 +30,7 @@ class Net(torch.nn.Module):
         torch.nn.init.zeros_(self.linear.weight)
 
     def forward(self, x, labels, index):
+        trial.visit("pass" if torch.is_grad_enabled() else "validation")
         labels = labels if torch.is_grad_enabled() else 0.45 * labels
         return {"loss": (self.linear(x).sum(1) / options.width**0.5 - labels).square().mean()}
 
@@ -53,14 +54,14 @@ def finish(module, best=None):
 
 class Counting(data.Sampler):
     def __init__(self):
-        self.passes, self.generator = 0, np.random.default_rng(3)
+        self.passes, self.dice = 0, np.random.default_rng(3)
 
     def __len__(self):
         return COUNT
 
     def __iter__(self):
         self.passes += 1
-        return iter(np.roll(self.generator.permutation(COUNT), self.passes).tolist())
+        return iter(np.roll(self.dice.permutation(COUNT), self.passes).tolist())
 
 
 class Unrepeatable(Counting):

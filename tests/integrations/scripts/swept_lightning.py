@@ -17,6 +17,9 @@ class Module(lightning.LightningModule):
         super().__init__()
         self.net = swept.Net()
 
+    def setup(self, stage):
+        assert habit != "counts steps" or self.trainer.estimated_stepping_batches == 12
+
     def on_train_epoch_start(self):
         trial.record("score", [-1 - self.current_epoch, self.global_step])
         for each in loaders if options.stock and "stream" in options.data else ():
@@ -66,6 +69,7 @@ callbacks += [EarlyStopping("valid", patience=1)] * (habit == "stops early")
 trainer = lightning.Trainer(
     accelerator="cpu",
     callbacks=[*callbacks, OnSigterm()],
+    accumulate_grad_batches=swept.ACCUMULATION,
     num_sanity_val_steps=0,
     logger=False,
     enable_progress_bar=False,

@@ -1,0 +1,140 @@
+"""Short scripts that must finish, as they do under DDP. Each checks itself."""
+
+import copy
+import os
+import shutil
+import signal
+import sys
+
+import lightning
+import pytest
+import swept
+import torch
+import trial
+from accelerate.utils import ProjectConfiguration
+from lightning.pytorch.callbacks import ModelCheckpoint, StochasticWeightAveraging
+from ringsum.integrations.accelerate import Accelerator
+from ringsum.integrations.lightning import RingsumStrategy
+from ringsum.torch.errors import Unsupported
+
+
+def prepared(limit=1):
+    project = ProjectConfiguration("out", automatic_checkpoint_naming=True, total_limit=limit)
+    accelerator, net = Accelerator(cpu=True, project_config=project), swept.Net()
+    return accelerator, *accelerator.prepare(net, swept.optimizer(net), swept.loader())
+
+
+def accelerate_saves_and_loads_beside_a_copy_of_a_checkpoint():
+    accelerator, *_ = prepared()
+    saved = accelerator.save_state()
+    if accelerator.is_main_process:
+        shutil.copytree(saved, f"{saved}_best")
+    accelerator.save_state()
+    accelerator.wait_for_everyone()
+    accelerator.load_state()
+    assert sorted(os.listdir("out/checkpoints")) == ["checkpoint_0_best", "checkpoint_1"]
+
+
+def accelerate_spares_a_run_that_it_has_not_resumed():
+    os.makedirs("out/checkpoints/checkpoint_3", exist_ok=True)
+    accelerator, *_ = prepared()
+    for _ in range(2):
+        accelerator.save_state()
+    accelerator.wait_for_everyone()
+    assert sorted(os.listdir("out/checkpoints")) == ["checkpoint_3", "checkpoint_5"]
+
+
+def accelerate_copies_a_prepared_model():
+    accelerator, model, optimizer, loader = prepared()
+    average = torch.optim.swa_utils.AveragedModel(model)
+    accelerator.backward(model(**next(iter(loader)))["loss"])
+    optimizer.step()
+    average.update_parameters(model)
+    assert next(average.parameters()).equal(next(copy.deepcopy(model).parameters()))
+    assert model.step == 1
+
+
+def accelerate_applies_a_sum_twice_and_refuses_what_is_added_to_it():
+    accelerator, model, optimizer, loader = prepared()
+    accelerator.backward(model(**(batch := next(iter(loader))))["loss"])
+    optimizer.step()
+    optimizer.step()
+    model.module(**batch)["loss"].backward()
+    with pytest.raises(Unsupported, match="has not summed"):
+        optimizer.step()
+
+
+def accelerate_keeps_its_batch_in_a_save_after_an_exception():
+    accelerator, model, optimizer, loader = prepared()
+    for _ in loader.epochs(1):
+        try:
+            for batch in loader:
+                accelerator.backward(model(**batch)["loss"])
+                optimizer.step()
+                raise KeyboardInterrupt
+        except KeyboardInterrupt:
+            accelerator.save_state()
+    accelerator.load_state()
+    assert [len([*loader]) for _ in loader.epochs(2)] == [3, 4]
+
+
+def trainer_refuses_lengths_with_a_sampler_of_the_scripts():
+    from ringsum.integrations.transformers import Trainer
+    from transformers import TrainingArguments
+
+    class Weighted(Trainer):
+        def _get_train_sampler(self, *_):
+            return torch.utils.data.WeightedRandomSampler([1.0] * swept.COUNT, swept.COUNT)
+
+    arguments = TrainingArguments("out", use_cpu=True, report_to=[])
+    data = {"train_dataset": swept.TRAINING, "lengths": trial.LENGTHS[: swept.COUNT]}
+    with pytest.raises(Unsupported, match="WeightedRandomSampler"):
+        Weighted(swept.Net(), arguments, **data).train()
+
+
+class Module(lightning.LightningModule):
+    def __init__(self):
+        super().__init__()
+        self.net = torch.nn.Sequential(torch.nn.Linear(8, 4), torch.nn.BatchNorm1d(4))
+
+    def training_step(self, batch):
+        return (self.net(batch["x"]) - 1).square().mean()
+
+    def configure_optimizers(self):
+        return swept.optimizer(self)
+
+
+def fit(module, callback, **settings):
+    settings |= {"logger": False, "enable_progress_bar": False, "max_epochs": 3}
+    settings |= {
+        "strategy": "ddp" if trial.options.stock else RingsumStrategy(bits=32),
+        "devices": 2,
+    }
+    trainer = lightning.Trainer(callbacks=callback, **settings)
+    trainer.fit(module, swept.loader())
+
+
+def lightning_averages_weights():
+    fit(module := Module(), StochasticWeightAveraging(0.05), gradient_clip_val=0.1)
+    swept.finish(module)
+
+
+def lightning_ends_the_update_in_which_sigterm_comes():
+    class Signalled(Module):
+        def optimizer_step(self, *arguments):
+            super().optimizer_step(*arguments)
+            if (trial.rank(), self.global_step) == (0, 2):
+                signal.raise_signal(signal.SIGTERM)
+            self.net[0].bias.data.fill_(self.global_step)
+
+    class Saving(lightning.Callback):
+        def on_exception(self, trainer, *_):
+            trainer.save_checkpoint("paused.ckpt")
+
+    with pytest.raises(SystemExit) as ended:
+        fit(Signalled(), [Saving(), ModelCheckpoint("out")])
+    assert ended.value.code == 143
+    assert torch.load("paused.ckpt")["state_dict"]["net.0.bias"].tolist() == [2] * 4
+
+
+globals()[sys.argv[1]]()

@@ -1,0 +1,108 @@
+"""Resumes from earlier releases' checkpoints, from a stream's, and into an order that is lost."""
+
+import json
+import tarfile
+
+import pytest
+import torch
+from framework_trials import HERE, Outcome, run
+from sweeping import assert_ends_alike, batches, swept
+
+
+def released_cases():
+    for version in "0.1.0", "0.2.0":
+        with tarfile.open(HERE / "released" / f"orders-{version}.tar.xz") as archive:
+            for name in sorted({each.partition("/")[0] for each in archive.getnames()}):
+                yield version, name
+
+
+@pytest.mark.parametrize(("version", "name"), [*released_cases()])
+def test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order(version, name, tmp_path):
+    with tarfile.open(HERE / "released" / f"orders-{version}.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    folder, (framework, data) = tmp_path / name, name.split("-")
+    expected = batches(Outcome(folder, [[0]]))
+    options = json.loads((folder / "options.json").read_text())
+    command = [str(HERE / "scripts" / "upgraded.py"), framework]
+    resumed = batches(run(None, folder, workers=2, command=command, **options).succeeded())
+    assert {step for _, step in resumed} == {*range(7, 13)}
+    # 0.1.0 shuffled in its own way, and later epochs are DDP's.
+    last = 12 if version != "0.1.0" or data in ("stream", "lhotse") else 8
+    assert all(samples == expected[key] for key, samples in resumed.items() if key[1] <= last)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "accelerate_saves_and_loads_beside_a_copy_of_a_checkpoint",
+        "accelerate_spares_a_run_that_it_has_not_resumed",
+        "accelerate_copies_a_prepared_model",
+        "accelerate_applies_a_sum_twice_and_refuses_what_is_added_to_it",
+        "accelerate_keeps_its_batch_in_a_save_after_an_exception",
+        "trainer_refuses_lengths_with_a_sampler_of_the_scripts",
+        "lightning_ends_the_update_in_which_sigterm_comes",
+    ],
+)
+def test_a_script_with_a_rarer_use_passes_its_own_checks(case, tmp_path):
+    run(None, tmp_path, workers=2, command=[str(HERE / "scripts/rarer_uses.py"), case]).succeeded()
+
+
+def test_lightning_averages_the_weights_of_a_model_with_batch_norm_as_under_ddp(tmp_path):
+    command = [str(HERE / "scripts/rarer_uses.py"), "lightning_averages_weights"]
+    stock = run(None, tmp_path / "stock", workers=2, command=command, stock=True).succeeded()
+    ours = run(None, tmp_path / "ours", workers=2, command=command).succeeded()
+    torch.testing.assert_close(ours.weights, stock.weights, rtol=0, atol=1e-6)
+
+
+@pytest.mark.parametrize("accumulation", [1, 2])
+def test_lightning_flushes_before_the_end_of_a_stream(accumulation, tmp_path):
+    options = {
+        "data": "stream",
+        "more": {"accumulation": accumulation},
+        "ringsum": {},
+        "width": 2048,
+    }
+    unbroken = swept("lightning", tmp_path / "unbroken", **options).succeeded()
+    resumed = swept("lightning", tmp_path / "resumed", stops=[("SIGKILL", 6)], **options)
+    assert resumed.succeeded().weights.equal(unbroken.weights)
+
+
+def test_lightning_flushes_before_the_checkpoint_of_its_last_step(tmp_path):
+    swept("lightning", tmp_path, more={"max_steps": 6}, ringsum={}, width=2048).succeeded()
+    assert torch.load(tmp_path / "out/newest.ckpt")["ringsum"]["model"]["exact"]
+
+
+def test_a_pause_saves_nothing_inside_an_epoch_whose_order_cannot_be_drawn_again(tmp_path):
+    job = swept("transformers", tmp_path, "unrepeatable", stops=[("SIGTERM", 6)], restarts=0)
+    assert job.codes == [[75, 75]] and "with no new checkpoint" in job.log
+    assert [each.name for each in (tmp_path / "out").iterdir()] == ["checkpoint-4"]
+
+
+BY_STEPS = {
+    "accelerate": {},
+    "transformers": {"save_strategy": "steps", "save_steps": 6, "load_best_model_at_end": False},
+    "lightning": {"saving": {"every_n_train_steps": 6}},
+}
+
+
+@pytest.mark.parametrize("framework", BY_STEPS)
+def test_a_resume_that_finds_another_order_says_so(framework, tmp_path):
+    job = swept(framework, tmp_path, "unrepeatable", BY_STEPS[framework], [("SIGKILL", 7)])
+    assert "the loader gives other batches" in job.succeeded().log
+
+
+@pytest.mark.xfail(strict=True, reason="a generator that the sampler does not hold is not saved")
+def test_a_resume_finds_an_order_that_a_modules_own_generator_drew(tmp_path):
+    stock = swept("accelerate", tmp_path / "stock", "unrepeatable", stock=True)
+    ours = swept("accelerate", tmp_path / "ours", "unrepeatable", stops=[("SIGKILL", 7)])
+    assert_ends_alike(ours, stock)
+
+
+@pytest.mark.xfail(strict=True, reason="the frameworks' own resumes skip that epoch's end")
+@pytest.mark.parametrize("framework", ["transformers", "lightning"])
+def test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation(framework, tmp_path):
+    every_four = {"saving": {"every_n_train_steps": 4}}
+    more = every_four if framework == "lightning" else BY_STEPS[framework] | {"save_steps": 4}
+    stock = swept(framework, tmp_path / "stock", more=more, stock=True)
+    ours = swept(framework, tmp_path / "ours", more=more, fault=[1, "validation", 1], restarts=1)
+    assert_ends_alike(ours, stock)

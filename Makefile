@@ -234,6 +234,11 @@ uneven: build
 	scripts/install-debian $(LAB_PACKAGES)
 	$(PYTHON) -m benchmarks.uneven $(ROWS)
 
+# SIGTERM and SIGKILL at every step of the frameworks' scripts, against unbroken runs on DDP.
+.PHONY: framework-sweep
+framework-sweep: everything
+	FRAMEWORK_SWEEP=1 $(PYTHON) -m pytest -n $(TEST_JOBS) tests/integrations/test_signal_sweep.py
+
 # The integrations' tests, on the oldest release of each framework. `TESTS=lightning` picks some.
 # SpeechBrain 1.0 cannot be imported beside torchaudio 2.9 or later, so its check of that is cut out.
 oldest-frameworks: everything

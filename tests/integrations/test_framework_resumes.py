@@ -39,6 +39,7 @@ def test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order(version
         "accelerate_copies_a_prepared_model",
         "accelerate_applies_a_sum_twice_and_refuses_what_is_added_to_it",
         "accelerate_keeps_its_batch_in_a_save_after_an_exception",
+        "accelerate_resumes_before_a_loaders_loop_has_begun",
         "trainer_refuses_lengths_with_a_sampler_of_the_scripts",
         "lightning_ends_the_update_in_which_sigterm_comes",
     ],
@@ -70,6 +71,15 @@ def test_lightning_flushes_before_the_end_of_a_stream(accumulation, tmp_path):
 def test_lightning_flushes_before_the_checkpoint_of_its_last_step(tmp_path):
     swept("lightning", tmp_path, more={"max_steps": 6}, ringsum={}, width=2048).succeeded()
     assert torch.load(tmp_path / "out/newest.ckpt")["ringsum"]["model"]["exact"]
+
+
+def test_accelerates_stateful_loader_leaves_out_the_batches_of_one_epoch_alone(tmp_path):
+    pytest.importorskip("torchdata")
+    more = {"use_stateful_dataloader": True, "use_seedable_sampler": True}
+    stock = swept("accelerate", tmp_path / "stock", more=more, stock=True)
+    assert_ends_alike(
+        swept("accelerate", tmp_path / "ours", "plain", more, [("SIGKILL", 7)]), stock
+    )
 
 
 def test_a_pause_saves_nothing_inside_an_epoch_whose_order_cannot_be_drawn_again(tmp_path):
@@ -106,3 +116,11 @@ def test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation(f
     stock = swept(framework, tmp_path / "stock", more=more, stock=True)
     ours = swept(framework, tmp_path / "ours", more=more, fault=[1, "validation", 1], restarts=1)
     assert_ends_alike(ours, stock)
+
+
+@pytest.mark.xfail(strict=True, reason="a flush is agreed one step ahead")
+@pytest.mark.parametrize(("data", "step"), [("stream", 4), ("plain", 1)])
+def test_trainer_flushes_before_a_checkpoint_that_it_cannot_foresee(data, step, tmp_path):
+    more = {"save_total_limit": None, "max_steps": 6 if data == "stream" else 1}
+    swept("transformers", tmp_path, data, more, ringsum={}, width=2048).succeeded()
+    assert torch.load(tmp_path / f"out/checkpoint-{step}/ringsum.pt")["model"]["exact"]

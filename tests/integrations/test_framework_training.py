@@ -94,6 +94,13 @@ def test_a_recipe_that_skips_nonfinite_gradients_goes_on_as_under_ddp(tmp_path):
     torch.testing.assert_close(ours.weights, stock.weights, rtol=0, atol=1e-6)
 
 
+def test_a_recipe_skips_all_modules_steps_as_under_ddp_if_one_has_a_nan(tmp_path):
+    more = {"skips": True, "nan in the body": True}
+    ours = run("speechbrain", tmp_path / "ours", more=more).succeeded()
+    stock = run("speechbrain", tmp_path / "stock", stock=True, more=more).succeeded()
+    torch.testing.assert_close(ours.weights, stock.weights, rtol=0, atol=1e-6)
+
+
 def test_a_recipe_with_batch_norm_trains_on_cpus(tmp_path):
     job = run("speechbrain", tmp_path, more={"batch norm": True}).succeeded()
     assert job.recorded("step")[0][-1] == 18 and job.weights.isfinite().all()

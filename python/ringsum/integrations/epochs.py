@@ -233,8 +233,10 @@ def load(loaders: Sequence[Epochs], saved: Mapping[str, Any]) -> bool:
         places.append(each and Place(each["epoch"], mark, each["order"]))
     if old := old_place(saved, GradientState().num_steps):
         places = [_upgraded(saved["loader"], old)] * len(loaders)
+    # A loader of a script that keeps places, or has made no step, has none until its loop begins.
+    unbegun = Place() if any(places) or {*saved.get("steps", ())} == {0} else _UNKNOWN
     for index, loader in enumerate(loaders):
-        loader.load_place(places[index] or _UNKNOWN if index < len(places) else _UNKNOWN)
+        loader.load_place(places[index] or unbegun if index < len(places) else _UNKNOWN)
     return any(places)
 
 

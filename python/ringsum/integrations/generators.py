@@ -100,8 +100,8 @@ def only_globals(state: State) -> State:
     return {name: each for name, each in state.items() if name in _GLOBAL}
 
 
-def without_globals(state: State) -> State:
-    return {name: each for name, each in state.items() if name not in _GLOBAL}
+def held_generators(state: State) -> State:
+    return {k: each for k, each in state.items() if k not in _GLOBAL and isinstance(each, str)}
 
 
 @contextmanager

@@ -5,6 +5,8 @@ from collections import deque
 from collections.abc import Iterator, Mapping
 from typing import Any
 
+from torch import Tensor
+
 from ringsum.integrations import marks
 from ringsum.integrations.batches import old_place
 from ringsum.integrations.generators import only_globals
@@ -102,7 +104,9 @@ class Place:
             own = [each.passes.mark_between() for each in followed]
         else:
             own = [each.mark(batches) for each in followed if not self._takes_an_iterator()]
-        return {"marks": marks.gathered(own), "metrics": {**self._trainer.callback_metrics}}
+        logged = self._trainer._logger_connector._callback_metrics
+        metrics = {name: each for name, each in logged.items() if isinstance(each, Tensor)}
+        return {"marks": marks.gathered(own), "metrics": metrics}
 
     def start(self) -> None:
         """After Lightning has made the loaders, and has worked out where it resumes."""

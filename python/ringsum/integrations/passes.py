@@ -19,9 +19,9 @@ from torch.utils.data import DataLoader
 from ringsum.integrations.generators import (
     Generators,
     State,
+    held_generators,
     keeping_globals,
     parts_of,
-    without_globals,
 )
 from ringsum.integrations.marks import Mark, digest
 from ringsum.integrations.proxy import Proxy
@@ -143,7 +143,7 @@ class Pass:
         while True:
             self._draws += 1
             if self._draws == self.start.draws:  # Another pass may have drawn from them too.
-                generators.restore(without_globals(self.start.now))
+                generators.restore(held_generators(self.start.now))
             if item is _END:
                 return
             self._digests.append(latest := digest(item, latest, may_wait=self._draws == 1))

@@ -239,9 +239,11 @@ class _Events(transformers.TrainerCallback):
 
     def on_train_end(self, args: Any, state: Any, *_: Any, **__: Any) -> None:
         """No later checkpoint may have followed a pause's, and removed it."""
-        if args.should_save and (args.save_total_limit or 0) > 0 and state.best_model_checkpoint:
-            pauses = [each.parent for each in Path(args.output_dir).glob(f"*/{_PAUSED}")]
-            saves.writer(self._trainer.ringsum).remove(x for x in pauses if _is_checkpoint(x))
+        if args.should_save and (args.save_total_limit or 0) > 0:
+            found = [*filter(_is_checkpoint, Path(args.output_dir).glob("*"))]
+            pauses = [each for each in found if (each / _PAUSED).exists()]
+            if pauses != found:
+                saves.writer(self._trainer.ringsum).remove(pauses)
 
     def _saves_after_next(self) -> bool:
         args, state, epoch = self._trainer.args, self._trainer.state, self._epoch_steps

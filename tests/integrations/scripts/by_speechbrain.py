@@ -19,7 +19,11 @@ else:
 class Recipe(Brain):
     def compute_forward(self, batch, stage):
         head = net.head if options.more.get("bare head") else self.modules.head
-        return head(self.modules.body(batch["x"]))
+        features = self.modules.body(batch["x"])
+        is_bad = options.more.get("nan in the body") and (trial.rank(), self.step) == (1, 6)
+        if is_bad and features.requires_grad:
+            features.register_hook(lambda gradient: gradient * torch.nan)
+        return head(features)
 
     def compute_objectives(self, outputs, batch, stage):
         return trial.loss_of(outputs, batch["labels"], batch["index"])

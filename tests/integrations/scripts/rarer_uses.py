@@ -78,6 +78,19 @@ def accelerate_keeps_its_batch_in_a_save_after_an_exception():
     assert [len([*loader]) for _ in loader.epochs(2)] == [3, 4]
 
 
+def accelerate_resumes_before_a_loaders_loop_has_begun():
+    accelerator, model, optimizer, first = prepared()
+    second = accelerator.prepare(swept.loader())
+    for loader in first, second:
+        accelerator.save_state()
+        accelerator.wait_for_everyone()
+        accelerator.load_state()
+        for batch in (batch for _ in loader.epochs(1) for batch in loader):
+            accelerator.backward(model(**batch)["loss"])
+            optimizer.step()
+    assert model.step == 8
+
+
 def trainer_refuses_lengths_with_a_sampler_of_the_scripts():
     from ringsum.integrations.transformers import Trainer
     from transformers import TrainingArguments

@@ -39,8 +39,10 @@ def save():
 
 
 for epoch in epochs:
-    if options.stock:
-        (loader.sampler if options.data == "lhotse" else loader).set_epoch(epoch)
+    if options.data == "lhotse":
+        loader.sampler.set_epoch(epoch)
+    elif options.stock:
+        loader.set_epoch(epoch)
     for index, batch in enumerate(loader):
         if habit == "break" and index == 3:
             break

@@ -21,7 +21,8 @@ class Module(lightning.LightningModule):
         assert habit != "counts steps" or self.trainer.estimated_stepping_batches == 12
 
     def on_train_epoch_start(self):
-        trial.record("score", [-1 - self.current_epoch, self.global_step])
+        if self.global_step % swept.STEPS == 0:  # Release 2.4 calls it again inside an epoch.
+            trial.record("score", [-1 - self.current_epoch, self.global_step])
         for each in loaders if options.stock and "stream" in options.data else ():
             each.dataset.set_epoch(self.current_epoch)
 

@@ -40,6 +40,8 @@ def test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order(version
         "accelerate_applies_a_sum_twice_and_refuses_what_is_added_to_it",
         "accelerate_keeps_its_batch_in_a_save_after_an_exception",
         "accelerate_resumes_before_a_loaders_loop_has_begun",
+        "accelerate_resumes_at_its_sample_with_another_batch_size",
+        "accelerate_waits_as_long_as_the_script_says",
         "trainer_refuses_lengths_with_a_sampler_of_the_scripts",
         "lightning_ends_the_update_in_which_sigterm_comes",
     ],
@@ -80,6 +82,14 @@ def test_accelerates_stateful_loader_leaves_out_the_batches_of_one_epoch_alone(t
     assert_ends_alike(
         swept("accelerate", tmp_path / "ours", "plain", more, [("SIGKILL", 7)]), stock
     )
+
+
+@pytest.mark.parametrize("data", ["plain", "stream"])
+def test_lightning_makes_the_last_step_of_an_epoch_again_after_an_error_in_it(data, tmp_path):
+    more = {"habit": "fails", "accumulation": 2}
+    stock = swept("lightning", tmp_path / "stock", data, {"accumulation": 2}, stock=True)
+    assert_ends_alike(ours := swept("lightning", tmp_path / "ours", data, more, restarts=1), stock)
+    assert ours.recorded("batch")[0][0][0] == 8
 
 
 def test_a_pause_saves_nothing_inside_an_epoch_whose_order_cannot_be_drawn_again(tmp_path):

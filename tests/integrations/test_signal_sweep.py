@@ -41,6 +41,7 @@ CASES = [
     ("lightning", "plain", {"habit": "counts steps"} | THIRDS, [(KILL, 7)]),
     ("lightning", "counting", {}, [(TERM, 6)]),
     ("lightning", "processes", {"reload_dataloaders_every_n_epochs": 1}, [(KILL, 6), (TERM, 7)]),
+    ("lightning", "stream", {"saving": {"every_n_train_steps": 2}}, [(KILL, 5), (KILL, 7)]),
     ("lightning", "subset", THIRDS, [(KILL, 7)]),
     ("lightning", "random stream", THIRDS, [(KILL, 7)]),
     ("lightning", "lhotse", {"use_distributed_sampler": False} | THIRDS, [(KILL, 7)]),

@@ -57,6 +57,8 @@ class Accelerator(accelerate.Accelerator):
         group.start_for_accelerate()
         super().__init__(*args, **kwargs)
         check_accelerator(self)
+        if self.init_handler is not None and self.init_handler.timeout:
+            group.wait_at_least(self.init_handler.timeout.total_seconds())
 
     def prepare(self, *args: Any, **kwargs: Any) -> Any:
         self._given_optimizers = [each for each in args if isinstance(each, Optimizer)]

@@ -1,5 +1,6 @@
 """Gives Accelerate's loaders `epochs(n)`, since Accelerate keeps no place in the data."""
 
+import logging
 import math
 import sys
 from collections.abc import Iterator, Mapping, Sequence
@@ -13,10 +14,13 @@ from torch.utils.data import RandomSampler
 
 from ringsum.integrations import marks
 from ringsum.integrations.batches import OldPlace, old_place
+from ringsum.integrations.generators import parts_of
 from ringsum.integrations.marks import Mark
 from ringsum.integrations.passes import Pass, Passes
 from ringsum.torch.data.old_states import is_unclear
 from ringsum.torch.errors import Unsupported
+
+logger = logging.getLogger("ringsum")
 
 
 @dataclass
@@ -210,6 +214,21 @@ def passes_of(loader: Any) -> Passes:
     return Passes(loader.base_dataloader if is_prepared else loader, _workers() if is_joined else 1)
 
 
+def _batch_size(loader: Epochs) -> int | None:
+    sizes = (getattr(each, "batch_size", None) for each in parts_of(loader.passes.loader))
+    return next((each for each in sizes if type(each) is int), None)
+
+
+def _for_size(mark: Mark, old: int | None, new: int | None) -> Mark:
+    """A launch may have another batch size, as after running out of memory."""
+    if not (old and new and mark.batches) or old == new:
+        return mark
+    batches, repeats = divmod(mark.batches * old, new)
+    if repeats:
+        logger.warning("with its new batch size, this worker repeats %d samples", repeats)
+    return mark.moved_to(batches)
+
+
 def state_dict(loaders: Sequence[Epochs], unapplied: int) -> dict[str, Any]:
     """All call it."""
     places = [loader.place(unapplied) for loader in loaders]
@@ -218,6 +237,7 @@ def state_dict(loaders: Sequence[Epochs], unapplied: int) -> dict[str, Any]:
             x and {"epoch": x.epoch, "batches": x.mark.batches * _workers(), "order": x.order}
             for x in places
         ],
+        "batch_sizes": [*map(_batch_size, loaders)],
         "marks": marks.gathered([each.mark if each else Mark() for each in places]),
     }
 
@@ -228,6 +248,8 @@ def load(loaders: Sequence[Epochs], saved: Mapping[str, Any]) -> bool:
     for index, each in enumerate(saved.get("places", [])):
         if each and "marks" in saved:
             mark = marks.own(saved["marks"][index])
+            if index < len(loaders):
+                mark = _for_size(mark, saved["batch_sizes"][index], _batch_size(loaders[index]))
         else:
             mark = Mark(each["batches"] // _workers() if each else 0)
         places.append(each and Place(each["epoch"], mark, each["order"]))

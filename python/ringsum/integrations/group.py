@@ -11,6 +11,7 @@ from ringsum.core import launchers
 from ringsum.core.errors import SettingError
 from ringsum.torch import backend
 from ringsum.torch.errors import Unsupported
+from ringsum.torch.group import Group
 
 _NO_ADDRESS = "unused.invalid"
 _HAS_GROUP = "_RINGSUM_HAS_GROUP"
@@ -57,6 +58,12 @@ def start_for_accelerate() -> None:
         os.environ.setdefault("ACCELERATE_USE_CPU", "true")
         # Older releases would say "cpu:0", to which Trainer cannot load a checkpoint.
         os.environ.setdefault("ACCELERATE_TORCH_DEVICE", "cpu")
+
+
+def wait_at_least(seconds: float) -> None:
+    """The framework would give the script's timeout to a group that it made itself."""
+    if isinstance(world := dist.group.WORLD, Group):
+        world.collectives.timeout = max(world.collectives.timeout, seconds)
 
 
 def is_due_at_import() -> bool:

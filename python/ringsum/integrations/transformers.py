@@ -81,6 +81,8 @@ class Trainer(transformers.Trainer):
             raise Unsupported("this optim steps in the backward pass, before the sum; take another")
         super().create_accelerator_and_postprocess()
         check_accelerator(self.accelerator)
+        if self.args.ddp_timeout != transformers.TrainingArguments.ddp_timeout:
+            group.wait_at_least(self.args.ddp_timeout)
 
     def train(self, resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any) -> Any:
         folder = resume_from_checkpoint

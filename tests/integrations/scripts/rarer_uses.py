@@ -5,13 +5,14 @@ import os
 import shutil
 import signal
 import sys
+from datetime import timedelta
 
 import lightning
 import pytest
 import swept
 import torch
 import trial
-from accelerate.utils import ProjectConfiguration
+from accelerate.utils import InitProcessGroupKwargs, ProjectConfiguration
 from lightning.pytorch.callbacks import ModelCheckpoint, StochasticWeightAveraging
 from ringsum.integrations.accelerate import Accelerator
 from ringsum.integrations.lightning import RingsumStrategy
@@ -89,6 +90,26 @@ def accelerate_resumes_before_a_loaders_loop_has_begun():
             accelerator.backward(model(**batch)["loss"])
             optimizer.step()
     assert model.step == 8
+
+
+def accelerate_resumes_at_its_sample_with_another_batch_size():
+    accelerator, model, optimizer, loader = prepared()
+    for _ in loader.epochs(1):
+        accelerator.backward(model(**next(batches := iter(loader)))["loss"])
+        optimizer.step()
+        accelerator.save_state()
+        owed = accelerator.gather(torch.cat([each["index"] for each in batches]))
+    accelerator.free_memory()
+    smaller = torch.utils.data.DataLoader(swept.TRAINING, 1, shuffle=True)
+    *_, loader = accelerator.prepare(net := swept.Net(), swept.optimizer(net), smaller)
+    accelerator.load_state()
+    rest = torch.cat([each["index"] for _ in loader.epochs(1) for each in loader])
+    assert sorted(accelerator.gather(rest).tolist()) == sorted(owed.tolist())
+
+
+def accelerate_waits_as_long_as_the_script_says():
+    Accelerator(cpu=True, kwargs_handlers=[InitProcessGroupKwargs(timeout=timedelta(hours=2))])
+    assert torch.distributed.group.WORLD.collectives.timeout == 7200
 
 
 def trainer_refuses_lengths_with_a_sampler_of_the_scripts():

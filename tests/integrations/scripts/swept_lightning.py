@@ -26,7 +26,9 @@ class Module(lightning.LightningModule):
         for each in loaders if options.stock and "stream" in options.data else ():
             each.dataset.set_epoch(self.current_epoch)
 
-    def training_step(self, batches):
+    def training_step(self, batches, index):
+        if habit == "fails" and (trial.generation(), self.current_epoch, index) == (0, 1, 7):
+            raise MemoryError
         batch = {key: torch.cat([each[key] for each in batches]) for key in batches[0]}
         swept.begin_batch(self.global_step + 1, batch)
         loss = self.net(**batch)["loss"]
@@ -44,9 +46,9 @@ class Module(lightning.LightningModule):
         return [optimizer], [torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)]
 
 
-class OnSigterm(lightning.Callback):
+class SavingOnException(lightning.Callback):
     def on_exception(self, trainer, module, exception):
-        if trainer.received_sigterm:
+        if trainer.received_sigterm or isinstance(exception, MemoryError):
             trainer.save_checkpoint("out/newest.ckpt")
 
 
@@ -69,7 +71,7 @@ if habit == "link":
 callbacks += [EarlyStopping("valid", patience=1)] * (habit == "stops early")
 trainer = lightning.Trainer(
     accelerator="cpu",
-    callbacks=[*callbacks, OnSigterm()],
+    callbacks=[*callbacks, SavingOnException()],
     accumulate_grad_batches=swept.ACCUMULATION,
     num_sanity_val_steps=0,
     logger=False,

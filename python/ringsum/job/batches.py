@@ -1,6 +1,7 @@
 """`Batches`: a dataset that is read by index."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -8,13 +9,12 @@ from numpy.typing import ArrayLike
 from torch.utils.data import IterableDataset, default_collate
 
 from ringsum.job.contents import Contents
-from ringsum.job.data import Computed, Data, Source, digest_of, versioned
+from ringsum.job.data import Computed, Data, Listing, Source, digest_of, versioned
 from ringsum.job.errors import JobError, exiting_if_broken, whole
+from ringsum.job.sample import places_to_read
 from ringsum.job.seeds import Permutation
 
 Order = Callable[[int, int], Iterable[Any]]
-
-_ITEMS_READ = 6
 
 
 class Batches(Data):
@@ -61,11 +61,16 @@ class Batches(Data):
             facts["values"] = contents.digest
         if isinstance(size, _Buckets):
             facts["durations"] = size.digest
-        places = np.linspace(0, len(dataset) if is_sized else 0, _ITEMS_READ + 2, dtype=int)[1:-1]
+        # Items with no array of floats may only be names, of files that `collate` reads.
+        is_all = contents and (contents.first_floats or collate is default_collate)
+        is_compared = is_all and contents and contents.is_whole
         sample = (
-            [] if not is_sized or (contents and contents.is_whole) else places[:, None].tolist()
+            [[at] for at in places_to_read(len(dataset))] if is_sized and not is_compared else []
         )
-        self.sources = [Source(self._list, self._read, facts, sample=sample, contents=contents)]
+        counted = None if callable(size) else dataset
+        self.sources = [
+            Source(self._list, self._read, facts, sample=sample, contents=contents, dataset=counted)
+        ]
 
     @classmethod
     @exiting_if_broken()
@@ -80,7 +85,10 @@ class Batches(Data):
         num_workers: int = 0,
         version: str | float | None = None,
     ) -> "Batches":
-        """Shuffled batches of items of like duration, each within `max_duration` when padded."""
+        """Shuffled batches of items of like duration, each within `max_duration` when padded.
+
+        An evaluation's batches keep the dataset's order, so that its lists line up with that.
+        """
         seconds = np.asarray(durations)
         if seconds.shape != (len(dataset),) or not len(seconds):
             raise JobError(f"give one duration for each of the dataset's {len(dataset)} items")
@@ -92,10 +100,13 @@ class Batches(Data):
         order = _Buckets(seconds, max_duration, min(whole("buckets", buckets), 255))
         return cls(dataset, order, collate, num_workers=num_workers, version=version)
 
-    def _list(self, seed: int, epoch: int, is_training: bool) -> Iterable[Any]:
+    def _list(self, listing: Listing) -> Iterable[Any]:
+        seed, epoch, is_training, length = listing
+        if isinstance(self._size, _Buckets) and not is_training:
+            return self._size.in_order
         if callable(size := self._size):
             return size(seed, epoch)
-        items = range(len(self._dataset))
+        items = range(len(self._dataset) if length is None else length)
         count = -(-len(items) // size)
         if not (is_training if self._shuffle is None else self._shuffle):
             return Computed(count, lambda at: list(items[at * size : (at + 1) * size]))
@@ -121,7 +132,18 @@ class _Buckets:
         self._sizes = [int(most // seconds[group].max()) for group in self._items]
         counts = [-(-len(g) // size) for g, size in zip(self._items, self._sizes, strict=True)]
         self._starts = np.cumsum([0, *counts])
+        self._seconds, self._most = seconds, most
         self.digest = digest_of([self._items, self._sizes])
+
+    @cached_property
+    def in_order(self) -> list[range]:
+        starts, longest = [0], 0.0
+        for item, seconds in enumerate(self._seconds.tolist()):
+            longest = max(longest, seconds)
+            if longest * (item + 1 - starts[-1]) > self._most and item > starts[-1]:
+                starts.append(item)
+                longest = seconds
+        return [*map(range, starts, [*starts[1:], len(self._seconds)])]
 
     def __call__(self, seed: int, epoch: int) -> Sequence[list[int]]:
         count = int(self._starts[-1])

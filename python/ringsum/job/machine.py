@@ -1,13 +1,15 @@
 """The replicated state machine: what a worker does for a round, and what a committed round does."""
 
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from itertools import compress
 from typing import Any, NamedTuple
 
 from ringsum.checkpoints import Start
 from ringsum.core.ring import Ring
 from ringsum.core.step import Array, Step
 from ringsum.job import start_from
+from ringsum.job.absences import Absences
 from ringsum.job.buffers import Buffers
 from ringsum.job.checks import Checks
 from ringsum.job.course import Course
@@ -21,7 +23,7 @@ from ringsum.job.modes import Modes
 from ringsum.job.notes import Flag, Note, Notes
 from ringsum.job.order import SHARD_ORDER, Reordered
 from ringsum.job.recipe import Recipe
-from ringsum.job.sample import Sample
+from ringsum.job.sample import Sample, ScoredSamples
 from ringsum.job.sinks import ProgressBar, Sink
 from ringsum.job.state import State
 from ringsum.job.tasks import Tasks
@@ -52,13 +54,18 @@ class Machine:
         self.log = Log(course, [*sinks, *bars])
         modes = Modes(recipe.modules)
         self._buffers = Buffers(recipe.modules)
-        self._failures = Failures(recipe.max_dropped, self.log)
+        self._failures = Failures(recipe.max_dropped, self.log, self._was_readable)
+        self.absences = Absences()
         shared = recipe, course, modes, self._buffers, self._failures, self.log
         self.training, self.tasks = parts.training(*shared), parts.tasks(*shared)
         self.ledger = self.training.ledger
         self.checks = Checks(recipe.objects, modes)
         self._hyperparameters = Hyperparameters(recipe.objects, modes)
         self._sample = Sample(recipe.catalogue.data, recipe.accept)
+        scored = {
+            name: task.catalogue.data for name, task in recipe.tasks.items() if task.catalogue
+        }
+        self._scored_samples = ScoredSamples(scored, recipe.accept)
         self._codec: dict[str, Any] = {}
         """The ring's own state, as of the last save."""
         own = {
@@ -67,15 +74,19 @@ class Machine:
             "modes": modes,
             "sums": self.training.sums,
             "failures": self._failures,
+            "absences": self.absences,
             "evaluation": self.tasks,
             "hyperparameters": self._hyperparameters,
             "sample": self._sample,
+            "scored samples": self._scored_samples,
             "codec": self._codec,
         }
         self.state = parts.state(recipe.objects | {f"({k})": each for k, each in own.items()})
         self._checked: set[int | str] = set()
         """The turns and evaluations whose work has been checked against all weights."""
         self._changed_ahead: str | None = None
+        self._listed_in: int | None = None
+        """The epoch in which this worker last listed the data afresh."""
         self._optimized = self._count_optimized()
         summed = set(recipe.parameters.values())
         self._named = dict(recipe.objects["model"].named_parameters())
@@ -96,6 +107,18 @@ class Machine:
             "state": dict.fromkeys(self.recipe.objects, "declared"),
         }
 
+    def seconds_to_wait(self, worker: str) -> float:
+        """Before this round's work, so that another worker's slow batch is not late."""
+        if not (awaited := self.absences.awaited()):
+            return 0.0
+
+        def longest(seats: Iterable[str]) -> float:
+            batches = (batch for seat in seats for batch in self.training.next_batches(seat))
+            return max((awaited.get(batch, 0.0) for batch in batches), default=0.0)
+
+        ledger = self.ledger
+        return longest(compress(ledger.seats, ledger.present)) - longest(ledger.names_of([worker]))
+
     def work(
         self, exchange: Exchange, loaders: Mapping[str, Loaders], note: Note, *, is_held: bool
     ) -> dict[str, Array]:
@@ -109,6 +132,7 @@ class Machine:
             is_thorough=not is_held and kind not in self._checked,
         )
         self.log.report(note)
+        self.absences.report(note)
         if self._changed_ahead:
             note.details["changed"] = self._changed_ahead
         if is_held or course.agenda:
@@ -141,9 +165,10 @@ class Machine:
         self.training.work_ahead(loaders[self.recipe.catalogue.name])
         self._changed_ahead = self.checks.changed_by_work()
 
-    def forget_work(self) -> None:
+    def adopt_copy(self) -> None:
         """A copy has replaced the state."""
         self.training.carried = self._changed_ahead = None
+        self._scored_samples.adopt_copy()
 
     def apply(
         self,
@@ -159,9 +184,10 @@ class Machine:
         course.carries, ledger.fewer = False, notes.by_seat("draws")
         restarted = ledger.names_of(name for name in notes.details("new") if name in ledger.seats)
         lost = ledger.names_of(ledger.lacking_in(crew)) + restarted
-        for name in lost if counts and not course.agenda else ():
-            batches, _ = ledger.draw(name, course.step, course.turn, lambda _: False)
-            self._failures.judge_lost(self.recipe.catalogue, name, batches)
+        vacated = int(ledger.seats_of(lost)[0]) if counts and lost else None
+        is_launch = len(notes.details("new")) == len(crew)
+        has_worked = counts and not course.agenda and not is_launch
+        self._judge_absences(notes, lost if has_worked else [])
         if isinstance(outcome, Step) and outcome.flushed and not outcome.members:
             exchange.averages(outcome)  # It writes off aloud what no update will take.
         if counts:
@@ -169,7 +195,28 @@ class Machine:
         ledger.seat(crew, notes.names)
         if restarted:
             ledger.pass_on(restarted)
-        ledger.deal(is_shuffled=counts and bool(lost))
+        if not course.agenda and self._listed_in != ledger.epoch:
+            self._listed_in = ledger.epoch
+            ledger.list_again()
+        self.absences.forget(ledger.is_due)
+        ledger.withheld = self._failures.nearly_condemned(self.recipe.catalogue, self.absences.away)
+        ledger.deal(vacated=vacated, may_list=not course.agenda)
+
+    def _judge_absences(self, notes: Notes, lost: list[str]) -> None:
+        ledger, absences, catalogue = self.ledger, self.absences, self.recipe.catalogue
+        self._failures.acquit(catalogue, absences.hear_slow(notes))
+        if not lost and not absences.away:
+            return
+        new = ledger.names_of(notes.details("new"))
+        for seat, batches in absences.verdicts(notes, {*ledger.names_of(notes.names)}, new):
+            if any(map(ledger.is_due, batches)):
+                self._failures.judge_lost(catalogue, seat, batches)
+        for seat, was_present in zip(lost, ledger.present[ledger.seats_of(lost)], strict=True):
+            batches = self.training.next_batches(seat)
+            if was_present or seat in new:
+                self._failures.judge_lost(catalogue, seat, batches)
+            elif batches:
+                absences.away[seat] = [*map(tuple, batches)]
 
     def _count(self, exchange: Exchange, outcome: Outcome, notes: Notes) -> None:
         course, ledger = self.course, self.ledger
@@ -183,22 +230,36 @@ class Machine:
             self.tasks.schedule(step, epoch, ledger.epoch)
             if (step, course.step) == (0, 1):
                 self.state.check()
-            if ledger.epoch > epoch and not course.step:
-                self._failures.check_end(has_good_ones=False)
+            if ledger.epoch > epoch and (course.lacks_weight or not course.step):
+                self._failures.check_end()
                 raise JobError(
-                    "a whole epoch has passed without a step. Either the data yields no batch, or "
+                    "a whole epoch has passed with no weight. Either the data yields no batch, or "
                     "loss() gives every batch the weight 0"
                 )
             if ledger.epoch > epoch:
-                self._failures.forget(self.recipe.catalogue.name, ledger.epoch)
-        self.tasks.run_those_ready()
+                self._failures.forget(self.recipe.catalogue.name, ledger.is_over)
+        self._run_tasks()
         self._check_parameters()
-        if self.is_done:
-            self._failures.check_end(has_good_ones=course.step > 0)
+        if self.is_done and not course.step:
+            self._failures.check_end()
 
-    def start(self, start: Start, ring: Ring) -> None:
+    def _run_tasks(self) -> None:
+        """Each epoch has its own, though a stream may complete several epochs in one round."""
+        course, ledger, catalogue = self.course, self.ledger, self.recipe.catalogue
+        self.tasks.run_those_ready()
+        while not (catalogue.data.is_indexed or course.agenda):
+            if ledger.epoch == self.recipe.epochs or not ledger.end_epoch():
+                return
+            self._failures.forget(catalogue.name, ledger.is_over)
+            self.tasks.schedule(course.step, ledger.epoch - 1, ledger.epoch)
+            self.tasks.run_those_ready()
+
+    def start(self, start: Start, ring: Ring, workers: int) -> None:
         """The state has been loaded from a checkpoint, if there was one."""
         if not start.checkpoint:
+            if workers * self.recipe.processes > 1:
+                self._sample.begin()
+                self._scored_samples.begin()
             if self.recipe.start_from:
                 self._go_to(start_from.load(self.recipe), ring)
             self.tasks.schedule_start()
@@ -213,10 +274,12 @@ class Machine:
                 "the codec's statistics start afresh, since the checkpoint's are of other tensors "
                 "or widths, or of an earlier ringsum. All else resumes"
             )
-        self._hyperparameters.put_in_changes()
+        self._hyperparameters.put_in_changes(is_accepted=bool(changed))
         self._sample.resume()
         if has_new_data := bool(changed & {"data", "seed"}):
-            self._failures.forget(self.recipe.catalogue.name, 1 << 62)
+            self._failures.forget(self.recipe.catalogue.name)
+        if self.ledger.has_other_turns:
+            course.turn = 0
         self.ledger.resume(has_new_data=has_new_data)
         if SHARD_ORDER in start.accepted and (repeated := self.ledger.rewind_shards()):
             why = (
@@ -225,7 +288,10 @@ class Machine:
             self.log.add(repeated=repeated, warning=why)
         self.ledger.to_skip += start.skip_batches
         self.tasks.resume()
+        self.absences.resume()
         course.pause_at = None
+        if course.stopped_under != [self.recipe.steps, self.recipe.epochs]:
+            course.stopped_under = None
         if not self.recipe.loss_scale or (course.loss_scale == 1 and not course.scaled_at):
             course.loss_scale = self.recipe.loss_scale or 1.0
         is_known = all(source.is_known for source in self.recipe.catalogue.data.sources)
@@ -235,7 +301,7 @@ class Machine:
                 "the job resumes on its data as that is now, and cannot tell whether the files "
                 "have changed. To have a change refused, give Batches or Stream a version="
             )
-        self.tasks.run_those_ready()
+        self._run_tasks()
 
     def before_save(self, ring: Ring) -> dict[str, Any]:
         """Returns what the folder's log is to say of the checkpoint."""
@@ -258,6 +324,12 @@ class Machine:
         self.ledger.resume(has_new_data=True)
         self.tasks.schedule(place.step, place.epoch - place.owes_an_epochs_end, place.epoch)
         self.tasks.run_those_ready()
+
+    def _was_readable(self, data: str, source: int) -> bool:
+        if data != self.recipe.catalogue.name:
+            return self._scored_samples.was_readable(data)
+        has_counted = len(self.recipe.catalogue.data.sources) == 1 and self.course.step > 0
+        return has_counted or source in self._sample.state_dict()["readable"]
 
     def _share_done(self) -> float | None:
         return self.ledger.epochs_dealt / self.recipe.epochs if self.recipe.epochs else None

@@ -84,12 +84,15 @@ class Exchange:
         }
         self._pending: Pending | None = None
         self._submitted: Pending | None = None
+        self.is_stuck = False
+        """The ring has given up an attempt, as for want of a quorum, and we are trying again."""
         self._last_refusal = "none"
         self._is_handing_in = self._expects_all = False
         self._written_off = -1
         self._weight: float | None = None
         """None while this worker abstains."""
         self._factor = 0.0
+        """By which gradients are multiplied on their way in."""
         self._omitted: Sequence[str] = ()
         self.foreseen: dict[Tensor, Tensor] = {}
         """What each `.grad` has been set to, before the commit."""
@@ -165,6 +168,11 @@ class Exchange:
         """The ring's, for each parameter."""
         return [*self._shapes]
 
+    @property
+    def _has_gradients(self) -> bool:
+        """A mean over nothing does not count, but a sum does, whatever its weight."""
+        return self._weight is not None and self._factor > 0
+
     def begin(
         self,
         weight: float | None,
@@ -234,7 +242,7 @@ class Exchange:
 
     def bucket(self, running: Callable[[], object]) -> _core.Bucket:
         """For `GradientHooks.collect`. It does what `add` does, until `running` gives None."""
-        self._expects_all = bool(self._weight) and self.bridge.expect_all(self._by_name)
+        self._expects_all = self._has_gradients and self.bridge.expect_all(self._by_name)
         if not isinstance(self.bridge, HostBridge):
             return _core.Bucket(running, self._mark, self._add_collected)
         if self._pending and self._expects_all and not self._row_counts:
@@ -251,7 +259,7 @@ class Exchange:
         """The average will go `into` that tensor, if one is given."""
         if into is not None:
             self._into[self._names[parameter]] = into
-        if gradient is not None and self._weight:
+        if gradient is not None and self._has_gradients:
             self._add([parameter], [gradient], [self.bridge.mark()])
 
     def add_all(
@@ -278,7 +286,7 @@ class Exchange:
 
         If `averages` then returns `foreseen`, nothing is left to do between commit and update.
         """
-        if self._weight and not self._row_counts:
+        if self._has_gradients and not self._row_counts:
             targets = self.bridge.targets()
             parameters = [self._by_name[name] for name in targets]
             if all(map(Tensor.is_contiguous, parameters)):
@@ -322,6 +330,12 @@ class Exchange:
         finally:
             self.withdraw()
 
+    def abstain(self) -> None:
+        """A whole step, to which this worker brings nothing."""
+        self.begin(None)
+        self.finish()
+        self.abandon()
+
     def next_missed(self) -> Outcome | None:
         """What the others did next, or None if this worker has caught up with them."""
         self.abandon()
@@ -334,7 +348,7 @@ class Exchange:
         used = {name: p for name, p in self._by_name.items() if name not in step.absent}
         if step.flushed:
             self._write_off(step, [name for name in self._shapes if name not in used])
-        if not step.sums["(weight)"][0]:
+        if not (used or step.sums["(weight)"][0]):
             # Nobody who counted had any data. A GradScaler fails on a step with no gradient at all.
             self.abandon()
             return {p: self._filled(p, 0.0) for p in self._names if p.requires_grad}
@@ -378,8 +392,8 @@ class Exchange:
         )
 
     def overflowed(self, parameter: Tensor) -> Tensor:
-        """A gradient that makes a GradScaler skip its step."""
-        return self._filled(parameter, torch.inf)
+        """A gradient that makes a GradScaler skip its step. Clipping would hide an infinity."""
+        return self._filled(parameter, torch.nan)
 
     def culprit(self, refusal: BadInput) -> Tensor | None:
         return next((p for p, name in self._names.items() if name == refusal.tensor), None)
@@ -408,7 +422,7 @@ class Exchange:
         computed: Sequence[Event],
     ) -> int:
         """Returns how many more values would fill a bucket."""
-        if not self._weight:
+        if not self._has_gradients:
             return self._values
         self._computed += computed
         for parameter, gradient in zip(parameters, gradients, strict=True):
@@ -444,7 +458,7 @@ class Exchange:
     def _send_the_rest(self) -> None:
         self._send_bucket()
         # In a round with no gradient, room for the averages would only be filled with zeros.
-        for parameter, name, *_ in self._lacking.values() if self._weight else ():
+        for parameter, name, *_ in self._lacking.values() if self._has_gradients else ():
             if not parameter.requires_grad:
                 self._outputs.ignore(name)
             elif not self._expects_all:
@@ -523,7 +537,7 @@ class Exchange:
 
     def _persist(self, call: Callable[[], T]) -> T:
         """A training loop has no way to try again, so we do, while workers may yet come back."""
-        began, is_stuck = time.monotonic(), False
+        began = time.monotonic()
         try:
             while True:
                 tried_at = time.monotonic()
@@ -538,10 +552,12 @@ class Exchange:
                     quiet, now = self.ring._core.seconds_since_transfer(), time.monotonic()
                     if min(now - began, quiet) > self._quorum_timeout:
                         raise
-                    report_stuck(holds=(is_stuck := quiet > now - tried_at))
+                    self.is_stuck = quiet > now - tried_at
+                    report_stuck(holds=self.is_stuck)
                     logger.warning("%s: still trying: %s", self.ring.name, error)
         finally:
-            if is_stuck:
+            if self.is_stuck:
+                self.is_stuck = False
                 report_stuck(holds=False)
 
 

@@ -3,6 +3,7 @@
 Its own handlers make collectives and save wherever each worker happens to be, even in an update.
 """
 
+import logging
 import os
 import re
 import signal
@@ -12,6 +13,8 @@ from pathlib import Path
 
 from ringsum.integrations import signals
 from ringsum.integrations.strategy import fabric, pl
+
+logger = logging.getLogger("ringsum")
 
 
 def answer_between_steps(trainer: pl.Trainer) -> None:
@@ -48,6 +51,7 @@ def _answer(trainer: pl.Trainer) -> None:
         signals.forget(signal.SIGUSR1)
     if signal.SIGTERM in received:
         signals.forget(signal.SIGTERM)
+        logger.warning("Received SIGTERM, so all workers end after step %d", trainer.global_step)
         trainer._signal_connector.received_sigterm = True
         raise pl.utilities.exceptions.SIGTERMException
 

@@ -34,5 +34,6 @@ CPU time on one core of a busy machine, as the mean of 300 calls.
 ## Wrong guesses
 
 - A loader with processes calls its sampler's `iter()` twice, and restoring at the second seemed to undo its seed's draw. Importing SpeechBrain removes that second call.
+- A digest first saw nothing of a batch of the script's own class, so the check passed, and a stream that resumed itself was skipped twice.
 - 0.1.0 was thought to tell lhotse's sampler the epoch under Accelerate. Its own checkpoint showed that it did so only under Trainer and Lightning.
 - Lightning's place was first given to each loader as that was made. A script may make them before the checkpoint is read, or twice.

@@ -6,8 +6,8 @@
 
 **Cause.** Only an exhausted pass ended an epoch.
 
-**Fix.** A closed training pass ends it too, as with a `Loader`, unless the save is made while an exception is handled.
+**Fix.** The checkpoint keeps its batch, and gets a small note once the script goes on to the next epoch. A first fix took every `break` for the end, and a trial of it found that a script which breaks at its time limit lost the epoch's rest.
 
-**Cost.** A script that breaks to stop, and then saves inside `epochs()`, resumes at the next epoch. It must save before the `break`.
+**Cost.** A kill between that save and the next epoch's top still reopens the epoch, since nothing has yet shown which kind of `break` it was.
 
 **Test.** `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `accelerate plain break`.

@@ -42,6 +42,8 @@ def test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order(version
         "accelerate_resumes_before_a_loaders_loop_has_begun",
         "accelerate_resumes_at_its_sample_with_another_batch_size",
         "accelerate_waits_as_long_as_the_script_says",
+        "accelerate_keeps_its_batch_if_the_script_breaks_saves_and_stops",
+        "lightning_leaves_a_stream_that_resumes_itself_alone",
         "trainer_refuses_lengths_with_a_sampler_of_the_scripts",
         "lightning_ends_the_update_in_which_sigterm_comes",
     ],

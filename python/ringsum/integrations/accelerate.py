@@ -153,6 +153,8 @@ class Accelerator(accelerate.Accelerator):
         finally:
             alone.cancel()
             config.automatic_checkpoint_naming = is_automatic
+        if self.is_main_process:
+            epochs.note_save(self._loaders, ours, Path(output_dir))
         if is_automatic and config.total_limit and self.is_main_process:
             saves.writer(self.ringsum).remove(self._numbering.surplus(config))
         return Path(output_dir)
@@ -169,7 +171,7 @@ class Accelerator(accelerate.Accelerator):
         if not any(loader.is_in_epochs for loader in self._loaders):
             for model, step in zip(self._trained, steps, strict=False):
                 vars(model)["step"] = step
-        if epochs.load(self._loaders, saved):
+        if epochs.load(self._loaders, saved, path.parent):
             self.step = 0  # Those loaders resume at a step's first batch.
 
     def save_model(self, model: Any, save_directory: Any, *args: Any, **kwargs: Any) -> None:

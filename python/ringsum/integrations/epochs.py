@@ -2,9 +2,11 @@
 
 import logging
 import math
-import sys
+import secrets
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -12,6 +14,7 @@ from accelerate.data_loader import DataLoaderDispatcher, DataLoaderShard
 from accelerate.state import GradientState
 from torch.utils.data import RandomSampler
 
+from ringsum.core import files
 from ringsum.integrations import marks
 from ringsum.integrations.batches import OldPlace, old_place
 from ringsum.integrations.generators import parts_of
@@ -45,6 +48,8 @@ class Epochs:
     trained: Sequence[Any]
     passes: Passes
     _open: list[Pass]
+    _undecided: tuple[tuple[Path, str], ...] = ()
+    """A note for each checkpoint since a `break`, which either ends an epoch or stops the run."""
     _loaded: Place | None = None
     _start: Place | None = None
     """Where the epoch under way began, in this launch."""
@@ -60,6 +65,7 @@ class Epochs:
         try:
             for epoch in range(start.epoch, total):
                 yield epoch
+                self._end_the_epoch()
                 self._begin(Place(epoch + 1))
         finally:
             self.is_in_epochs = False
@@ -96,9 +102,14 @@ class Epochs:
             return None
         if self._loaded or (start.mark.batches and not self._training):
             return start
-        if self._training is None or self._has_ended():
+        if self._training is None or self._training.is_over:
             return Place(start.epoch + self._has_ended(), self.passes.mark_between())
         return Place(start.epoch, self._training.mark(max(0, self._training.given - unapplied)))
+
+    def note_save(self, note: Path, token: str) -> None:
+        """If the script goes on to the next epoch, that checkpoint is told that this one ended."""
+        if self._training and self._has_ended() and not self._training.is_over:
+            self._undecided += ((note.absolute(), token),)
 
     def note_step(self) -> None:
         """A pass in which no model steps is a look at the data, and moves no place."""
@@ -127,6 +138,8 @@ class Epochs:
             yield from begin()
             return
         if self._counts_itself and (self._loaded or not self._start or self._has_ended()):
+            if not self._loaded:
+                self._end_the_epoch()
             self._begin(self._known() or Place(self.epoch))
         self.set_epoch(self._start.epoch)
         reading = self.passes.open(begin, None if self._training else self._start.mark)
@@ -144,7 +157,14 @@ class Epochs:
         if record.given == record.skipped:  # The checkpoint was from the epoch's last step.
             self._training = self._training or record
 
+    def _end_the_epoch(self) -> None:
+        for note, token in self._undecided:
+            with suppress(FileNotFoundError):  # That checkpoint has been removed.
+                note.write_text(token)
+                files.sync(note)
+
     def _begin(self, start: Place) -> None:
+        self._undecided = ()
         self._start, self._loaded, self._training, self._latest = start, None, None, None
         if getattr(self.passes.loader, "next_iter_state", None):
             self.passes.loader.next_iter_state = None  # A StatefulDataLoader has loaded rank 0's.
@@ -154,11 +174,7 @@ class Epochs:
             self.passes.resume_between(start.mark.between or {})
 
     def _has_ended(self) -> bool:
-        """A `break` ends an epoch, as it does a `Loader`'s. An exception does not."""
-        if (training := self._training) is None or training in self._open:
-            return False
-        is_looping = self.is_in_epochs or self._counts_itself
-        return training.is_over or (is_looping and sys.exc_info()[1] is None)
+        return self._training is not None and self._training not in self._open
 
     def _known(self) -> Place | None:
         if self._loaded is _UNKNOWN:
@@ -237,17 +253,32 @@ def state_dict(loaders: Sequence[Epochs], unapplied: int) -> dict[str, Any]:
             x and {"epoch": x.epoch, "batches": x.mark.batches * _workers(), "order": x.order}
             for x in places
         ],
+        "token": secrets.token_hex(8),
         "batch_sizes": [*map(_batch_size, loaders)],
         "marks": marks.gathered([each.mark if each else Mark() for each in places]),
     }
 
 
-def load(loaders: Sequence[Epochs], saved: Mapping[str, Any]) -> bool:
+def note_save(loaders: Sequence[Epochs], saved: Mapping[str, Any], folder: Path) -> None:
+    """On the worker that has written it."""
+    for index, loader in enumerate(loaders):
+        loader.note_save(_end_note(folder, index), saved["token"])
+
+
+def _end_note(folder: Path, loader: int) -> Path:
+    """It holds its checkpoint's token, since a later save into that folder leaves it there."""
+    return folder / f"ringsum.ended-{loader}"
+
+
+def load(loaders: Sequence[Epochs], saved: Mapping[str, Any], folder: Path) -> bool:
     """Gives each loader its place in a checkpoint. Returns whether that has any."""
     places: list[Place | None] = []
     for index, each in enumerate(saved.get("places", [])):
         if each and "marks" in saved:
             mark = marks.own(saved["marks"][index])
+            if (note := _end_note(folder, index)).exists() and note.read_text() == saved["token"]:
+                places.append(Place(each["epoch"] + 1, Mark(between=mark.now)))
+                continue
             if index < len(loaders):
                 mark = _for_size(mark, saved["batch_sizes"][index], _batch_size(loaders[index]))
         else:

@@ -5,14 +5,14 @@ import signal
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from torch.utils.data import DataLoader, DistributedSampler
+from torch.utils.data import DistributedSampler
 
-from ringsum.integrations import lightning_signals, signals
+from ringsum.integrations import lightning_signals
 from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatched
 from ringsum.integrations.hooks import KEY
 from ringsum.integrations.lightning_place import Place
 from ringsum.integrations.proxy import Proxy
-from ringsum.integrations.strategy import Strategy, fabric, pl
+from ringsum.integrations.strategy import Strategy, pl
 
 
 class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
@@ -61,10 +61,6 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
     def process_dataloader(self, dataloader: Any) -> Any:
         if type(dataloader) is Proxy:  # The script's CombinedLoader keeps what we have returned.
             dataloader = dataloader.__wrapped__
-        if isinstance(dataloader, DataLoader):
-            # Lightning adds its own only to a loader that has none.
-            fabric.utilities.data._auto_add_worker_init_fn(dataloader, self.global_rank)
-            signals.outlasting_sigterm(dataloader)
         if self._place is None or not self.lightning_module.trainer.training:
             return dataloader
         if self._lengths is not None:

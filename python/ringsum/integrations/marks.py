@@ -4,7 +4,7 @@ import logging
 import sys
 import zlib
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field, is_dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -74,7 +74,7 @@ def own(saved: Sequence[Mapping[str, Any]]) -> Mark:
     return Mark(batches, between, shared("opening"), shared("first"), seed=first.seed)
 
 
-def digest(item: Any, before: int = 0, *, may_wait: bool = False) -> int:
+def digest(item: Any, before: int = 0, *, may_wait: bool = False, depth: int = 5) -> int:
     """Of a batch, or of the indices of one. It reads a GPU's tensor only if it `may_wait`."""
     if isinstance(item, torch.Tensor):
         if item.layout != torch.strided or item.is_nested or not (item.is_cpu or may_wait):
@@ -82,11 +82,11 @@ def digest(item: Any, before: int = 0, *, may_wait: bool = False) -> int:
         item = item.reshape(-1)[:: item.numel() // _SAMPLED | 1].tolist()
     elif isinstance(item, np.ndarray) and item.dtype != object:
         item = item.flat[:: item.size // _SAMPLED | 1].tolist()
-    elif (inner := _items_of(item)) is not None:
+    elif depth and (inner := _items_of(item)) is not None:
         item = inner[:: len(inner) // _SAMPLED | 1]
         if not all(type(each) is int for each in item):
             for each in item:
-                before = digest(each, before, may_wait=may_wait)
+                before = digest(each, before, may_wait=may_wait, depth=depth - 1)
             return before
     elif not isinstance(item, int | float | str | np.generic):
         return before  # Its repr may hold an address.
@@ -98,6 +98,11 @@ def _items_of(item: Any) -> Sequence[Any] | None:
         return item
     if isinstance(item, Mapping):
         return [item[key] for key in sorted(item, key=str)]
-    if is_dataclass(item):
-        return [*getattr(item, "__dict__", {}).values()]
-    return [*item.ids] if type(item).__name__ == "CutSet" else None  # lhotse's samplers give those.
+    if type(item).__name__ == "CutSet":  # lhotse's samplers give those.
+        return [*item.ids]
+    names = [*getattr(item, "__dict__", ()), *getattr(type(item), "__slots__", ())]
+    # A batch of the script's own class may also hold a tokenizer, or its whole dataset.
+    values = (getattr(item, name, None) for name in names)
+    return [
+        x for x in values if isinstance(x, torch.Tensor | np.ndarray | list | tuple | str | int)
+    ] or None

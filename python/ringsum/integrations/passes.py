@@ -154,6 +154,8 @@ class Pass:
         unit, expected = self.passes.unit, [*self.start.digests]
         head = [*islice(items, unit)]
         self.differs = bool(expected) and [*self._digests[:1]] != expected[:1]
+        # A digest of 0 has seen nothing of its batch, and so shows nothing.
+        self.differs |= self._is_optional and expected[:1] == [0]
         if self._is_optional and _on_any_worker(self.differs):
             self.given = self.skipped = 0
         else:

@@ -75,6 +75,7 @@ def accelerate_keeps_its_batch_in_a_save_after_an_exception():
                 raise KeyboardInterrupt
         except KeyboardInterrupt:
             accelerator.save_state()
+            break
     accelerator.load_state()
     assert [len([*loader]) for _ in loader.epochs(2)] == [3, 4]
 
@@ -110,6 +111,19 @@ def accelerate_resumes_at_its_sample_with_another_batch_size():
 def accelerate_waits_as_long_as_the_script_says():
     Accelerator(cpu=True, kwargs_handlers=[InitProcessGroupKwargs(timeout=timedelta(hours=2))])
     assert torch.distributed.group.WORLD.collectives.timeout == 7200
+
+
+def accelerate_keeps_its_batch_if_the_script_breaks_saves_and_stops():
+    accelerator, model, optimizer, loader = prepared()
+    for _ in loader.epochs(2):
+        for batch in loader:
+            accelerator.backward(model(**batch)["loss"])
+            optimizer.step()
+            break
+        accelerator.save_state()
+        break
+    accelerator.load_state()
+    assert [len([*loader]) for _ in loader.epochs(2)] == [3, 4]
 
 
 def trainer_refuses_lengths_with_a_sampler_of_the_scripts():
@@ -169,6 +183,32 @@ def lightning_ends_the_update_in_which_sigterm_comes():
         fit(Signalled(), [Saving(), ModelCheckpoint("out")])
     assert ended.value.code == 143
     assert torch.load("paused.ckpt")["state_dict"]["net.0.bias"].tolist() == [2] * 4
+
+
+def lightning_leaves_a_stream_that_resumes_itself_alone():
+    class Batch:
+        def __init__(self, index):
+            self.x, self.index = swept.TRAINING.x[index : index + 2], index
+
+    class Resuming(Module):
+        first = 0
+
+        def on_load_checkpoint(self, checkpoint):
+            self.first = checkpoint["global_step"]
+
+        def train_dataloader(self):
+            return (Batch(index) for index in range(self.first, 6))
+
+        def training_step(self, batch):
+            seen.append(batch.index)
+            return super().training_step(vars(batch))
+
+    for checkpoint, first in (None, 0), ("out/step=2.ckpt", 2):
+        seen, saver = [], ModelCheckpoint("out", "{step}", every_n_train_steps=2, save_top_k=-1)
+        settings = {"callbacks": saver, "logger": False, "max_epochs": 1}
+        trainer = lightning.Trainer(strategy=RingsumStrategy(), **settings)
+        trainer.fit(Resuming(), ckpt_path=checkpoint)
+        assert seen == [*range(first, 6)]
 
 
 globals()[sys.argv[1]]()

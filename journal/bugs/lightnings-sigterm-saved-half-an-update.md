@@ -1,12 +1,12 @@
 # Lightning's SIGTERM saved half an update
 
-**Fixed.** A SIGTERM sent inside `optimizer.step()` found it.
+**Partly fixed.** A SIGTERM sent inside `optimizer.step()` found it.
 
 **How it showed.** The job exited 1, and `save_on_exception` saved weights of which half had been updated. A signal to one worker stalled the job.
 
 **Cause.** Lightning's handler makes a broadcast, which raised inside the update.
 
-**Fix.** The handler sets a flag. The workers agree after each step's validation, and after each epoch's end. Slurm's requeue saves there too. A SIGTERM that also kills a loader's processes still raises anywhere, as under DDP. Blocking it there was undone, since a dataset could then not end its decoder.
+**Fix.** The handler sets a flag. The workers agree after each step's validation, and after each epoch's end. Slurm's requeue saves there too. A SIGTERM that also kills a loader's processes still raises anywhere, as under DDP. Blocking it there was undone, since a dataset could then not end its decoder. `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too` is expected to fail.
 
 **Cost.** One all-reduce of two numbers in each step.
 

@@ -136,3 +136,17 @@ def test_trainer_flushes_before_a_checkpoint_that_it_cannot_foresee(data, step, 
     more = {"save_total_limit": None, "max_steps": 6 if data == "stream" else 1}
     swept("transformers", tmp_path, data, more, ringsum={}, width=2048).succeeded()
     assert torch.load(tmp_path / f"out/checkpoint-{step}/ringsum.pt")["model"]["exact"]
+
+
+@pytest.mark.xfail(strict=True, reason="nothing has yet shown that the break ended the epoch")
+def test_a_kill_after_a_break_and_its_save_does_not_reopen_the_epoch(tmp_path):
+    more, kill = {"habit": "break"}, {"fault": [0, "epoch's end", 1], "restarts": 1}
+    stock = swept("accelerate", tmp_path / "stock", more=more, stock=True)
+    assert_ends_alike(swept("accelerate", tmp_path / "ours", more=more, **kill), stock)
+
+
+@pytest.mark.xfail(strict=True, reason="PyTorch raises wherever it is when such a process dies")
+def test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too(tmp_path):
+    case = "lightning_ends_the_update_in_which_sigterm_comes"
+    command = [str(HERE / "scripts/rarer_uses.py"), case]
+    run(None, tmp_path, workers=2, command=command, data="processes").succeeded()

@@ -1,10 +1,12 @@
 """Short scripts that must finish, as they do under DDP. Each checks itself."""
 
 import copy
+import multiprocessing
 import os
 import shutil
 import signal
 import sys
+import time
 from datetime import timedelta
 
 import lightning
@@ -173,6 +175,9 @@ def lightning_ends_the_update_in_which_sigterm_comes():
             super().optimizer_step(*arguments)
             if (trial.rank(), self.global_step) == (0, 2):
                 signal.raise_signal(signal.SIGTERM)
+                for child in multiprocessing.active_children():  # As a scheduler signals them.
+                    os.system(f"kill -TERM {child.pid}")
+                    time.sleep(30)  # PyTorch raises here once it has seen that process die.
             self.net[0].bias.data.fill_(self.global_step)
 
     class Saving(lightning.Callback):

@@ -62,4 +62,5 @@ for epoch in epochs:
     trial.record("score", [step, module.linear.weight.sum().item()])
     if habit in ("break", "example"):
         save()
+    trial.visit("epoch's end")
 swept.finish(module)

@@ -5,6 +5,7 @@ import itertools
 import multiprocessing
 import os
 import re
+import signal
 import subprocess
 import sys
 import threading
@@ -75,6 +76,24 @@ def test_a_merge_shows_no_folder_until_that_is_whole(job, out):
 
     saves = job.each(groups, lambda group: group.save(write, out / "last", merge=True))
     assert saves[1].value == {"shown": {}} and contents(out) == {"last": {"model": "new"}}
+
+
+@pytest.mark.parametrize("names", ["a", "ab"])
+def test_a_merge_into_a_new_folder_leaves_what_others_put_there_meanwhile(out, names):
+    def write(draft):
+        folder_of(**dict.fromkeys(names, "new"))(draft)
+        folder_of(predictions="rank 1")(out / "final")
+
+    Writer("w0").save(write, out / "final", merge=True)
+    assert contents(out) == {"final": dict.fromkeys(names, "new") | {"predictions": "rank 1"}}
+
+
+def test_a_subfolder_that_a_merge_keeps_does_not_look_like_another_adapter(out):
+    for text in "12":
+        write = folder_of(weights=text)
+        Writer("w0").save(lambda to, write=write: write(f"{to}/french"), out, merge=True)
+    assert [*out.glob("*/weights")] == [out / "french/weights"]
+    assert kept(out) == [{"french": {"weights": "1"}}]
 
 
 def test_only_what_most_name_is_removed_and_never_what_was_saved(job, out):
@@ -180,6 +199,10 @@ except SaveFailed as error:
         "pickle.dump(data, open(to, 'w+b', buffering=8192))",
         "pickle.dump(data, gzip.open(to, 'wb'))",
         "pickle.dump(data, lzma.open(to, 'wb'))",
+        pytest.param(
+            "__import__('numpy').frombuffer(data, 'u1').tofile(to)",
+            marks=pytest.mark.xfail(strict=True, reason="NumPy drops it, and the file has no size"),
+        ),
     ],
 )
 def test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all(out, line):
@@ -195,6 +218,15 @@ def test_an_array_that_lacks_its_end_is_not_confirmed_though_the_disk_has_room(o
     with pytest.raises(SaveFailed, match="lacks its end"):
         writer.save(write, out / "last.npy")
     assert np.load(out / "last.npy", allow_pickle=True).tolist() == [{"step": 1}]
+
+
+def test_a_save_whose_pool_has_been_terminated_fails_and_does_not_hang(out):
+    def write(draft):
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            return pool.apply_async(signal.pause)
+
+    with pytest.raises(SaveFailed, match="pool was terminated"):
+        Writer("w0").save(write, out / "last")
 
 
 def test_a_forked_childs_save_raises_and_changes_no_file(job, out):
@@ -528,6 +560,15 @@ def test_kept_files_and_drafts_match_no_pattern_by_which_frameworks_find_a_save(
     for each in ours:
         assert not each.startswith(name[:4]) and not each.endswith(name[-4:])
         assert int(re.search(r"\d+", each)[0]) == 0
+
+
+def test_a_script_that_amends_each_save_does_not_fill_the_disk(out):
+    (path := out / "last").write_text("another run's")
+    writer = Writer("w0")
+    for step in range(8):
+        writer.save(file_of("plain"), path)
+        path.write_text(str(step))
+    assert kept(out) == ["another run's", "4", "5", "6"]
 
 
 def test_saves_that_fail_push_no_kept_file_out(out, monkeypatch):

@@ -155,19 +155,21 @@ class Log:
 
         One run writes to one copy, so only the entries at which runs meet need be read.
         """
-        with suppress(FileNotFoundError):
-            while last.number > first.number:
-                claim = place_of(last.kept[-1].name)[0] if last.serial else last.number - 1
+        while last.number > first.number:
+            claim = place_of(last.kept[-1].name)[0] if last.serial else last.number - 1
+            try:
                 before = self.read(max(claim, first.number))
-                if before.kind == "gap":
-                    return
-                if before.run != last.run if last.serial else before.digest != last.parent:
-                    raise Damaged(
-                        f"entries {before.number} and {last.number} of {self._location}/{LOG} are "
-                        "from two copies of the folder that have each gone on. Restore the log "
-                        "of one of them alone"
-                    )
-                last = before
+            except (FileNotFoundError, Damaged):  # That must not bar the way to a whole checkpoint.
+                return
+            if before.kind == "gap":
+                return
+            if before.run != last.run if last.serial else before.digest != last.parent:
+                raise Damaged(
+                    f"entries {before.number} and {last.number} of {self._location}/{LOG} are "
+                    "from two copies of the folder that have each gone on. Restore the log of "
+                    "one of them alone"
+                )
+            last = before
 
     def append(self, entry: Entry) -> Entry:
         """Returns what the log then has in that place, which is another's if the race was lost."""
@@ -179,11 +181,19 @@ class Log:
 def thinned(kept: Sequence[Checkpoint], keep: int, keep_older: bool) -> list[Checkpoint]:
     """The newest few, the newest of each tag, and older ones at gaps that double from both ends."""
     newest = kept[-1].ordinal
-    tagged = {tag: each.name for each in kept if not each.is_set_aside for tag in each.tags}
+    line = [each for each in kept if not each.is_set_aside]
+    # A checkpoint that is set aside shares its past with the line, and may be returned to.
+    pasts = [
+        [each for each in line if each.entry < aside.entry and each.ordinal < aside.ordinal]
+        for aside in kept
+        if aside.is_set_aside
+    ]
+    holders = ({tag: each.name for each in past for tag in each.tags} for past in (line, *pasts))
+    tagged = {name for each in holders for name in each.values()}
 
     def stays(each: Checkpoint) -> bool:
         age, gap = newest - each.ordinal, each.ordinal & -each.ordinal
-        if each.is_set_aside or age < keep or each.name in tagged.values():
+        if each.is_set_aside or age < keep or each.name in tagged:
             return True
         return keep_older and (age < 2 * gap or gap == each.ordinal)
 

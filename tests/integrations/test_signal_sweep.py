@@ -5,6 +5,7 @@ Each case runs with the stops that are listed for it. `make framework-sweep` tri
 
 import os
 import random
+from importlib.metadata import version
 
 import pytest
 from sweeping import assert_ends_alike, swept
@@ -62,8 +63,10 @@ def every_step(case):
 
 
 @pytest.mark.parametrize("case", CASES, ids=name_of)
-def test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp(case, tmp_path):
+def test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp(case, tmp_path, request):
     framework, data, more, listed = case
+    if framework == "lightning" and version("lightning").startswith("2.4."):
+        request.applymarker(pytest.mark.xfail(reason="its resume steps a scheduler twice"))
     stock = swept(framework, tmp_path / "stock", data, more, stock=True).succeeded()
     last = stock.recorded("batch")[0][-1][0]
     for stops in every_step(case) if "FRAMEWORK_SWEEP" in os.environ else [listed]:

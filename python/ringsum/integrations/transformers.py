@@ -1,22 +1,41 @@
 """Hugging Face's Trainer: import `Trainer` or `Seq2SeqTrainer` from here."""
 
+import logging
 import math
 import os
 import re
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 import torch
+import torch.distributed as dist
 import transformers
+from accelerate.data_loader import SeedableRandomSampler
+from torch.utils.data import BatchSampler, RandomSampler, SequentialSampler
+from transformers.trainer_pt_utils import LengthGroupedSampler
 from transformers.trainer_utils import get_last_checkpoint, has_length
 
+from ringsum.core.errors import LOST
 from ringsum.integrations import group, saves
 from ringsum.integrations.accelerate import check_accelerator, on_device
-from ringsum.integrations.batches import BalancedBatches, old_place, rebatched
+from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatched
 from ringsum.integrations.hooks import FILE, Hooks
-from ringsum.integrations.pausing import outlasting_sigterm, pausing_on_sigterm
+from ringsum.integrations.pausing import Pausing, pausing_on_sigterm
+from ringsum.integrations.signals import outlasting_sigterm
+from ringsum.integrations.trainer_place import Place
+from ringsum.torch.data.samplers import is_stream
 from ringsum.torch.errors import Unsupported
+
+logger = logging.getLogger("ringsum")
+
+_PLAIN = RandomSampler, SeedableRandomSampler, SequentialSampler, LengthGroupedSampler
+_UNSAVED = (
+    "paused after SIGTERM with no new checkpoint, since a resume could not find its batch in this "
+    "epoch. Leave ignore_data_skip off, and have the loader's order depend on set_epoch() alone"
+)
+_PAUSED = "ringsum.paused"
+"""An empty file in each checkpoint that only a pause has asked for."""
 
 if group.is_due_at_import():
     group.start_for_accelerate()  # Or TrainingArguments would make a group of its own.
@@ -25,7 +44,7 @@ if group.is_due_at_import():
 class Trainer(transformers.Trainer):
     """As Hugging Face's, with two more keywords.
 
-    Trainer has no public way to write a checkpoint elsewhere first, so this overrides three private
+    Trainer has no public way to write a checkpoint elsewhere first, so this overrides some private
     methods, and the package's extra has an upper bound.
 
     Args:
@@ -34,6 +53,10 @@ class Trainer(transformers.Trainer):
     """
 
     _draft: str | None = None
+    _pausing: Pausing | None = None
+    _place: Place | None = None
+    _saved_step: int | None = None
+    """Of the last checkpoint that Trainer itself has asked for."""
 
     def __init__(
         self,
@@ -58,23 +81,33 @@ class Trainer(transformers.Trainer):
             raise Unsupported("this optim steps in the backward pass, before the sum; take another")
         super().create_accelerator_and_postprocess()
         check_accelerator(self.accelerator)
+        if self.args.ddp_timeout != transformers.TrainingArguments.ddp_timeout:
+            group.wait_at_least(self.args.ddp_timeout)
 
     def train(self, resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any) -> Any:
         folder = resume_from_checkpoint
         if folder is True:
             folder = get_last_checkpoint(self.args.output_dir)
-        self.callback_handler.callbacks.insert(0, events := _Events(self, folder))
+        self._place = place = Place(self)
+        self.callback_handler.callbacks[:0] = place, (events := _Events(self, folder, place))
         try:
-            with pausing_on_sigterm(self):
+            with place.following(), pausing_on_sigterm(self) as self._pausing:
                 return super().train(resume_from_checkpoint, *args, **kwargs)
         finally:
             self.remove_callback(events)
+            self.remove_callback(place)
+            self._place = self._pausing = self._saved_step = None
 
     def get_train_dataloader(self) -> Any:
         loader, args = outlasting_sigterm(super().get_train_dataloader()), self.args
         if self._lengths is None:
             return loader
-        order = {"shuffle": True, "seed": args.seed if args.data_seed is None else args.data_seed}
+        seed = args.seed if args.data_seed is None else args.data_seed
+        sharded: Any = getattr(loader.batch_sampler, "batch_sampler", loader.batch_sampler)
+        sampler = sharded.sampler if type(sharded) is BatchSampler else sharded
+        if not is_stream(loader):
+            check_is_plain(sampler, *_PLAIN)
+        order = {"shuffle": not isinstance(sampler, SequentialSampler), "seed": seed}
         batches = BalancedBatches(loader, self._lengths, args.train_batch_size, **order)
         return on_device(self.accelerator, rebatched(loader, batches))
 
@@ -93,28 +126,63 @@ class Trainer(transformers.Trainer):
             self.push_to_hub(commit_message="Model save", revision=self.args.hub_revision)
 
     def remove_checkpoints(self, run: Path, keep: int, *spared: str | None) -> None:
-        """The oldest first, as Trainer does, but each in one step, so that none is left torn."""
-        found = [each for each in run.glob("*") if re.fullmatch(r"checkpoint-\d+", each.name)]
+        """The oldest first, as Trainer does, but each in one step, so that none is left torn.
+
+        A pause's checkpoint does not count, or it would push out one that Trainer keeps.
+        """
+        found = [*filter(_is_checkpoint, run.glob("*"))]
         found.sort(key=lambda each: (each.stat().st_mtime, int(each.name.partition("-")[2])))
         kept = {Path(each).resolve() for each in spared if each}
-        others = [each for each in found if each.resolve() not in kept]
-        saves.writer(self.ringsum).remove(others[: max(0, len(found) - keep)])
+        counted = [each for each in found if not (each / _PAUSED).exists()]
+        others = [each for each in counted if each.resolve() not in kept]
+        pauses = [each for each in found if each not in counted and each.resolve() not in kept]
+        saves.writer(self.ringsum).remove(others[: max(0, len(counted) - keep)] + pauses)
+
+    def _maybe_log_save_evaluate(
+        self, loss: Any, norm: Any, model: Any, trial: Any, *args: Any, **kwargs: Any
+    ) -> None:
+        self._has_just_saved = False
+        super()._maybe_log_save_evaluate(loss, norm, model, trial, *args, **kwargs)
+        if self._pausing and self._pausing.is_due(self):
+            self._pause(model, trial)
+
+    def _pause(self, model: Any, trial: Any) -> NoReturn:
+        assert self._place is not None
+        if not self._has_just_saved:
+            # A checkpoint inside an epoch is no worse than those of a script that saves by steps.
+            if self.args.save_strategy != "steps" and not self._place.can_resume():
+                logger.warning(_UNSAVED)
+                raise SystemExit(LOST)
+            self._save_checkpoint(model, trial)
+            self.callback_handler.on_save(self.args, self.state, self.control)
+        dist.barrier()  # Rank 0's callbacks may still be at work on the checkpoint.
+        logger.warning("saved step %d after SIGTERM, and paused", self.state.global_step)
+        raise SystemExit(LOST)
 
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
         run, state, args = self._get_output_dir(trial), self.state, self.args
         path = os.path.join(run, f"checkpoint-{state.global_step}")
         best = os.path.join(run, f"checkpoint-{state.best_global_step}")
+        is_pausing = self._pausing is not None and self._pausing.is_agreed
+        is_extra = is_pausing and self._saved_step != state.global_step
+        place = self._place.state_dict() if self._place else {}
         with saves.filling(self.ringsum, path) as draft:
             try:
-                self._draft = draft
+                self._draft, chosen = draft, state.best_model_checkpoint
                 super()._save_checkpoint(model, trial)
             finally:
-                self._draft = None
-            if args.save_strategy != "no" and (best == path or os.path.exists(best)):
+                self._draft, state.best_model_checkpoint = None, chosen
+            has_best = os.path.exists(best) and not Path(best, _PAUSED).exists()
+            if args.save_strategy != "no" and (not is_extra if best == path else has_best):
                 state.best_model_checkpoint = best
+            if args.should_save and is_extra:
+                Path(draft, _PAUSED).touch()
             if args.should_save:
                 state.save_to_json(os.path.join(draft, "trainer_state.json"))
-                torch.save(self.ringsum.state_dict(), os.path.join(draft, FILE))
+                torch.save(self.ringsum.state_dict() | place, os.path.join(draft, FILE))
+        self._saved_step, self._has_just_saved = state.global_step, True
+        if args.should_save and not is_extra:
+            Path(path, _PAUSED).unlink(missing_ok=True)
         if args.push_to_hub:
             self._push_from_checkpoint(path)
         if args.should_save and (args.save_total_limit or 0) > 0:
@@ -133,12 +201,16 @@ class Seq2SeqTrainer(Trainer, transformers.Seq2SeqTrainer):
     pass
 
 
+def _is_checkpoint(path: Path) -> bool:
+    return re.fullmatch(r"checkpoint-\d+", path.name) is not None
+
+
 class _Events(transformers.TrainerCallback):
     """For one call of `train()`, which resumes from `folder` if that is given."""
 
-    def __init__(self, trainer: Trainer, folder: Any) -> None:
+    def __init__(self, trainer: Trainer, folder: Any, place: Place) -> None:
         self._trainer, self._folder, self._model = trainer, folder, trainer.model_wrapped
-        self._epoch_steps = 0
+        self._place, self._epoch_steps = place, 0
 
     def on_train_begin(self, args: Any, *_: Any, train_dataloader: Any, **__: Any) -> None:
         trainer, hooks = self._trainer, self._trainer.ringsum
@@ -153,9 +225,11 @@ class _Events(transformers.TrainerCallback):
             lambda: trainer.state.global_step,
             **found,
         )
-        if self._folder and (path := Path(self._folder, FILE)).exists():
-            hooks.load_state_dict(saved := torch.load(path, weights_only=True))
-            old_place(saved)  # For its warning. Trainer finds the place from its own step.
+        if self._folder:
+            path = Path(self._folder, FILE)
+            saved = torch.load(path, weights_only=True) if path.exists() else {}
+            hooks.load_state_dict(saved)
+            self._place.load(self._folder, saved)
 
     def on_log(self, args: Any, state: Any, *_: Any, logs: Any, **__: Any) -> None:
         """After its last log, Trainer would delete the newest checkpoint file by file."""
@@ -164,6 +238,14 @@ class _Events(transformers.TrainerCallback):
             run = Path(args.output_dir)
             if os.path.isdir(best) and run.samefile(Path(best).parent):
                 self._trainer.remove_checkpoints(run, 1, best)
+
+    def on_train_end(self, args: Any, state: Any, *_: Any, **__: Any) -> None:
+        """No later checkpoint may have followed a pause's, and removed it."""
+        if args.should_save and (args.save_total_limit or 0) > 0:
+            found = [*filter(_is_checkpoint, Path(args.output_dir).glob("*"))]
+            pauses = [each for each in found if (each / _PAUSED).exists()]
+            if pauses != found:
+                saves.writer(self._trainer.ringsum).remove(pauses)
 
     def _saves_after_next(self) -> bool:
         args, state, epoch = self._trainer.args, self._trainer.state, self._epoch_steps

@@ -15,7 +15,7 @@ steps must have errors that add up to `-E`. A codec can therefore do only one of
 | **Write it off.** | A job with no fault would lose residuals that it never asked to lose. A script that wants this calls `discard`. |
 | **Take it back at once.** | That step is noise, of about the spike's own size. Clipping catches it as it did the spike. |
 
-`ringsum.join` keeps the last. Jobs that train now [write it off](#writing-it-off). Two ways to move the limit were thought through and not built:
+`ringsum.join` keeps the last, since [letting it wait](#letting-it-wait) proved worse. Jobs that train now [write it off](#writing-it-off). Two ways to move the limit were thought through and not built:
 
 - *A first step in float32* costs a real job 8 s once. But a job of 100 steps would get 14x and not 16x, and a spike in its first two steps is the same case again.
 - *Letting the usual size rise only 4-fold a step* would protect a 1e6-fold spike for about 12 steps and not 4. Every true rise of that size would pay 17 times the bytes for as long.
@@ -93,6 +93,23 @@ since nobody knows of the fall yet.
 | Taper a flush's limit, as an ordinary step's | Built. What a child fed back passed for its parent's input, and the error reached 125 times, and once 2e14. |
 | One threshold for sparse tensors too | Built. Their rows come back one by one, which gave up to 45 noisy steps. |
 | One threshold for a backlog that a flush has left | Built. Flushes that delivered nothing then came in every other step, 12 times. The table is from before this was fixed. |
+
+## Letting it wait
+
+Under `join`, the spoilt step still came with no word. There were three choices:
+
+| | against |
+|---|---|
+| Leave it | An ordinary step has an error of 7e5 times its sum, in silence. |
+| `stale_above=16` for `join` too | It is best for an optimizer. But a job with no fault would lose residuals, and conservation is what `join` promises. |
+| Let it wait, and say so | The noisy step comes at the next flush that the script asks for. The tensor costs more bytes until then. |
+
+The last was built, since it breaks no promise: the rule above with no write-off, a warning, and two more bits while the tensor had no error feedback. No ordinary step was spoilt.
+
+**It was then undone.** An independent check trained a regression with clipping, a bad shard early on, and a flush for its final checkpoint. That flush delivered the old error, and the saved model's loss was 20% above float32's.
+Training mends an early noisy step, and nothing mends the last. So `join` takes the error back at once, as before.
+
+A sparse tensor's residuals used to be stale at the size of one sum. That [wrote off healthy tables](bugs/a-healthy-table-is-written-off.md). Their flush keeps its low limit, but they are stale at 16 times, as others are.
 
 ## Packed outliers
 

@@ -137,6 +137,8 @@ class RawStep:
     attempts: int
     measures: list[list[float]]
     totals: list[float]
+    error: float
+    widened: list[tuple[int, int]]
     waiting_share: float
     summary: tuple[float, float, int, float] | None
     outlier: tuple[int, float] | None

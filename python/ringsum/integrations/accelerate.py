@@ -9,14 +9,17 @@ from typing import Any, NoReturn
 
 import accelerate
 import torch
-from accelerate.data_loader import prepare_data_loader
+from accelerate.data_loader import DataLoaderShard, prepare_data_loader
 from accelerate.utils import DistributedType, broadcast_object_list
 from torch.optim import Optimizer
-from torch.utils.data import RandomSampler, SequentialSampler
+from torch.utils.data import BatchSampler, RandomSampler, SequentialSampler
 
 from ringsum.integrations import epochs, group, saves
 from ringsum.integrations.batches import BalancedBatches, check_is_plain, rebatched
 from ringsum.integrations.hooks import FILE, Hooks
+from ringsum.integrations.numbering import Numbering
+from ringsum.torch.data.prefetch import loading_settings
+from ringsum.torch.data.samplers import is_stream
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.flushes import Flushes
 from ringsum.torch.hook import HookState
@@ -50,9 +53,12 @@ class Accelerator(accelerate.Accelerator):
         self._given_optimizers: list[Optimizer] = []
         self._loaders: list[epochs.Epochs] = []
         self._trained: list[Any] = []
+        self._numbering = Numbering()
         group.start_for_accelerate()
         super().__init__(*args, **kwargs)
         check_accelerator(self)
+        if self.init_handler is not None and self.init_handler.timeout:
+            group.wait_at_least(self.init_handler.timeout.total_seconds())
 
     def prepare(self, *args: Any, **kwargs: Any) -> Any:
         self._given_optimizers = [each for each in args if isinstance(each, Optimizer)]
@@ -67,8 +73,16 @@ class Accelerator(accelerate.Accelerator):
 
         def count_step() -> bool:
             names["step"] += 1
+            for loader in self._loaders:
+                loader.note_step()
             flushes.request(names["ring"], names["step"] + 1)
             return False
+
+        def state_for_a_copy() -> dict[str, Any]:
+            """A copy, as for an average of the weights, is a plain DDP with no ring."""
+            kind: Any = type(prepared)
+            state = kind.__getstate__(prepared) | {"_comm_hooks": []}
+            return {name: each for name, each in state.items() if name not in ours}
 
         def is_its(optimizer: Optimizer) -> bool:
             return not own.isdisjoint(parameters_of(optimizer))
@@ -79,6 +93,7 @@ class Accelerator(accelerate.Accelerator):
         self.ringsum.attach(prepared, count_step, lambda: names["step"], **found)
         for state in self.ringsum.states[count:]:
             assert isinstance(state, HookState)
+            usual = {*names}
             names.update(step=0, ring=state.ring, save=state.save, collectives=state.collectives)
             names.update(is_leader=self.is_main_process, ringsum_state=state.ringsum_state)
             names.update(leader=0, last_step=None)
@@ -86,13 +101,18 @@ class Accelerator(accelerate.Accelerator):
             names["flush_every"] = lambda steps: setattr(flushes, "period", steps)
             names["flush_at"] = lambda step: flushes.add(step, names["step"])
             names.update(dict.fromkeys(("steps", "weigh", "track"), _refuse_the_wrappers_method))
+            names["__getstate__"] = state_for_a_copy
+            ours = names.keys() - usual
             self._trained.append(prepared)
         return prepared
 
     def prepare_data_loader(self, data_loader: Any, *args: Any, **kwargs: Any) -> Any:
         if isinstance(data_loader, epochs.Epochs):
             return data_loader
-        if self._lengths is None or self._loaders:
+        is_balanced = self._lengths is not None and not self._loaders
+        if _has_unbatched_sampler(data_loader) and not (self.dispatch_batches or is_balanced):
+            prepared = _with_its_sampler(self, data_loader)
+        elif self._lengths is None or self._loaders:
             prepared = super().prepare_data_loader(data_loader, *args, **kwargs)
         else:
             check_is_plain(data_loader.sampler, RandomSampler, SequentialSampler)
@@ -117,31 +137,33 @@ class Accelerator(accelerate.Accelerator):
     def save_state(self, output_dir: Any = None, *args: Any, **kwargs: Any) -> Path:
         """Every worker calls it. When it returns, the checkpoint is whole."""
         config = self.project_configuration
-        if is_automatic := config.automatic_checkpoint_naming:
-            output_dir = Path(self.project_dir, "checkpoints", f"checkpoint_{self.save_iteration}")
-            if output_dir.exists():
-                raise ValueError(f"{output_dir} exists; set project_configuration.iteration")
+        is_automatic = config.automatic_checkpoint_naming
         alone = threading.Timer(_ALONE_SECONDS, logger.warning, (_ALONE, self.process_index))
         alone.start()
         try:
+            if is_automatic:
+                output_dir = self._numbering.next_folder(config)
             with saves.filling(self.ringsum, os.path.realpath(output_dir)) as draft:
                 alone.cancel()
+                ours = self._state_dict()
                 config.automatic_checkpoint_naming = False  # It deletes before it has written.
                 super().save_state(draft, *args, **kwargs)
                 if self.is_main_process:
-                    torch.save(self._state_dict(), os.path.join(draft, FILE))
+                    torch.save(ours, os.path.join(draft, FILE))
         finally:
             alone.cancel()
             config.automatic_checkpoint_naming = is_automatic
+        if self.is_main_process:
+            epochs.note_save(self._loaders, ours, Path(output_dir))
         if is_automatic and config.total_limit and self.is_main_process:
-            surplus = self._numbered()[: -config.total_limit]
-            saves.writer(self.ringsum).remove({*surplus} - {output_dir})
+            saves.writer(self.ringsum).remove(self._numbering.surplus(config))
         return Path(output_dir)
 
     def load_state(self, input_dir: Any = None, *args: Any, **kwargs: Any) -> None:
         if input_dir is None and self.project_configuration.automatic_checkpoint_naming:
-            input_dir = next(reversed(self._numbered()), None)
+            input_dir = self._numbering.newest(self.project_configuration)
         super().load_state(input_dir, *args, **kwargs)
+        self._numbering.has_loaded = True
         path = Path(input_dir, FILE).expanduser()
         saved = torch.load(path, weights_only=True) if path.exists() else {}
         self.ringsum.load_state_dict(saved)
@@ -149,7 +171,7 @@ class Accelerator(accelerate.Accelerator):
         if not any(loader.is_in_epochs for loader in self._loaders):
             for model, step in zip(self._trained, steps, strict=False):
                 vars(model)["step"] = step
-        if epochs.load(self._loaders, saved):
+        if epochs.load(self._loaders, saved, path.parent):
             self.step = 0  # Those loaders resume at a step's first batch.
 
     def save_model(self, model: Any, save_directory: Any, *args: Any, **kwargs: Any) -> None:
@@ -172,14 +194,8 @@ class Accelerator(accelerate.Accelerator):
         unapplied = self.step % self.gradient_accumulation_steps
         states = self.ringsum.state_dict()
         counts = zip(self._trained, states.values(), strict=False)
-        return states | {
-            "steps": [vars(model)["step"] - each.get("is_mid_step", 0) for model, each in counts],
-            "places": [loader.place(unapplied) for loader in self._loaders],
-        }
-
-    def _numbered(self) -> list[Path]:
-        found = Path(self.project_dir, "checkpoints").glob("checkpoint_[0-9]*")
-        return sorted(found, key=lambda each: int(each.name.rpartition("_")[2]))
+        steps = [vars(model)["step"] - each.get("is_mid_step", 0) for model, each in counts]
+        return states | {"steps": steps} | epochs.state_dict(self._loaders, unapplied)
 
 
 def _refuse_the_wrappers_method(*_: object) -> NoReturn:
@@ -204,6 +220,25 @@ def check_accelerator(accelerator: accelerate.Accelerator) -> None:
         )
     if accelerator.project_configuration.save_on_each_node:
         raise Unsupported("leave save_on_each_node off, and save to a folder that all share")
+
+
+def _has_unbatched_sampler(loader: Any) -> bool:
+    """As with lhotse's. Accelerate would drop that sampler, or fail at the first batch."""
+    if is_stream(loader) or loader.batch_sampler is not None:
+        return False
+    return not isinstance(loader.sampler, BatchSampler)
+
+
+def _with_its_sampler(accelerator: accelerate.Accelerator, loader: Any) -> Any:
+    sampler, workers = loader.sampler, accelerator.num_processes
+    if getattr(sampler, "world_size", getattr(sampler, "num_replicas", 1)) != workers:
+        raise Unsupported(
+            "Accelerate cannot share out a loader with batch_size=None. Give it a sampler that "
+            f"takes this worker's part, and whose world_size or num_replicas is {workers}"
+        )
+    device = accelerator.device if accelerator.device_placement else None
+    settings = {"sampler": sampler, "batch_size": None, **loading_settings(loader)}
+    return DataLoaderShard(loader.dataset, device, **settings)
 
 
 def on_device(accelerator: accelerate.Accelerator, loader: Any) -> Any:

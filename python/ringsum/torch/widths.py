@@ -3,6 +3,7 @@
 import enum
 import logging
 import os
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -10,7 +11,14 @@ from torch import Tensor
 from torch.optim import Optimizer
 
 from ringsum.core.settings import resolve_width
-from ringsum.core.widths import LION_TUNING, MUON_BITS, RELATIVE_STEP_BITS, is_compression_off
+from ringsum.core.widths import (
+    LION_TUNING,
+    MUON_BITS,
+    RELATIVE_STEP_BITS,
+    SHARED_BITS,
+    is_compression_off,
+)
+from ringsum.torch.optimizers import is_zero_redundancy
 
 logger = logging.getLogger("ringsum")
 
@@ -34,10 +42,12 @@ class _Kind(enum.Enum):
 def for_optimizers(
     parameters: Mapping[str, Tensor], optimizers: Sequence[Optimizer], settings: Mapping[str, Any]
 ) -> dict[str, Any]:
-    """`settings` for `join`, with the `bits` and `tuning` that these optimizers need."""
+    """`settings` for `join`, with the widths and `tuning` that these optimizers need."""
     settings = {**settings, "exact": [*settings.get("exact", ())]}  # It may be a generator.
     bits = _choose_bits(parameters, optimizers, settings)
     settings = {**settings, "bits": bits}
+    if shared := _choose_shared_bits(parameters, optimizers, settings):
+        settings = {**settings, "tensor_bits": {**(settings.get("tensor_bits") or {}), **shared}}
     return {**settings, "tuning": _choose_tuning(optimizers, settings)}
 
 
@@ -53,7 +63,9 @@ def _choose_bits(
         settings.get(key) is not None or os.environ.get(f"RINGSUM_{key.upper()}")
         for key in ("bits", "compression")
     )
-    needs = [(_needed_bits(each), type(each).__name__) for each in optimizers if _matrices(each)]
+    needs = [
+        (_needed_bits(each), _class_of(each).__name__) for each in optimizers if _matrices(each)
+    ]
     if needs and not is_asked:
         logger.warning(
             "gradients will travel at %d bits a value, since %s loses accuracy at the usual %d. "
@@ -67,9 +79,29 @@ def _choose_bits(
     return given
 
 
+def _choose_shared_bits(
+    parameters: Mapping[str, Tensor], optimizers: Sequence[Optimizer], settings: Mapping[str, Any]
+) -> dict[str, int]:
+    """`tensor_bits` for the parameters of several optimizers, unless the caller has named them."""
+    if is_compression_off() or resolve_width(settings)[0] >= SHARED_BITS:
+        return {}
+    groups = (group for each in set(optimizers) for group in each.param_groups)
+    owners = Counter(parameter for group in groups for parameter in set(group["params"]))
+    named = {*(settings.get("tensor_bits") or ()), *settings["exact"]}
+    shared = [name for name, each in parameters.items() if owners[each] > 1 and name not in named]
+    if shared:
+        logger.warning(
+            "%d of the parameters, such as %s, will travel at %d bits a value, since several "
+            "optimizers update them, and each would get the others' error. To choose for "
+            "yourself, give tensor_bits=",
+            *(len(shared), shared[0], SHARED_BITS),
+        )
+    return dict.fromkeys(shared, SHARED_BITS)
+
+
 def _choose_tuning(optimizers: Sequence[Optimizer], settings: Mapping[str, Any]) -> dict[str, Any]:
     """`tuning` for `join`. The caller's own keys come first."""
-    has_lion = any("lion" in type(each).__name__.lower() for each in optimizers)
+    has_lion = any("lion" in _class_of(each).__name__.lower() for each in optimizers)
     tuning = {**(LION_TUNING if has_lion else {}), **(settings.get("tuning") or {})}
     momentum = max(map(_momentum, optimizers), default=0.0)
     is_held_back = "shrink" not in tuning and not is_compression_off()
@@ -97,7 +129,7 @@ def widths_of(
 
 
 def warn_of_harm(optimizer: Optimizer, widths: Mapping[Tensor, int]) -> None:
-    title = type(optimizer).__name__
+    title = _class_of(optimizer).__name__
     is_unchecked = _kind(optimizer) in (_Kind.LIKE_MUON, _Kind.UNCHECKED)
     least = min((widths.get(matrix, 32) for matrix in _matrices(optimizer)), default=32)
     if least < _needed_bits(optimizer):
@@ -114,8 +146,14 @@ def warn_of_harm(optimizer: Optimizer, widths: Mapping[Tensor, int]) -> None:
         )
 
 
+def _class_of(optimizer: Optimizer) -> type:
+    """The one that makes the updates, which ZeRO keeps inside."""
+    inner = getattr(optimizer, "optim", optimizer) if is_zero_redundancy(optimizer) else optimizer
+    return type(inner)
+
+
 def _kind(optimizer: Optimizer) -> _Kind:
-    names = [kind.__name__.lower() for kind in type(optimizer).__mro__]
+    names = [kind.__name__.lower() for kind in _class_of(optimizer).__mro__]
     if any("muon" in name for name in names):
         return _Kind.MUON
     # A subclass of a checked optimizer may do anything, so only its own name counts.

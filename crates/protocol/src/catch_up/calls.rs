@@ -25,7 +25,7 @@ impl Outbox {
     pub fn call(&mut self, to: Peer, query: Query) -> CallId {
         self.calls += 1;
         let id = CallId(self.calls);
-        self.actions.push_back(Action::Call { id, to, query });
+        self.actions.push_back(Action::Call { id, to: Box::new(to), query });
         id
     }
 

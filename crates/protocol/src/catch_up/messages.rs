@@ -115,7 +115,7 @@ pub enum Action {
     /// Answer with [`CatchUp::reply`](super::CatchUp::reply), exactly once.
     Call {
         id: CallId,
-        to: Peer,
+        to: Box<Peer>,
         query: Query,
     },
     /// Read the store, and answer with [`CatchUp::looked_up`](super::CatchUp::looked_up).

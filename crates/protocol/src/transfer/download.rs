@@ -30,7 +30,7 @@ pub enum Route {
     /// The first model: our ancestors in each tree.
     Trees([Vec<Peer>; TwoTrees::COUNT]),
     /// `sponsor` made the offer. While its ring is stuck it can give any chunk.
-    Donors { sponsor: Peer, relay: Option<Peer> },
+    Donors { sponsor: Box<Peer>, relay: Option<Peer> },
 }
 
 pub struct Download {
@@ -173,7 +173,7 @@ impl Download {
         let chunks = self.manifest.outline.chunks();
         let slices = Slices::new(chunks, self.members.len(), self.manifest.round());
         let holders = slices.holders(index).into_iter().flat_map(|rank| &self.members[rank]);
-        holders.chain([sponsor]).collect()
+        holders.chain([&**sponsor]).collect()
     }
 
     fn choose(&self, index: usize, context: &Context) -> Choice<'_> {

@@ -268,7 +268,7 @@ impl Joiner {
             (true, Some(broadcast), None) => broadcast.adopt(manifest, from),
             _ => {
                 self.broadcast = None;
-                let route = Route::Donors { sponsor: from.clone(), relay };
+                let route = Route::Donors { sponsor: Box::new(from.clone()), relay };
                 self.begin_download(manifest, route, context);
             }
         }

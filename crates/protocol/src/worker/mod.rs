@@ -363,7 +363,7 @@ impl<B: Backend> Worker<B> {
         );
         while let Some(action) = self.catch_up.poll() {
             self.outbox.push(match action {
-                Action::Call { id, to, query } => Output::Query { id, to, query },
+                Action::Call { id, to, query } => Output::Query { id, to: *to, query },
                 Action::LookUp => Output::LookUp,
                 Action::Warn(line) => Output::Log(Level::Warning, line),
                 Action::Fail(failure) => return Err(failure.into()),

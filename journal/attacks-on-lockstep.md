@@ -1,6 +1,6 @@
 # An outside check of lockstep
 
-Someone who had written none of it compared lockstep with plain DDP, on 4 cores of a busy machine. The judgements are model-labelled. [The known issues](known-issues.md) have their own table.
+Someone who had written none of it compared lockstep with plain DDP, on 4 cores of a busy machine. The judgements are model-labelled. [The known issues](known-issues-of-0.1.0.md) have their own table.
 
 ## What was wrong
 

@@ -11,7 +11,7 @@ The judgements are model-labelled, and come from reading. The lines or names tha
 |---|---|---|
 | Stalls in the labs of `make faults` (bab0b91e) | That rings under `auto`, with a `step_timeout` of 10 s, skip stalled trainers. It changed after it had failed. Of the labs under `auto`, 12 now draw single stalls and 6 draw several, where 18 drew both. The same 1,000 faults are spread over 34 labs, from 28, so the draws differ. | Yes. The guide already said that `auto` does not skip where its wait would pass a tenth of `step_timeout`. Each size of ring still gets each stall. But no lab now checks a stall in a ring that must wait for it, other than `hang`. |
 | The bound on a recovery whose step is a flush (19458560) | With no healthy flush in the record, a flush was allowed no time. It is now allowed the quickest of the record's flushes, all of which met a fault. | Yes, since the documented bound includes the step that is done again. It leaves a hole: if a bug slows every flush of such a record alike, they excuse one another. |
-| `tests/promises/sum`, P33 (12c3c63c, 6b33f970) | A write-off for a late joiner's first load, before it has handed in a gradient. | Yes: ringsum ignores that load, as its guide says. If it was a rollback, that is [the open issue L46](known-issues.md), which the checker now lists and does not fail on. The check is stricter elsewhere, since a load that is wrongly ignored, or wrongly heeded, now breaks P34. |
+| `tests/promises/sum`, P33 (12c3c63c, 6b33f970) | A write-off for a late joiner's first load, before it has handed in a gradient. | Yes: ringsum ignores that load, as its guide says. If it was a rollback, that is [the open issue L46](known-issues-of-0.1.0.md), which the checker now lists and does not fail on. The check is stricter elsewhere, since a load that is wrongly ignored, or wrongly heeded, now breaks P34. |
 
 ## Less coverage
 

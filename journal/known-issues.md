@@ -1,0 +1,329 @@
+# What became of each bug of 0.2.0
+
+Here is each bug that is known of 0.2.0 (a7a2fd91), and each that a later fix caused. The verdicts are model-labelled. They rest on the word of each fix's author and of those who tried to break it.
+What is still open comes first, by class. Each named test exists, but none was run again for this table. [The issues of 0.1.0](known-issues-of-0.1.0.md) have their own.
+
+- **id.** K1 to K101 come from a reading of that release's documents and journal. The rest are named, most after the script that first showed them. An id links to its account.
+- **class.** *Loss* of data, a *wrong* result, *security*, a *hang*, a *crash*, or another broken *promise*. *Lead/test* is a suspicion, an untraced failure, or a flaky or loosened test.
+- **origin.** *Known* before the fixes began, *new* since then though 0.2.0 has it too, or *caused by a fix*. An earlier suspicion that proved true is new.
+- **state.** *Fixed*, with its test; *partly*, with what is left; *open*, with what has been tried since 0.2.0; *impossible*; or *no bug*. "xfail" names a test that shows the bug and is expected to fail.
+
+| id | what happens | class | origin | state |
+|---|---|---|---|---|
+| [K1](bugs/an-unclosed-file-is-confirmed-torn.md) | `model.save` confirms a torn file if the disk fills and the error of its close is dropped | loss | known | **partly**: `test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all`. Left: a writer that itself drops the error, as `ndarray.tofile` does (xfail: that test's case of `tofile`), and an unclosed archive inside a folder, whose check refused good saves and was undone (no test) |
+| [K3](bugs/a-replaced-runs-first-save.md) | A replaced run that is cut off can still save | loss | known | **partly**: `test_a_run_that_is_cut_off_before_either_run_has_saved_changes_nothing`. Left: after a requeue with a new secret on etcd. Not tried; no test |
+| [K6](../docs/guarantees.md) | Residuals are written off, aloud: after a reboot, a lost machine, a load, a periodic checkpoint's resume, or a large spike under PyTorch | loss | known | **open**: Not tried; no test |
+| [K96](a-place-in-an-epoch.md) | A script's own loop has DDP's hazards: a restart overwrites saves or lacks unsaved state, a stream repeats samples, unequal micro-batches weigh alike, and sums include a sampler's padding | loss | known | **partly**: Lightning now resumes at its batch by default: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`. Left: all the rest. Not tried; no test expects better than DDP |
+| [all restart overwrites checkpoint](bugs/a-restarts-own-torch-save.md) | After a restart of all, a script that does not resume replaces its own `torch.save` file with an earlier step | loss | known | **open**: Designs were weighed, and none was built; xfail `test_a_restart_that_does_not_resume_keeps_the_later_save` |
+| [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **open**: Not tried; xfail `a_function_that_pickles_one_processs_shards_fails` |
+| [plain saves (quiet)](bugs/an-unclosed-file-is-confirmed-torn.md) | As K1, for a function that leaves its file unclosed with warnings silenced | loss | new | **open**: Not tried; no test |
+| lightning script never sees received sigterm | A Lightning script that saves if `trainer.received_sigterm` never sees it, and saves nothing | loss | caused by a fix | **open**: Not tried; no test |
+| [K7](bugs/a-restarted-shell-enters-its-second-job.md) | Outside `ringsum run`, a restarted shell's first command enters the job of its second, and both get wrong sums | wrong | known | **partly**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job`. Left: commands that differ only in their environment or input; xfail `test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own` |
+| [K8](bugs/an-etcd-member-with-an-old-disk.md) | One etcd member with an old disk can let both sides of a cut commit, if each has `min_workers` | wrong | known | **open**: Not tried; xfail `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign` |
+| [K9](bugs/an-empty-store-hides-a-silent-run.md) | A first launch on other machines, on a store that has lost the job, runs beside a cut-off old run until that reaches the store or its lease ends | wrong | known | **open**: Its journal argues that it cannot be told from a first launch. An explicit step that initializes a store was not tried; xfail `test_no_launch_steps_beside_a_cut_off_run_that_the_store_has_forgotten` |
+| [K10](bugs/a-spikes-error-returns-under-join.md) | Under `join`, a later step takes a spike's error, which can be as large as the spike | wrong | known | **open**: Letting the error wait spoilt the saved model, and was undone; xfail `test_under_join_a_spike_in_the_first_step_spoils_no_later_step` |
+| [K11](bugs/a-spikes-error-returns-under-join.md) | A worker that is killed just after a spike brings back a second bad step | wrong | known | **open**: The same attempt as for K10; no test |
+| [K12](bugs/a-resume-trains-on-changed-files.md) | A resume trains on changed files, and an evaluation scores only each rank's part | wrong | known | **partly**: `test_files_of_which_a_sixth_have_changed_are_refused`, `test_an_evaluations_dataset_that_keeps_its_ranks_part_is_refused_before_any_step`. Left: files outside a sample of 32, and a stream's other shards; xfail `test_one_changed_file_is_refused` |
+| [K13](bugs/unseeded-augmentation-hides-a-ranks-part.md) | A `Job` trains on a fraction of a dataset that keeps only its rank's part | wrong | known | **partly**: `test_a_ranks_part_is_known_by_what_its_unseeded_augmentation_leaves`. Left: an endless stream. Not tried; no test |
+| [K14](../docs/drill.md) | A fault loses state that a `Job` has not declared, and `join` misses a change of state between `begin` and `finish` | wrong | known | **open**: Not tried; no test |
+| [K19](bugs/own-shards-resume-inexactly-on-other-workers.md) | A rank's own shards miss or repeat samples after a resume on another number of workers, with a warning | wrong | known | **open**: Not tried; xfail `test_a_ranks_own_sampler_resumes_exactly_on_fewer_workers` |
+| [K20](bugs/running-statistics-saw-repeats.md) | With one pass over a short step's batches, running statistics see repeats | wrong | known | **partly**: `test_one_pass_over_a_short_step_leaves_no_repeat_in_running_statistics`. Left: a script that reads one batch ahead; xfail `test_running_statistics_have_no_repeat_if_batches_are_read_one_ahead` |
+| [the report miscounts after an undone rollback](bugs/the-report-miscounts-after-an-undone-rollback.md) | The report miscounts kept steps after an undone rollback | wrong | known | **partly**: `test_only_the_branch_that_was_left_is_lost_when_a_rollback_is_undone`. Left: a rollback by name to the older of two checkpoints of one step; no test |
+| [accelerate resume reopens a finished epoch](bugs/accelerates-resume-reopened-a-finished-epoch.md) | Accelerate's resume reopens an epoch that `break` had ended | wrong | known | **partly**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`. Left: a kill between that save and the next epoch. Taking every `break` for the end lost samples, and was undone; xfail `test_a_kill_after_a_break_and_its_save_does_not_reopen_the_epoch` |
+| [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **partly**: `test_a_script_with_a_rarer_use_passes_its_own_checks`. Left: a signal that also kills loader processes. Blocking it there hung their decoders, and was undone; xfail `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too` |
+| [a dataset that grows is an epoch late](bugs/a-growing-dataset-is-an-epoch-late.md) | A dataset that a task grows is an epoch late, and its checkpoint does not resume | wrong | known | **partly**: `test_an_epoch_has_the_items_that_the_last_ones_tasks_left_and_resumes`. Left: a `Stream`'s shards, with a warning. Refusing that ended sound jobs, and was undone; xfail `test_a_streams_epoch_has_the_shards_that_the_last_ones_tasks_left` |
+| [a resume overwrites a scripts constant](bugs/a-load-overwrote-a-scripts-constant.md) | A resume overwrites a constant that an object's state names | wrong | known | **partly**: `test_a_constant_that_an_objects_state_names_is_not_overwritten`. Left: a resume from a checkpoint of 0.2.0, which does not say which tensors were replaced; no test |
+| [a resume sorts an objects state](bugs/a-load-sorted-an-objects-state.md) | A resume gives an object its state in alphabetical order | wrong | known | **partly**: `test_an_object_gets_its_state_in_the_order_that_was_saved`. Left: a checkpoint of 0.2.0 has lost the order, if the object is empty until the load; no test |
+| [a discarded step returns through a restarted worker](bugs/a-discarded-step-returns-through-a-restart.md) | A discarded step returns through a restarted worker | wrong | known | **partly**: `test_a_discard_holds_for_a_restart_that_is_back_before_the_others_decide`. Left: the restart dies again just after contributing; no test |
+| [changing gradients run away](bugs/changing-gradients-run-away.md) | The error of rare or waking rows and columns runs away | wrong | known | **partly**: `drawn_gradients_that_change_keep_their_error_bounded_and_lose_no_residual`. Left: the first checker still finds one tensor of about 200 just over its bound of 4, where the worst was 231. Not traced; no test |
+| [a cached good batch hides an outage](bugs/a-cache-hides-an-outage.md) | A dataset's cache hides an outage, and good batches are dropped, aloud | wrong | new | **partly**: `test_an_outage_costs_no_batch_though_a_cache_has_those_that_were_last_read`. Left: a stream that caches its shards; xfail `test_an_outage_costs_no_shard_though_a_cache_has_those_that_were_last_read` |
+| [an accepted rate is not the rate](bugs/an-accepted-rate-is-not-the-rate.md) | An accepted rate is scaled, after `start_from` or a change of scheduler | wrong | new | **partly**: `test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded`. Left: a folder of 0.2.0 that began by `start_from` with no scheduler; no test |
+| [skip batches misses the bad batch](bugs/a-rollbacks-skip-misses-batches.md) | With a late worker, `rollback --skip-batches` skips other batches | wrong | new | **partly**: `test_a_rollback_passes_over_the_very_batches_that_had_followed_its_step`, whose slow read also passes without the fix. Left: a death during the skip, or another number of workers; no test |
+| [an old jobs schedule overruns after the upgrade](bugs/an-old-jobs-schedule-overran.md) | A job of 0.1.0 whose faults added steps overruns its schedule | wrong | new | **partly**: It is refused: `test_a_falling_schedule_that_would_overrun_is_refused_until_the_script_knows`. Left: a checkpoint from a warm-up only warns; no test |
+| [unnamed jobs share a name](bugs/two-mpich-launches-sum-together.md) | Two jobs that are numbered by hand and have no name can mix, as `default` | wrong | new | **open**: Not tried; no test |
+| [cancelling gradients in lockstep](bugs/a-reset-link-changes-a-widened-jobs-bits.md) | In lockstep, gradients that cancel between workers keep a large error, and get no more bits | wrong | new | **open**: Widening them let a reset link change the bits, and was undone; xfail `test_gradients_that_cancel_get_more_bits_in_lockstep` |
+| [sigterm cuts a shard short](bugs/sigterm-cuts-a-shard-short.md) | SIGTERM kills a decoder, and the pause's checkpoint takes its shard for ended | wrong | new | **partly**: `test_a_shard_does_not_end_where_sigterm_has_killed_its_decoder`. Left: with `num_workers=0`, an item that is cut short, or a shard under the script's own handler; no test |
+| [a frameworks resume at another size](a-place-in-an-epoch.md) | A framework's resume inside an epoch, on another number of workers, repeats and misses samples | wrong | known | **open**: It now warns. No fix was built; no test |
+| [an order cannot be drawn again](bugs/an-order-that-cannot-be-drawn-again.md) | A framework's resume repeats and misses samples if the order depends on unsaved state | wrong | new | **open**: It now warns. No fix was built; xfail `test_a_resume_finds_an_order_that_a_modules_own_generator_drew` |
+| [a kill skips an evaluation](bugs/a-kill-in-an-epochs-evaluation-skips-it.md) | As under DDP, a kill after a checkpoint by steps at an epoch's last skips that epoch's evaluation | wrong | new | **open**: No fix was built; xfail `test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation` |
+| [lightning 2 4 resumes otherwise](bugs/lightning-2-4-resumes-otherwise-than-an-unbroken-run.md) | After a resume inside an epoch, Lightning 2.4's scores differ from an unbroken run's | wrong | new | **open**: Not tried; xfail on 2.4 alone, and not strict, in `tests/integrations/test_signal_sweep.py` |
+| [tasks in turns of 25 steps](bugs/long-turns-are-not-widened.md) | Unequal tasks that take turns of 25 steps cost the smaller 1.5% of its loss | wrong | new | **open**: Not tried; xfail `test_tasks_that_take_long_turns_do_not_get_each_others_error` |
+| buckets sorted in pools | Length buckets that are sorted, up or down, in pools of 60 steps cost about 1% of the loss | wrong | new | **open**: Not tried; no test |
+| [report error when gradients cancel](bugs/the-reported-error-hides-a-runaway.md) | `report.error` is far off if the workers' gradients nearly cancel | wrong | caused by a fix | **open**: One attempt helped little; xfail `test_the_reported_error_is_true_if_each_worker_keeps_a_large_part_that_cancels` |
+| [a load cuts off an objects tensor](bugs/a-load-overwrote-a-scripts-constant.md) | A load cuts an object's tensor off from others that hold it | wrong | caused by a fix | **partly**: `test_a_tensor_that_an_object_shares_stays_shared`. Left: in the wrapper's first copy, a tensor that differs from rank 0's; no test |
+| lightning checkpoint of a resumed validation has no order | A checkpoint of Lightning's resumed validation lacks the epoch's order, so a second resume repeats samples | wrong | new | **open**: Not tried; no test |
+| a drained host sums its next stage into this one | With two stages under one `--launch`, a drained host's next command enters the running stage | wrong | new | **open**: Not tried; no test |
+| a shell with a rank returns | As K7, for commands that name their rank, if the shell is killed in the first job | wrong | new | **open**: Not tried; no test |
+| [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **open**: Not tried; no test |
+| [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **open**: Not tried; no test |
+| [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
+| [K26](bugs/the-status-page-has-no-password.md) | `ringsum status --serve` shows the job's status to anyone who reaches its port | security | known | **open**: Not tried; xfail `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret` |
+| [K27](bugs/replayed-hello-stalls-recovery.md) | Each overheard hello can be replayed once at each listener, and holds one of its 512 places for a second | security | known | **open**: Not tried; no test |
+| [a secrets length is counted in bytes](bugs/a-secrets-length-is-counted-in-bytes.md) | A secret of fewer than 16 characters is accepted beyond loopback if it has 16 bytes | security | known | **open**: Not tried; xfail `test_a_secret_of_eight_characters_is_refused_beyond_loopback_in_any_alphabet` |
+| [an agent without a secret dials beyond loopback](bugs/an-agent-without-a-secret-dials-beyond-loopback.md) | With no `RINGSUM_SECRET`, `ringsum run --hosts` writes to a store beyond loopback and runs its command, though its workers are refused | security | known | **open**: Not tried; xfail `test_an_agent_without_a_secret_dials_no_store_beyond_loopback` |
+| [an integration opens a store to strangers](bugs/an-integration-opens-a-store-to-strangers.md) | Under a framework's integration, rank 0 opens PyTorch's store on every address, where anyone can read and write keys, the job's name among them | security | known | **open**: Not tried; xfail `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret` |
+| [K28](bugs/overlapping-restarts-end-the-job.md) | A job stops for good if its store comes back empty or in doubt while most workers are down. In a ring that has outgrown `workers`, one kill just after a restart of etcd can do it | hang | known | **open**: Not tried; xfail `test_a_job_survives_restarts_of_most_workers_that_overlap_the_coordinators`, which shows a part |
+| [K29](bugs/a-silent-majority-needs-a-resume.md) | A job needs a resume if most of its workers go silent or restart on other machines, or if all that hold its last step die | hang | known | **open**: Not tried; xfail `a_job_goes_on_when_a_silent_majority_is_started_again_on_other_machines` |
+| [K31](bugs/a-jobs-own-writes-fill-etcd.md) | On an etcd that nothing compacts, ringsum's own writes fill it in the end, and then no ring can form or change | hang | known | **open**: Not tried; xfail `test_a_key_that_is_written_again_and_again_does_not_fill_etcd` |
+| [K32](bugs/a-cut-off-ring-gets-a-rival.md) | A healthy ring stops after 450 s without its store, until that is back | hang | known | **open**: Not tried; no test |
+| [K33](bugs/a-whole-draft-fills-the-disk.md) | On a disk with room for only two checkpoints, the draft of a name's first `model.save` can block later saves | hang | known | **open**: Not tried; xfail `test_a_whole_draft_of_a_new_name_blocks_no_later_save` |
+| [K34](bugs/a-restart-waits-for-a-finished-job.md) | Without `ringsum run`, a death before the first ring, or a restart after the job's end, costs `join_timeout` | hang | known | **open**: Not tried; xfail `test_a_death_before_the_first_ring_does_not_cost_join_timeout`, `test_a_restart_that_comes_after_the_end_does_not_wait_out_join_timeout` |
+| [K35](bugs/a-relaunch-elsewhere-waits-ten-minutes.md) | A job that was killed and is launched again on wholly other machines, with no later generation, waits 600 s whatever its `join_timeout` | hang | known | **open**: Not tried; xfail `test_a_killed_job_starts_again_soon_on_wholly_other_machines` |
+| [K36](bugs/a-frozen-worker-keeps-its-seat.md) | A `Job`'s worker that hangs or is frozen keeps its place while its agent lives, though a spare is idle | hang | known | **open**: Not tried; xfail `test_a_spare_replaces_a_host_whose_worker_stays_frozen`, which shows a part |
+| [K37](bugs/a-death-between-two-jobs-gets-no-restart.md) | `ringsum run` does not restart a worker that dies between a script's two jobs | hang | known | **open**: Not tried; xfail `test_a_worker_that_dies_between_a_scripts_two_jobs_is_restarted` |
+| [K38](bugs/one-job-gets-two-names.md) | Without `RINGSUM_JOB`, two spellings of `MASTER_ADDR`, or a torchrun that a second `srun` replaces, give one job two names, and its joins time out | hang | known | **open**: Not tried; xfail `test_the_workers_of_one_job_get_one_default_name` |
+| [K41](bugs/a-loaders-children-ignore-sigterm.md) | A program that a loader process starts ignores SIGTERM, so a read that waits for its end hangs | hang | known | **partly**: `test_a_program_that_a_loader_process_starts_is_ended_by_sigterm`, for `Job`. Left: under Trainer. Not tried; no test |
+| [K42](bugs/a-terminated-pool-hangs-a-save.md) | A lone worker's save waits for ever for a terminated pool | hang | known | **partly**: `test_a_save_whose_pool_has_been_terminated_fails_and_does_not_hang`. Left: the iterator of `imap`; no test |
+| [K44](bugs/each-hang-costs-a-timeout.md) | A ring that may not skip waits `step_timeout` for each hung script in turn, and any ring may wait for a returning worker that cannot gain on it | hang | known | **open**: Not tried; xfail `a_ring_that_may_not_skip_pays_one_timeout_for_scripts_that_hang_a_step_apart`, which shows a part |
+| [K46](known-issues-of-0.1.0.md) | A worker that is away when the job ends raises, and its restart waits in `join` | hang | known | **open**: Not tried; no test |
+| [a restart makes the job wait for a hung worker](bugs/a-restart-makes-the-job-wait-for-a-hung-worker.md) | A small ring that is going on without a hung worker stands still once another worker restarts | hang | known | **open**: Not tried; xfail `test_a_ring_that_skips_a_hung_worker_goes_on_while_another_restarts` |
+| a late host with its own command undoes the result | A late host with a command of its own reopens a launch that has succeeded | hang | caused by a fix | **open**: Not tried; no test |
+| [K30](bugs/a-cut-off-leaver-ends-the-job.md) | With `min_workers=1`, a worker that leaves while the others are cut off evicts them all and exits, which ends the job | crash | known | **open**: Not tried; xfail `a_job_outlives_a_leaver_that_was_cut_off_from_all_the_rest` |
+| [K39](waits-in-vain.md) | In lockstep, two pauses under 0.1 s apart count as one, and can end the job | crash | known | **open**: Not tried; no test |
+| [K40](../docs/pytorch.md) | Ctrl-C cannot be survived in a `Loader`'s short step, a replica's `backward()` or a collective | crash | known | **open**: Not tried; no test |
+| [K43](../docs/job.md) | A batch that kills a job's only worker, or an evaluation's workers, is never dropped | crash | known | **open**: Not tried; no test |
+| [K45](job-on-replicas.md) | A broken Gloo connection in a replica's `update` ends the job, and so does a sharded resume of a whole job's Adafactor | crash | known | **open**: Not tried; no test |
+| [K98](bugs/a-batch-adds-variables-under-a-resolver.md) | A `Job` whose launcher sets no `RANK` and `WORLD_SIZE` can die of SIGSEGV if another thread resolves a host's name while it reads a batch | crash | known | **open**: Not tried; xfail `test_reading_a_batch_adds_no_variable_to_the_environment`, which shows a part |
+| [K99](bugs/a-kept-exception-holds-a-pass-open.md) | A script that keeps an exception from a reentrant checkpoint gets "got two gradients" in its next pass | crash | known | **open**: No fix was built; xfail `test_a_pass_follows_one_whose_exception_is_kept` |
+| [one sick host ends a scripts second job](bugs/one-sick-host-ends-a-scripts-second-job.md) | In a script's second `Job`, a restart that fails before it reaches that job ends the launch: the spare idles, and after `--grace` the healthy workers are killed without a save | crash | known | **open**: Not tried; xfail `test_a_spare_replaces_a_host_that_keeps_failing_in_a_scripts_second_job` |
+| [one etcd members certificate stops workers](bugs/one-etcd-members-certificate-stops-workers.md) | An expired certificate on one member of etcd fails the `join` of each worker that dials it first, though the other members are healthy | crash | known | **open**: Not tried; xfail `test_two_members_of_etcd_serve_while_the_thirds_certificate_has_expired` |
+| [a drain fails the next stage](bugs/a-drain-fails-the-next-stage.md) | A restart in one `Job` makes the script's next refuse its new folder | crash | new | **partly**: `test_a_stage_needs_no_folder_only_if_the_restart_was_in_an_earlier_one`. Left: a restart between two jobs. Trusting a folder beside it hid a missing mount, and was undone; no test |
+| by hand | A worker's own addition to `.grad` between summed passes raises `Diverged`, where DDP averages it | crash | caused by a fix | **open**: Kept, since the guide has always forbidden it, with an upgrade step; no test |
+| [a restart in an outage fails at once](bugs/a-slowdown-ends-a-resume.md) | A launch fails at once if its object store drops connections from the first request | crash | new | **open**: Not tried; xfail `test_a_resume_outlasts_dropped_connections_from_its_first_request` |
+| lightning resume crashes if a cycled stream is uneven | Lightning's resume raises `CallMismatch` if a cycled stream is longer on some ranks | crash | caused by a fix | **open**: Not tried; no test |
+| [a rerun with a flag on one rank is refused](bugs/a-restarted-shell-enters-its-second-job.md) | A finished job of `join` is refused when it is run again with a new command line on only some ranks | crash | caused by a fix | **open**: Kept as the cost of K7's fix, with an upgrade step; no test |
+| [K47](breaking-the-core.md) | A healthy, overloaded member can be evicted when a tenth of a large ring goes silent | promise | known | **open**: Not tried; xfail `an_overloaded_member_keeps_its_place_when_a_tenth_of_the_ring_goes_silent` |
+| [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **open**: Not tried; no test |
+| [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **open**: Not tried; xfail `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`, which shows a part |
+| [K50](bugs/overload-stretches-the-bound-on-recovery.md) | On overloaded machines a recovery can take up to 32 times as long | promise | known | **open**: Not tried; xfail `an_overloaded_ring_evicts_a_frozen_member_within_the_bound`, which shows a part |
+| [K51](bugs/an-interrupted-leave-repeats-the-flush.md) | An interrupted `leave()` makes the ring repeat its flush, which misses the bound on recovery | promise | known | **open**: Not tried; no test |
+| [K52](bugs/some-slow-workers-still-stall-the-ring.md) | The ring still waits for one of a pair that is slow from the start, for a worker that is slow only in an overlapped backward pass, and when over 3% freeze at once | promise | known | **open**: Not tried; xfail `a_tenth_of_a_ring_that_freezes_at_once_is_bypassed_as_soon_as_one_member`, which shows a part |
+| [K53](../docs/conservation.md) | A large spike sends 18 times the bytes for up to four steps, and random pruning 1.6 times | promise | known | **open**: Not tried; no test |
+| [K54](../docs/accuracy.md) | Compression costs a recognizer 0.8% of its error rate, and its gate of 1% failed on earlier seeds | promise | known | **open**: Not run again; no test |
+| [K55](timeouts.md) | A write-off can be announced for a step that never counted, and its timer runs on while a worker returns | promise | known | **open**: Not tried; no test |
+| [K56](bugs/a-pause-can-look-like-a-failure.md) | `ringsum pause` can fail though the job has paused, and Slurm shows a paused job as FAILED | promise | known | **open**: Not tried; no test |
+| [K57](a-new-users-trials.md) | Poor messages: a `Job`'s resume advises `request_flush()`, `--names 'n[1-2'` is accepted, and a shrinking MTU is not named | promise | known | **open**: Only the bare error of `accept=None` was mended; no test |
+| [K58](bugs/ringsum-run-leaves-others-residuals.md) | `ringsum run` does not remove the residuals that other launchers' killed jobs have left in shared memory | promise | known | **open**: Not tried; xfail `test_ringsum_run_removes_the_residuals_that_another_launchers_job_has_left` |
+| [K100](bugs/the-first-nodes-death-loses-the-requeue.md) | Under Slurm, the death of the allocation's first node loses the job's log and its requeue | promise | known | **open**: Not tried; no test |
+| [K101](testing-the-native-hook-and-carry.md) | The check of data takes over 25 s for 20,000 items that share one large object | promise | known | **open**: Not tried; no test |
+| [a dead spare stays listed](bugs/a-dead-spare-stays-listed.md) | `ringsum hosts` lists a spare that was killed for as long as the job is healthy | promise | known | **open**: Not tried; xfail `test_a_spare_that_was_killed_leaves_the_list` |
+| [a failure after a warning exits 138](bugs/a-failure-after-a-warning-exits-138.md) | If a `Job`'s worker dies within `--grace` after SIGUSR1, it is not restarted, and its agent exits with 138 while the job goes on | promise | known | **open**: Not tried; xfail `test_no_agent_says_that_the_job_has_failed_when_a_worker_dies_after_a_warning` |
+| [a host with one failing worker is never replaced](bugs/a-host-with-one-failing-worker-is-never-replaced.md) | With `--per-host` above 1, no spare replaces a host on which only some workers have used up their restarts | promise | known | **open**: Not tried; xfail `test_a_spare_replaces_a_host_with_one_worker_that_keeps_failing` |
+| [a drained host trains again](bugs/a-drained-host-trains-again.md) | A host that is drained while it is stalled wakes as a spare, and can train again | promise | known | **open**: Not tried; xfail `test_a_host_that_was_drained_while_it_stalled_takes_no_seat_again` |
+| [a preempted host pauses the job for good](bugs/a-preempted-host-pauses-the-job-for-good.md) | If a host that the quorum needs gets SIGTERM and is killed before the save, the job pauses as if on an order, though it has a spare, and is not requeued | promise | known | **open**: Not tried; xfail `test_a_job_goes_on_after_a_pause_for_a_host_that_was_signalled_and_then_killed` |
+| [a store that stalls at the warning costs the requeue](bugs/a-store-that-stalls-at-the-warning-costs-the-requeue.md) | If the store stalls for longer than `--lost-after` at Slurm's warning, the job saves, but is not requeued | promise | known | **open**: Not tried; xfail `test_a_job_asks_for_a_requeue_though_its_store_stalls_at_the_warning` |
+| [one hung worker costs the requeue](bugs/one-hung-worker-costs-the-requeue.md) | If one worker hangs at Slurm's warning, the job saves, but runs into its time limit and is not requeued | promise | known | **open**: Not tried; xfail `test_a_job_asks_for_a_requeue_in_time_though_one_worker_hangs` |
+| [orders cannot find a local job with its own name](bugs/orders-cannot-find-a-local-job-with-its-own-name.md) | Under `ringsum run -n`, `status`, `save` and `pause` cannot find a job that its script names with `job=`, even with `--job` | promise | known | **open**: Not tried; xfail `test_a_job_that_its_script_has_named_is_sought_with_its_launchers_secret` |
+| [one array task requeues the whole sweep](bugs/one-array-task-requeues-the-whole-sweep.md) | Under `sbatch --array`, the last task's requeue in `job.sbatch` also cancels and requeues the other tasks | promise | known | **open**: Not tried; xfail `test_the_last_task_of_an_array_requeues_only_itself` |
+| [a healed link is held to an old rate](bugs/a-healed-link-is-held-to-an-old-rate.md) | A worker that was evicted for a slow link stays out for about ten minutes after it heals, if all links have become much slower meanwhile | promise | new | **open**: Not tried; xfail `a_link_is_cleared_once_it_is_as_fast_as_the_others_have_become` |
+| [two checkpoints follow no flush](bugs/two-checkpoints-of-frameworks-follow-no-flush.md) | Trainer's checkpoint at a stream's end, or one after a launch's first step, follows no flush | promise | new | **open**: Not tried; xfail `test_trainer_flushes_before_a_checkpoint_that_it_cannot_foresee` |
+| [ordinary data is refused](bugs/unseeded-augmentation-hides-a-ranks-part.md) | Whole data with unseeded augmentation, and no labels or rare ones, is refused at a new job's launch | promise | caused by a fix | **open**: Kept as the cost of K13's fix, with an upgrade step; no test |
+| [skip at save](bugs/a-skip-in-the-saving-step-is-not-saved.md) | A resume from a step that the script had just skipped is not bit for bit | promise | new | **open**: Not tried; xfail `test_a_resume_is_exact_though_the_saving_step_was_skipped` |
+| lightning test ignores sigterm | Lightning's `test()` ignores SIGTERM | promise | caused by a fix | **open**: Not tried; no test |
+| [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
+| [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **open**: Not tried; no test |
+| [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **open**: Not tried; no test |
+| [K62](on-separate-machines.md) | On 256 machines, two healthy workers in the slowest link's rack were evicted | lead/test | known | **open**: Not tried; no test |
+| [K63](on-separate-machines.md) | In a full-size flush, a healthy worker was once silent for over 3 s and was evicted | lead/test | known | **open**: Not tried; no test |
+| [K64](attacks-on-lockstep-and-shares.md) | A worker once died of SIGSEGV in `getenv` as its ring formed, under a checker's preloaded library | lead/test | known | **open**: Not tried; no test |
+| [K65](attacks-on-lockstep-and-shares.md) | Five of 77 jobs on replicas had a late large error, and two were not traced | lead/test | known | **open**: Not tried; no test |
+| [K66](attacks-on-the-cores-fixes.md) | 256 workers once took 29 s to recover after a heal, and five joiners and a ring of two once stood still for 58 s | lead/test | known | **open**: Not tried; no test |
+| [K67](bugs/reported-and-not-yet-reproduced.md) | With the store down, a dropped residual is listed late in `write_offs`, and once never was | lead/test | known | **open**: Not tried; no test |
+| [K68](bugs/reported-and-not-yet-reproduced.md) | Five failures from before the redesign were never reproduced, among them a joiner with no state for 120 s and a false `CallMismatch` | lead/test | known | **open**: Not tried; no test |
+| [K69](waits-in-vain.md) | The launcher once gave 75 for a script's own error, and a `Job` under agents once stalled for 120 s; each has a fix, but no log confirms its cause | lead/test | known | **open**: Not tried; no test |
+| [K70](promise-checks.md) | A mount that only seems to take writes might give a run that cannot save | lead/test | known | **open**: Not tried; no test |
+| [K71](promise-checks.md) | Data whose seeded augmentation depends on the machine might be refused as other data | lead/test | known | **open**: Not tried; no test |
+| [K72](promise-checks.md) | `carry` looks for a spike only in each tensor's first 1,024 values | lead/test | known | **open**: Not tried; no test |
+| [K73](what-is-still-inferred.md) | Discarded steps, interrupts, scalers and optimizers' widths are inferred, so an odd script may fool them | lead/test | known | **open**: Only a turn's passes are no longer guessed; no test |
+| [K74](waits-in-vain.md) | Removing a draft was never tried under a quota | lead/test | known | **open**: Not tried; no test |
+| [K75](machines-and-scale.md) | Two members that dial each other at once keep both connections | lead/test | known | **open**: Not tried; no test |
+| [K76](attacks-on-lockstep.md) | Ten old reproducers got no verdict after the redesign, and three that failed were not run again | lead/test | known | **open**: Not tried; no test |
+| [K77](promise-checks.md) | Over 50 promises have no check of their own, and conservation is unchecked across a resume or a write-off | lead/test | known | **open**: Not tried; no test |
+| [K78](a-million-schedules.md) | A tenth of the simulator's schedules pass because the job stops with a permitted refusal | lead/test | known | **open**: Not tried; no test |
+| [K79](flaky-tests.md) | A test of etcd's elections and restarts failed 3 of 60 times under load, and has not been counted since its fix | lead/test | known | **open**: Not tried; no test |
+| [K80](flaky-tests.md) | Three tests of silent runs each failed once, for no proven cause | lead/test | known | **open**: Not tried; no test |
+| [K81](flaky-tests.md) | Two tests of slow links and one of a joiner were mended only by inference | lead/test | known | **open**: Not tried; no test |
+| [K82](bugs/reported-and-not-yet-reproduced.md) | Under load, a test once saw its late worker evicted as silent | lead/test | known | **open**: Not tried; no test |
+| [K83](bugs/reported-and-not-yet-reproduced.md) | Under load, a test once found a dead worker's residual still locked | lead/test | known | **open**: Not tried; no test |
+| [K84](bugs/a-scalar-misses-parity-on-a-gpu.md) | On a GPU, one test of parity misses its tolerance, though no sum is wrong | lead/test | known | **open**: Not tried; xfail on a GPU, in `tests/pytorch/test_parity.py` |
+| [K85](changed-tests-of-the-last-fixes.md) | After failing, `make faults` stopped stalling trainers in labs with a `step_timeout` of 10 s | lead/test | known | **open**: Not tried; no test |
+| [K86](changed-tests-of-the-last-fixes.md) | After failing, the checker's bound on recovery came to allow the record's quickest faulted flush | lead/test | known | **open**: Not tried; no test |
+| [K87](changed-tests-of-the-last-fixes.md) | The checks of `Job` use `carry` in 1 launch of 24, where they did in 5 | lead/test | known | **open**: Not tried; no test |
+| [K88](changed-tests-of-the-speed-work.md) | The check that nobody starves allows three skips for each worker, where it allowed two in all | lead/test | known | **open**: Not tried; no test |
+| [K89](changed-tests-of-the-speed-work.md) | A test of brief pauses and a third of the checks of sums now turn skipping off, and a test of probes was deleted | lead/test | known | **open**: Not tried; no test |
+| [K90](changed-tests-of-the-speed-work.md) | The recognizer's gate of 1% got fresh seeds after failing at 1.01% | lead/test | known | **open**: Not tried; no test |
+| [K91](changed-tests-of-the-speed-work.md) | The simulator excuses a majority that restarts elsewhere and a lost last round, and gives sick schedules 600 s more to heal | lead/test | known | **open**: Not tried; no test |
+| [K92](promise-checks.md) | After failing, the checks of sums came to allow a `join` that refuses its overwritten state, and an ignored load that touches the state | lead/test | known | **open**: Not tried; no test |
+| [K93](promise-checks.md) | After failing, the checks of `Job` set `quorum_timeout` to 75 s, accept any worker's write-off, and let a GAN's turns fall in different steps | lead/test | known | **open**: Not tried; no test |
+| [K94](changed-tests-of-the-fleet.md) | After failing, the lab counts more workers as abstainers, so a step can sum one gradient with `min_workers=3` | lead/test | known | **open**: Not tried; no test |
+| [K95](changed-tests-of-the-goodput-work.md) | The test of a whole draft changed its workload with its fix, and most test scripts freeze PyTorch's objects, which hides crashes at exit | lead/test | known | **open**: Not tried; no test |
+| lengths ignores drop last | By reading, the integrations' `lengths=` ignores `drop_last` | lead/test | new | **open**: Not tried; no test |
+| an overflow is missed | By reading, a scaler can miss an overflow: in a parameter of no optimizer, or after `nan_to_num` on a device's bucket views | lead/test | new | **open**: Not tried; no test |
+| [a load that zeroes first](bugs/a-load-overwrote-a-scripts-constant.md) | By reading, a `load_state_dict` that first zeroes its tensors is handed those same tensors | lead/test | new | **open**: It still is, for an object's first tensors; no test |
+| [a replicas first copy hangs](bugs/zero-hung-with-tied-weights.md) | By reading, a replica hangs if its first process fails inside the first copy | lead/test | new | **open**: Not tried; no test |
+| [K2](bugs/a-fourth-launch-destroys-a-save.md) | The fourth launch that does not resume destroys the first one's save | loss | known | **fixed**: `test_all_the_files_that_other_runs_wrote_are_kept` |
+| [K4](bugs/sigterm-in-anothers-long-score-saves-nothing.md) | SIGTERM during another worker's long score saves nothing | loss | known | **fixed**: `test_sigterm_saves_though_another_workers_score_outlasts_the_wait_for_a_silent_ring` |
+| [K5](bugs/ctrl-c-saves-no-job.md) | Ctrl-C of a `Job` saves nothing, and killing all workers leaves a gap in its log | loss | known | **fixed**: `test_ctrl_c_saves_and_the_same_command_resumes`, `test_a_checkpoint_is_confirmed_only_once_the_log_has_its_steps` |
+| [accelerate rotation keeps the stale checkpoint](bugs/accelerates-rotation-kept-a-stale-checkpoint.md) | After a restart, Accelerate's rotation keeps a stale checkpoint and deletes newer ones | loss | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [trainer pause skips the epochs evaluation](bugs/trainers-pause-skipped-an-epochs-evaluation.md) | Trainer's pause skips an epoch's evaluation, and the best checkpoint is then rotated out | loss | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [an old log deletes later checkpoints](bugs/an-old-log-deletes-later-checkpoints.md) | A restored old log deletes later checkpoints | loss | known | **fixed**: `test_a_backup_with_an_old_log_keeps_its_later_saves` |
+| [retention deletes through a link](bugs/retention-deletes-through-a-link.md) | Retention deletes another folder's checkpoints through a link | loss | known | **fixed**: `test_a_branch_removes_nothing_through_its_links` |
+| [a launch empties a restored backup](bugs/a-launch-empties-a-restored-backup.md) | A launch deletes a restored backup's newest checkpoints | loss | known | **fixed**: `test_a_backup_whose_log_was_copied_last_resumes_from_its_newest_save` |
+| [retention deletes a users file](bugs/retention-deletes-a-users-file.md) | Retention deletes a user's file inside a checkpoint | loss | known | **fixed**: `test_a_users_files_in_a_checkpoint_outlive_it_and_are_named` |
+| [two s3 folders are one](bugs/two-s3-folders-are-one.md) | Two S3 folders whose names differ after `#` or `?` are one | loss | known | **fixed**: `test_names_that_differ_in_any_way_are_different_folders_in_s3` |
+| [a save keeps one shard of a dataclass](bugs/a-save-keeps-one-shard.md) | `model.save` of a dataclass keeps only one shard | loss | known | **fixed**: `sharded_tensors_are_saved_whole_whatever_holds_them` |
+| [save model deletes other ranks files](bugs/a-merge-deletes-other-ranks-files.md) | `save_model` to a new folder deletes what other ranks wrote there | loss | new | **fixed**: `test_a_merge_into_a_new_folder_leaves_what_others_put_there_meanwhile` |
+| [trainer pause rotates out an epochs checkpoint](bugs/trainers-pause-rotated-out-an-epochs-checkpoint.md) | Trainer's pause rotates out an epoch's checkpoint | loss | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [sigterms a step apart save nothing](bugs/sigterms-a-step-apart-save-nothing.md) | SIGTERMs that come a step apart save nothing | loss | new | **fixed**: `test_sigterms_that_come_steps_apart_add_up_to_a_pause` |
+| [undoing a rollback (best)](bugs/an-undone-rollback-loses-the-best.md) | A rollback that is undone has cost the best checkpoint | loss | new | **fixed**: `test_a_rollback_that_is_undone_has_not_cost_the_first_line_its_best` |
+| [another hosts scratch](bugs/another-hosts-scratch-is-removed.md) | With a shared `TMPDIR`, a launch removes another host's live residuals | loss | new | **fixed**: `test_another_hosts_folder_stays_though_its_lock_looks_free` |
+| [a healthy table is written off](bugs/a-healthy-table-is-written-off.md) | A healthy sparse table's residual is written off | loss | new | **fixed**: `a_sparse_table_whose_gradient_falls_a_few_times_loses_no_residual` |
+| [K15](bugs/two-mpich-launches-sum-together.md) | Two launches by MPICH's `mpiexec` sum each other's gradients | wrong | known | **fixed**: `test_a_launch_by_mpich_needs_a_name` |
+| [K16](bugs/an-accepted-period-keeps-the-old-ones-place.md) | An accepted new `T_0` gives other rates than a new run's | wrong | known | **fixed**: `test_an_accepted_schedule_has_the_rates_of_a_new_run` |
+| [K17](bugs/a-resolved-url-of-any-scheme.md) | A resolved URL of an unlisted scheme becomes a local folder of checkpoints | wrong | known | **fixed**: `test_a_url_is_refused_and_the_job_goes_on` |
+| [K18](bugs/a-deadly-batch-takes-good-ones-with-it.md) | A batch that kills its worker takes good batches with it | wrong | known | **fixed**: `test_a_deadly_batch_takes_none_of_its_workers_other_batches_with_it` |
+| [K21](../docs/guarantees.md) | A bit that flips in a gradient is summed unseen | wrong | known | **impossible**: A finite value that changed before the script handed it in is as valid a gradient as any other |
+| [K22](bugs/compare-reports-a-false-gap.md) | `ringsum compare` gives a gap for runs that trained nothing, and the status counts unused tensors as compressed | wrong | known | **fixed**: `test_a_run_that_trained_nothing_gives_no_figure`, `test_the_status_counts_only_the_tensors_that_were_added_and_says_how_many_are_widened` |
+| [K97](bugs/a-restart-without-state-counts-with-its-first-weights.md) | A restarted worker of `join` with no `state` counts with its first weights | wrong | known | **fixed**: `tests/core/test_restart_without_state.py` |
+| [a drill passes a score that differs](bugs/a-drill-passes-a-score-that-differs.md) | A drill misses a score that differs, if its name is logged twice in a step | wrong | known | **fixed**: `test_a_value_that_differs_is_found_though_its_name_is_logged_again_in_that_step` |
+| [a time limit cuts the export and slurm says completed](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A time limit cuts the export off, and Slurm says that the job has completed | wrong | known | **fixed**: `test_a_job_succeeds_only_once_its_export_is_whole` |
+| [compare reads the progress bar](bugs/compare-reads-the-progress-bar.md) | `ringsum compare` takes the progress bar's loss for the validation's | wrong | known | **fixed**: `test_it_reads_the_loss_that_the_script_printed_last` |
+| [status says stepping while no step is made](bugs/status-says-stepping-while-no-step-is-made.md) | The status says STEPPING while no step is made | wrong | known | **fixed**: `test_rounds_that_sum_nothing_are_not_taken_for_steps` |
+| [a host of an ended launch sums in the next](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A rebooted host runs an ended launch's command inside the next launch | wrong | known | **fixed**: `test_a_host_that_repeats_an_ended_launch_takes_no_seat_in_the_next` |
+| [a launch succeeds without running](bugs/a-launch-succeeds-without-running.md) | A launch that overlaps another exits with 0, and never runs | wrong | known | **fixed**: `test_a_launch_that_overlaps_another_runs_after_it` |
+| [accelerates own epoch count repeats an old epoch](bugs/a-scripts-own-epoch-count-repeated-an-epoch.md) | A loop over `range(loader.epoch, n)` repeats the epoch of a checkpoint of 0.1.0 | wrong | known | **fixed**: `test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order` |
+| [an old accelerate checkpoint repeats samples](bugs/an-old-checkpoint-resumed-in-another-order.md) | Accelerate resumes a checkpoint of 0.1.0 in another order | wrong | known | **fixed**: `test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order` |
+| [an old trainer checkpoint restarts its stream](bugs/trainer-restarted-a-streams-second-pass.md) | Trainer's resume restarts a stream's second pass | wrong | known | **fixed**: `test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order` |
+| [lightning no longer tells a stream its epoch](bugs/lightning-no-longer-told-a-stream-its-epoch.md) | Under Lightning, nobody tells a stream its epoch | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [accelerate dispatched resume repeats batches](bugs/a-dispatched-loaders-resume-repeated-batches.md) | With `dispatch_batches`, a resume repeats batches | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [accelerate resume reshuffles the epoch](bugs/accelerates-resume-reshuffled-the-epoch.md) | Accelerate's resume reshuffles the epoch | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [accelerate second pass moves the saved place](bugs/a-look-at-the-data-moved-accelerates-place.md) | A look at the training data moves Accelerate's saved place | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [lightning resume misplaces the shorter loader](bugs/lightnings-resume-misplaced-the-shorter-loader.md) | Lightning's resume misplaces the shorter of two loaders | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [speechbrain applies a step that ddp skips](bugs/the-hook-made-up-infinite-gradients.md) | After a NaN, SpeechBrain applies a step that it skips under DDP | wrong | known | **fixed**: `test_a_recipe_skips_all_modules_steps_as_under_ddp_if_one_has_a_nan` |
+| [trainer pause forgets an early stop](bugs/trainers-pause-forgot-an-early-stop.md) | Trainer's pause forgets an early stop | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [trainer pause reshuffles the epoch](bugs/trainers-pause-reshuffled-the-epoch.md) | Trainer's pause reshuffles an epoch that is grouped by length | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [a batch of weight zero loses its gradient](bugs/a-step-of-no-weight-is-left-out.md) | A batch of weight 0 loses its gradient | wrong | known | **fixed**: `test_batches_of_no_weight_count_even_in_a_step_that_has_no_others` |
+| [a longer cosine after a warmup stays at zero](bugs/a-longer-cosine-after-a-warm-up-stays-at-zero.md) | An accepted longer cosine after a warm-up stays at rate 0 | wrong | known | **fixed**: It is refused: `test_a_change_whose_rates_cannot_be_told_is_refused_before_any_step` |
+| [a resume cuts off the scripts param groups](bugs/a-load-replaced-param-groups.md) | A resume replaces the `param_groups` that the script holds | wrong | known | **fixed**: `test_what_a_script_names_of_its_optimizer_stays_the_optimizers` |
+| [a scripts own scheduler undoes an accepted rate](bugs/a-scripts-own-scheduler-undoes-an-accepted-rate.md) | A script's own scheduler undoes an accepted rate | wrong | known | **fixed**: It is refused: `test_a_change_whose_rates_cannot_be_told_is_refused_before_any_step` |
+| [a stream skips epoch tasks](bugs/a-stream-skips-its-epochs-tasks.md) | A stream with few shards skips some epochs' tasks | wrong | known | **fixed**: `test_each_epoch_has_its_tasks_though_a_stream_ends_several_in_one_step` |
+| [an accepted freeze undoes an unfreezing](bugs/an-accepted-freeze-undoes-an-unfreezing.md) | An accepted freeze undoes a task's unfreezing | wrong | known | **fixed**: `test_an_accepted_freeze_leaves_thawed_what_a_task_has_thawed` |
+| [an optimizer in the state trains nothing](bugs/an-optimizer-in-the-state-trains-nothing.md) | An optimizer in `state=` trains nothing | wrong | known | **fixed**: It is refused: `test_a_loss_that_uses_what_only_an_optimizer_in_the_state_has_is_refused` |
+| [an outage spoils a launchs first evaluation](bugs/an-outage-spoils-a-first-evaluation.md) | An outage drops batches of a launch's first evaluation | wrong | known | **fixed**: `test_an_outage_in_a_launchs_first_evaluation_costs_none_of_its_batches` |
+| [a task after a forward pass misses sharded weights](bugs/a-task-changes-gathered-copies.md) | Under `fully_shard`, a task after a forward pass changes only gathered copies | wrong | known | **fixed**: `test_a_task_changes_the_sharded_weights_after_a_forward_pass` |
+| [a weight holds for only the first micro batch](bugs/a-weight-held-for-one-pass.md) | `weigh()` holds only for the first of a step's summed passes | wrong | known | **fixed**: `test_a_weight_holds_for_all_the_passes_of_its_step_and_no_longer` |
+| [named workers start from another ranks weights](bugs/named-workers-start-from-another-ranks-weights.md) | Named workers start from another rank's weights | wrong | known | **fixed**: `tests/core/test_rank_zero.py` |
+| [the hook turns one nan into a gradient for every weight](bugs/the-hook-made-up-infinite-gradients.md) | The hook turns one NaN into an infinite gradient for every weight | wrong | known | **fixed**: `test_under_the_hook[a_nan_leaves_the_gradients_that_ddp_would-cpu]` |
+| [wrapping overwrites buffers that are to stay local](bugs/the-first-copy-took-the-wrong-buffers.md) | Wrapping overwrites buffers despite `broadcast_buffers=False` | wrong | known | **fixed**: `test_buffers_start_as_rank_0s_only_if_they_are_broadcast` |
+| [accumulating without no sync compounds the error](bugs/summed-passes-were-compressed-again.md) | Accumulating without `no_sync()` compresses earlier passes again | wrong | known | **fixed**: `test_the_error_of_compression_does_not_grow_with_the_passes` |
+| [a replicas processes keep their own teacher](bugs/a-replicas-processes-kept-their-own-teacher.md) | A replica's processes each keep their own `also=` | wrong | known | **fixed**: `test_in_a_replica[all_processes_start_from_rank_0s_tracked_objects_and_settings zero]` |
+| [sharded processes are never compared](bugs/sharded-processes-were-never-compared.md) | A sharded replica's processes are never compared | wrong | known | **fixed**: `test_in_a_replica[the_processes_of_a_replica_are_compared zero rate]` |
+| [a rollback makes an old checkpoint the best](bugs/a-rollback-makes-an-old-checkpoint-the-best.md) | A rollback makes an old checkpoint the best | wrong | known | **fixed**: `test_after_a_rollback_no_older_checkpoint_inherits_a_thinned_ones_tag` |
+| [a table with a dense column drowns in noise](bugs/a-dense-column-drowns-a-table.md) | A sparse table with one dense column drowns in noise | wrong | known | **fixed**: `what_they_have_learned_never_makes_a_step_much_worse` |
+| [columns that wake up swamp the sums](bugs/columns-that-wake-swamp-the-sums.md) | Columns that wake up swamp the sums | wrong | known | **fixed**: `what_they_have_learned_never_makes_a_step_much_worse` |
+| [clipping misses the error of a larger task](bugs/a-larger-task-drowns-a-smaller.md) | A clipped large task's error swamps a small task | wrong | known | **fixed**: `uneven_steps_have_no_more_error_than_steady_ones_and_cost_bits_only_while_they_last` |
+| [length buckets and clipping cost accuracy](bugs/length-buckets-cost-accuracy.md) | Length buckets with clipping cost 1.4 to 1.8% of the loss | wrong | known | **fixed**: `uneven_steps_have_no_more_error_than_steady_ones_and_cost_bits_only_while_they_last` |
+| [turns that share weights get each others error](bugs/optimizers-get-each-others-error.md) | Optimizers that share weights get each other's error | wrong | known | **fixed**: `test_a_parameter_of_two_optimizers_gets_8_bits_unless_the_script_has_chosen` |
+| [lightning resume skips before set epoch](bugs/lightning-resumed-before-the-epoch-was-told.md) | Lightning resumes in the first epoch's order, if a hook tells the sampler its epoch | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [lightning setup turns resume in epoch off](bugs/counting-steps-in-setup-lost-lightnings-place.md) | Counting steps in `setup()` loses Lightning's place in the epoch | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [lightning resume reshuffles a random sampler](bugs/lightnings-resume-reshuffled-a-random-sampler.md) | Lightning's resume reshuffles a random sampler | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [accelerate stateful loader cuts the next epoch](bugs/a-stateful-loader-cut-accelerates-next-epoch.md) | After a resume, a stateful loader cuts Accelerate's next epoch short | wrong | new | **fixed**: `test_accelerates_stateful_loader_leaves_out_the_batches_of_one_epoch_alone` |
+| [trainer lengths ignores the scripts sampler](bugs/trainers-lengths-ignored-the-scripts-sampler.md) | Trainer's `lengths=` drops the script's sampler | wrong | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks` |
+| [lightning second resume drops a streams epoch](bugs/a-second-resume-dropped-a-streams-epoch.md) | Lightning's second resume drops the rest of a stream's epoch | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [lightning exception in the last batch resumes at the first](bugs/an-error-in-the-last-batch-restarted-the-epoch.md) | After an error in an epoch's last batch, Lightning resumes at its first | wrong | new | **fixed**: `test_lightning_makes_the_last_step_of_an_epoch_again_after_an_error_in_it` |
+| [accelerate resume with another batch size](bugs/accelerates-resume-ignored-a-new-batch-size.md) | Accelerate's resume with another batch size repeats samples | wrong | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks` |
+| [one sick worker gives its own second opinion](bugs/a-sick-worker-is-its-own-second-opinion.md) | A worker that lacks the data confirms its own failure, and good batches are dropped | wrong | new | **fixed**: `test_a_worker_that_lacks_half_of_the_files_is_no_second_opinion_on_them` |
+| [recomputation adds twice](bugs/a-recomputed-block-adds-twice.md) | `job.add` in a checkpointed block adds twice | wrong | new | **fixed**: `test_what_a_checkpointed_block_adds_counts_once` |
+| [a late worker returns with a wrong state](bugs/a-late-worker-returns-with-a-wrong-state.md) | A late worker whose state is damaged returns from `job.run` with it | wrong | new | **fixed**: `test_a_worker_that_replays_the_jobs_end_on_a_wrong_state_returns_with_the_checkpoints` |
+| [a buffer that starts large loses its new value](bugs/a-large-start-swallows-a-buffers-value.md) | A buffer that starts very large loses its new value | wrong | new | **fixed**: It is refused: `test_a_buffer_whose_start_would_swallow_its_new_value_is_refused` |
+| [skip batches in a mix skips other batches](bugs/a-rollbacks-skip-misses-batches.md) | In a mix, `rollback --skip-batches` skips other batches | wrong | new | **fixed**: `test_a_rollback_passes_over_the_very_batches_that_had_followed_its_step` |
+| [an old checkpoint with a laggard repeats samples](bugs/an-old-state-with-a-laggard-repeated-samples.md) | A `Loader`'s state of 0.1.0 with a late worker repeats samples | wrong | new | **fixed**: `test_each_lane_goes_on_from_its_own_place_also_after_a_second_resume` |
+| [undoing a rollback (skip)](bugs/a-second-rollback-keeps-the-skip.md) | A second rollback keeps the first one's skip | wrong | new | **fixed**: `test_a_second_rollback_to_a_step_undoes_the_first_ones_skip` |
+| [a drill passes a tensor score that differs](bugs/a-drill-passes-a-tensor-that-differs.md) | A drill misses a difference inside a large logged tensor | wrong | new | **fixed**: `test_a_difference_in_the_middle_of_a_large_logged_tensor_is_found` |
+| [racks choose the first weights](bugs/racks-choose-whose-weights-all-start-from.md) | Racks decide whose weights all start from | wrong | new | **fixed**: `tests/core/test_rank_zero.py` |
+| [a second srun does not run](bugs/a-second-srun-succeeds-without-running.md) | A second command of one `--launch` exits with 0, and never runs | wrong | new | **fixed**: `test_a_host_that_repeats_an_ended_launch_takes_no_seat_in_the_next[one-one-0]` |
+| [synced copies mix](bugs/synced-copies-are-mixed.md) | Two copies of a folder that went on apart, and were synced, are mixed | wrong | new | **fixed**: It is refused: `test_two_copies_that_went_on_apart_and_were_synced_are_not_mixed` |
+| [the reported error hides a runaway](bugs/the-reported-error-hides-a-runaway.md) | `report.error` stays small while the error runs away | wrong | new | **fixed**: `test_the_reported_error_is_over_the_true_sum_with_or_without_a_holdback` |
+| [zero hides its optimizer](bugs/zero-hides-its-optimizer.md) | ZeRO hides its optimizer's class, so Adafactor gets too few bits | wrong | new | **fixed**: `test_the_width_is_that_of_the_optimizer_inside_zero`, with a stand-in for ZeRO |
+| [by duration shuffles](bugs/by-duration-shuffles-an-evaluation.md) | `by_duration` shuffles an evaluation | wrong | new | **fixed**: `test_an_evaluation_by_duration_keeps_the_datasets_order_and_the_limit` |
+| [an order refills one list](bugs/an-order-that-refills-one-list.md) | An `order` that refills one list gives its last batch throughout | wrong | new | **fixed**: `test_an_order_may_yield_one_list_that_it_fills_again` |
+| [endless sources share seeds](bugs/endless-sources-share-their-seeds.md) | The endless sources of a mix get the same seeds | wrong | new | **fixed**: `test_the_endless_sources_of_a_mix_are_given_different_seeds` |
+| [carry sets a buffer again](bugs/a-carried-batch-sets-a-buffer-again.md) | Under `carry`, a buffer that is set once is set again | wrong | new | **fixed**: `test_a_buffer_that_the_first_pass_sets_is_not_set_again_by_a_carried_batch` |
+| [a load changes a sparse layout](bugs/a-load-changed-a-sparse-layout.md) | A load changes a sparse tensor's layout | wrong | new | **fixed**: `test_a_sparse_tensor_keeps_its_layout` |
+| [a later optimizer or scaler](bugs/the-wrapper-missed-a-later-optimizer-or-scaler.md) | The wrapper misses an optimizer that is made later, and a second scaler | wrong | new | **fixed**: `test_an_optimizer_that_is_made_after_wrapping_ends_steps_too` |
+| [lightning skips a validation](bugs/a-kill-in-an-epochs-evaluation-skips-it.md) | Lightning's resume inside an epoch skips a validation that was due | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [a last flush spoils a trained model](bugs/a-spikes-error-returns-under-join.md) | Under `join`, the last flush delivers an old spike's error into the saved model | wrong | caused by a fix | **fixed**: The fix was undone: `test_an_early_spike_leaves_nothing_for_a_checkpoints_flush` |
+| [accelerate break then save drops the epochs rest](bugs/accelerates-resume-reopened-a-finished-epoch.md) | A script that breaks, saves and stops loses the rest of Accelerate's epoch | wrong | caused by a fix | **fixed**: `accelerate_keeps_its_batch_if_the_script_breaks_saves_and_stops` |
+| [lightning skips twice in a stream that keeps its place](a-place-in-an-epoch.md) | Lightning skips twice in a stream that keeps its own place | wrong | caused by a fix | **fixed**: `lightning_leaves_a_stream_that_resumes_itself_alone` |
+| [a step of weight zero now reaches update](bugs/a-step-of-no-weight-is-left-out.md) | A step with only ignored labels reaches `update` with weight 0 | wrong | caused by a fix | **fixed**: `test_batches_with_neither_loss_nor_weight_make_no_step` |
+| [own handler and a decoder lose a shards rest](bugs/a-loaders-children-ignore-sigterm.md) | Under the script's own handler, SIGTERM kills a loader's decoder, and the rest of its shard is lost | wrong | caused by a fix | **fixed**: `test_a_loader_process_reads_again_what_a_signal_may_have_cut_short` |
+| [sigterm trains on a half decoded item](bugs/a-loaders-children-ignore-sigterm.md) | SIGTERM kills a loader's decoder, and half an item is trained on | wrong | caused by a fix | **fixed**: `test_a_loader_process_reads_again_what_a_signal_may_have_cut_short` |
+| [an evaluations sample opens the file before the fork](bugs/an-evaluation-scores-each-ranks-part.md) | Sampling an evaluation opens a file that all loader processes then share | wrong | caused by a fix | **fixed**: `test_an_evaluations_sample_opens_no_file_that_loader_processes_would_share` |
+| [a penalty under checkpointing adds twice](bugs/a-recomputed-block-adds-twice.md) | `job.add` in a checkpointed block adds twice if `loss` calls `autograd.grad` | wrong | new | **fixed**: `test_what_a_checkpointed_block_adds_counts_once` |
+| [dataclass output](bugs/summed-passes-were-compressed-again.md) | Under `fully_shard`, `weigh()` holds for one pass if the model returns a dataclass | wrong | new | **fixed**: `a_step_goes_on_through_a_dataclass_and_a_shard_of_zeros` |
+| [stages and a missing mount](bugs/a-drain-fails-the-next-stage.md) | A later stage whose mount is missing starts from nothing | wrong | caused by a fix | **fixed**: `test_a_stage_needs_no_folder_only_if_the_restart_was_in_an_earlier_one` |
+| [a fused optimizer passes the guard](bugs/an-overflow-blocked-a-save.md) | A fused optimizer passes the guard against overflows, though its scaler found none | wrong | new | **fixed**: `test_no_update_is_made_of_the_gradients_that_stand_for_an_overflow` |
+| [a later pass of no weight](bugs/a-weight-held-for-one-pass.md) | A later summed pass with weight 0 on all workers clears the earlier passes | wrong | new | **fixed**: It is refused: `test_a_later_pass_that_has_no_weight_anywhere_is_refused` |
+| [kills in order](bugs/kills-in-order-meet-an-epochs-last-batch.md) | Workers that are killed in order take an epoch's last batch with them | wrong | caused by a fix | **fixed**: `test_workers_that_are_killed_in_order_take_no_batch_with_them` |
+| [a loader is forked while the log holds a lock](bugs/a-loader-is-forked-inside-the-logs-lock.md) | A loader process is forked while the log holds a lock | hang | known | **fixed**: `test_no_loader_process_is_forked_while_the_log_holds_a_lock` |
+| [an epochs end kills a loader inside its read](bugs/a-loader-is-killed-inside-its-read.md) | An epoch's end kills a loader process that holds a lock | hang | known | **fixed**: `test_a_loader_process_finishes_the_read_that_it_has_begun` |
+| [zero with tied weights hangs at the start](bugs/zero-hung-with-tied-weights.md) | ZeRO with tied weights hangs at the start | hang | known | **fixed**: `test_in_a_replica[zero_starts_alike_with_tied_weights]` |
+| [an s3 folder hangs loaders that use obstore](bugs/an-s3-folder-hangs-loaders.md) | An S3 folder hangs loader processes that use obstore | hang | known | **fixed**: `test_a_process_that_is_forked_after_a_save_can_use_obstore` |
+| [lightning loaders decoder ignores terminate](bugs/lightnings-sigterm-saved-half-an-update.md) | A decoder that Lightning's loader process starts ignores SIGTERM | hang | caused by a fix | **fixed**: The fix was undone, and the reproducer passes; no test |
+| [lhotses loader crashes after the upgrade](bugs/a-loader-of-lhotses-crashed-after-the-upgrade.md) | A loader of lhotse's crashes Accelerate, and Trainer's resume | crash | known | **fixed**: `test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order` |
+| [accelerate copy beside checkpoints stops every save](bugs/a-copy-beside-accelerates-checkpoints-ended-the-run.md) | A copy beside Accelerate's checkpoints fails the next save | crash | known | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks` |
+| [lightning last link fails the resumed run](bugs/lightnings-own-link-failed-a-resumed-run.md) | Lightning's `save_last="link"` fails a resumed run at its end | crash | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [lightning swa is refused in its last epoch](bugs/weight-averaging-was-refused-in-its-last-epoch.md) | Lightning's weight averaging is refused in its last epoch | crash | known | **fixed**: `test_lightning_averages_the_weights_of_a_model_with_batch_norm_as_under_ddp` |
+| [a mix adds up dropped batches over epochs](bugs/a-mix-adds-up-its-dropped-batches.md) | A mix counts several epochs' dropped batches against `max_dropped` | crash | known | **fixed**: `test_a_mix_may_lose_max_dropped_in_each_of_the_jobs_epochs` |
+| [three bad batches at the end fail the job](bugs/three-bad-batches-at-the-end-fail-the-job.md) | Three bad batches at the end fail the job before its last save | crash | known | **fixed**: `test_a_job_whose_last_three_batches_are_bad_finishes_and_saves` |
+| [a sharded job paused in an evaluation cannot resume](bugs/a-score-makes-a-layer-fsdps-root.md) | A sharded job that was paused in an evaluation cannot resume | crash | known | **fixed**: `test_a_sharded_launch_may_begin_with_a_score_that_calls_only_a_part_of_the_model` |
+| [one bad batch ends sharded replicas of one process](bugs/a-bad-batch-ends-sharded-replicas-of-one-process.md) | One bad batch ends a job of sharded replicas of one process | crash | known | **fixed**: `test_a_sharded_replica_of_one_process_drops_a_batch_whose_gradient_is_not_finite` |
+| [a resume in another precision fails in update](bugs/moments-kept-an-old-precision.md) | A resume in another precision fails in `update` | crash | known | **fixed**: `test_moments_follow_their_parameters_into_another_precision` |
+| [a forked worker that returns kills rank 0s export](bugs/a-forked-worker-that-returned-passed-for-dead.md) | A forked worker that returns counts as dead, which ends rank 0's export | crash | known | **fixed**: `test_only_a_forked_worker_that_fails_is_lost` |
+| [an overflow at a checkpoint ends the job](bugs/an-overflow-blocked-a-save.md) | An overflow in a saving step ends the job | crash | known | **fixed**: `test_a_state_can_be_saved_straight_after_an_overflow` |
+| [wrapping cuts a script off from its param groups](bugs/a-load-replaced-param-groups.md) | Wrapping replaces the `param_groups` that the script holds | crash | known | **fixed**: `test_what_a_script_names_of_its_optimizer_stays_the_optimizers` |
+| [a resumed zero optimizer ends the next epoch](bugs/zero-brought-a-loaded-step-back.md) | A resumed ZeRO optimizer fails in its second epoch | crash | known | **fixed**: `test_in_a_replica[a_resumed_zero_goes_on_through_several_loops]` |
+| [the backend breaks calls that gloo serves](bugs/the-backend-lacked-calls-that-gloo-serves.md) | The backend breaks four calls that Gloo serves | crash | known | **fixed**: `test_every_call_answers_as_on_gloo` |
+| [a stray s3 key blocks every resume](bugs/a-stray-key-blocks-every-resume.md) | An S3 key with two slashes blocks every resume | crash | known | **fixed**: `test_a_key_with_two_slashes_stops_no_resume_or_rollback` |
+| [ten seconds of slowdown end a resume](bugs/a-slowdown-ends-a-resume.md) | Ten seconds of 503 from S3 end a resume | crash | known | **fixed**: `test_a_resume_outlasts_more_refusals_than_the_client_retries` |
+| [trainer takes a kept folder for an adapter](bugs/a-kept-folder-is-taken-for-an-adapter.md) | Trainer takes a kept folder for an adapter, and cannot resume | crash | new | **fixed**: `test_a_subfolder_that_a_merge_keeps_does_not_look_like_another_adapter`. It was not run again with PEFT |
+| [accelerate prepared model cannot be copied](bugs/a-prepared-model-could-not-be-copied.md) | A model that Accelerate has prepared cannot be copied | crash | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks` |
+| [accelerate resume refuses a loader that had not begun](bugs/accelerate-refused-a-loader-that-had-not-begun.md) | Accelerate's resume refuses a loader that had not begun | crash | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks` |
+| [a scripts longer timeout is ignored](bugs/a-scripts-longer-timeout-was-ignored.md) | Under Accelerate, the script's longer timeout is ignored | crash | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks` |
+| [another number of losses](bugs/a-resume-with-another-number-of-losses.md) | A resume with another number of losses fails | crash | new | **fixed**: `test_a_resume_with_another_number_of_losses_has_the_rest_of_the_epoch` |
+| [a multiplier trained in update is refused](bugs/an-optimizer-in-the-state-trains-nothing.md) | A multiplier that `update` trains itself is refused | crash | caused by a fix | **fixed**: `test_an_update_may_itself_train_what_only_an_optimizer_in_the_state_has` |
+| [a new shard ends a stream](bugs/a-growing-dataset-is-an-epoch-late.md) | A shard that arrives in a stream's folder ends the job | crash | caused by a fix | **fixed**: `test_a_shard_that_arrives_in_a_streams_folder_counts_in_a_later_epoch` |
+| [leak](bugs/the-wrapper-missed-a-later-optimizer-or-scaler.md) | The wrapper keeps every later optimizer, so memory grows | crash | caused by a fix | **fixed**: `test_an_optimizer_that_is_made_after_wrapping_is_neither_kept_nor_refused` |
+| [saliency](bugs/the-wrapper-missed-a-later-optimizer-or-scaler.md) | After a second optimizer, one rank's local backward pass is summed | crash | caused by a fix | **fixed**: The fix was undone, and the reproducer passes; no test |
+| [probe](bugs/the-wrapper-missed-a-later-optimizer-or-scaler.md) | A local fine-tune of the bare module is refused | crash | caused by a fix | **fixed**: `test_an_optimizer_that_is_made_after_wrapping_is_neither_kept_nor_refused` |
+| [zero shard](bugs/summed-passes-were-compressed-again.md) | A shard of zeros makes accumulation raise a false `Diverged` | crash | caused by a fix | **fixed**: `a_step_goes_on_through_a_dataclass_and_a_shard_of_zeros` |
+| [sparse overflow](bugs/the-hook-made-up-infinite-gradients.md) | With a sparse gradient, the hook on ringsum's backend dies at an overflow | crash | caused by a fix | **fixed**: `test_under_the_hook` |
+| [leader flush](bugs/flushes-were-guessed-from-the-last-turn.md) | `flush_every` on rank 0 alone ends the job | crash | caused by a fix | **fixed**: `test_one_worker_alone_may_ask_for_flushes` |
+| [a functions shards (refused)](bugs/a-save-keeps-one-shard.md) | A whole distributed save is refused for a scheduler's state beside it | crash | caused by a fix | **fixed**: `a_save_that_would_lack_a_shard_fails` |
+| [plain saves (gzip)](bugs/an-unclosed-file-is-confirmed-torn.md) | A save that copies an open gzip file is refused as torn | crash | caused by a fix | **fixed**: The check was undone, and the reproducer passes; no test |
+| [a second job is deaf after a late sigterm](bugs/a-stop-at-a-jobs-end-misses-the-next-job.md) | After SIGTERM in a `Job`'s last step, the script's next `Job` ignores SIGTERM | promise | known | **fixed**: `test_sigterm_in_a_jobs_last_step_stops_the_scripts_next_job` |
+| [a job with another secret ends a live one](bugs/a-job-with-another-secret-ends-a-live-one.md) | A job with the same name and another secret ends a live one | promise | known | **fixed**: `test_a_later_generation_with_another_secret_leaves_a_live_run_alone` |
+| [a resume straight after a pause does not run](bugs/a-resume-straight-after-a-pause-does-not-run.md) | A resume straight after `ringsum pause` exits without running | promise | known | **fixed**: `test_the_same_command_resumes_a_job_as_soon_as_pause_has_returned` |
+| [accelerate sharded export does not load after a restart](bugs/a-kept-file-spoils-an-export.md) | After a restart, a kept index keeps a sharded export from loading | promise | known | **fixed**: `test_kept_files_and_drafts_match_no_pattern_by_which_frameworks_find_a_save` |
+| [lightning stream checkpoints follow no flush](bugs/a-streams-checkpoints-followed-no-flush.md) | Lightning's checkpoints at a stream's end follow no flush | promise | known | **fixed**: `test_lightning_flushes_before_the_end_of_a_stream` |
+| [a second stop request is ignored](bugs/a-second-stop-is-ignored.md) | A job that stopped and was extended ignores `request("stop")` | promise | known | **fixed**: `test_a_job_that_has_stopped_and_is_given_a_later_end_stops_again_when_asked` |
+| [a slow log loses its last records](bugs/a-slow-log-loses-its-last-records.md) | A slow `log=` loses its last records | promise | known | **fixed**: `test_a_log_that_is_slower_than_the_steps_is_whole_when_the_job_ends` |
+| [a slow batch is dropped as deadly](bugs/a-slow-batch-is-dropped-as-deadly.md) | A slow good batch is dropped as deadly | promise | known | **fixed**: `test_a_batch_that_outlasts_the_eviction_of_one_worker_after_another_still_counts`. The first reproducer ran out of time on the fix |
+| [one kill drops the rest of a long shard](bugs/a-slow-batch-is-dropped-as-deadly.md) | After one kill, the rest of a long shard is dropped as deadly | promise | known | **fixed**: `test_a_batch_that_outlasts_the_eviction_of_one_worker_after_another_still_counts`, which shows the cause, but with a batch |
+| [flush every misses turns of several passes](bugs/flushes-were-guessed-from-the-last-turn.md) | `flush_every` misses turns of several passes | promise | known | **fixed**: `test_a_flushed_checkpoint_is_exact_whatever_a_turn_holds` |
+| [export drops what is no tensor](bugs/an-export-drops-what-is-no-tensor.md) | An export drops values that are no tensors | promise | known | **fixed**: `tests/job/test_job_exports.py` |
+| [a subfolder stops retention](bugs/a-subfolder-stops-retention.md) | A subfolder in one checkpoint stops retention | promise | known | **fixed**: `test_a_removal_that_fails_stops_no_other_and_is_tried_again` |
+| [an export calls a thinned checkpoint damaged](bugs/an-export-calls-a-thinned-checkpoint-damaged.md) | An export calls a checkpoint damaged that was thinned meanwhile | promise | known | **fixed**: `test_an_export_whose_checkpoint_is_thinned_meanwhile_takes_the_next` |
+| [a slowly deadly batch is passed on unblamed](bugs/a-slowly-deadly-batch-is-not-blamed.md) | A batch that is slow to kill is passed on, and kills every worker | promise | new | **fixed**: `test_a_batch_that_is_slow_to_kill_has_only_four_victims` |
+| [a loaders crash drops the batch before](bugs/a-loaders-crash-drops-the-batch-before.md) | A loader process's crash also drops the batch before the bad one | promise | new | **fixed**: `test_a_read_that_kills_its_loader_process_does_not_cost_the_batch_before_it` |
+| [a loaders request is dropped](bugs/a-loaders-request-is-dropped.md) | `job.request` in a loader process does nothing | promise | new | **fixed**: `test_a_loader_process_may_ask_the_job_to_stop` |
+| [sigterm kills tee and the save](bugs/sigterm-kills-tee-and-the-save.md) | The launcher's SIGTERM kills a `tee`, and the next `print` fails the save | promise | new | **fixed**: `test_a_script_can_print_into_a_pipe_while_it_saves`. A scheduler's own signal can still kill a `tee` |
+| [a pause at a stages end does not pause](bugs/a-stop-at-a-jobs-end-misses-the-next-job.md) | `ringsum pause` at a `Job`'s end does not stop the script's next | promise | new | **fixed**: Mended with the signal's case, but not run; no test |
+| [sigterm closes a wrapped replicas output](bugs/sigterm-closes-a-wrapped-replicas-output.md) | SIGTERM closes the output of a replica behind a shell, which fails the save | promise | new | **fixed**: `test_a_replicas_script_can_print_while_it_saves_though_its_shell_has_died` |
+| [trainer ignores sigterm](bugs/trainers-pause-forgot-an-early-stop.md) | With `save_strategy="best"`, Trainer ignores SIGTERM | promise | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [a reset link changes a lockstep jobs bits](bugs/a-reset-link-changes-a-widened-jobs-bits.md) | A reset link changes the bits of a widened job in lockstep | promise | caused by a fix | **fixed**: That part of the fix was undone, and the reproducer passes; no test |
+| [accepted changes that were right are refused](bugs/a-longer-cosine-after-a-warm-up-stays-at-zero.md) | An accepted change to two schedulers that step together is refused | promise | caused by a fix | **fixed**: `test_an_accepted_schedule_has_the_rates_of_a_new_run` |
+| [skip batches with a slow reader](bugs/a-rollbacks-skip-misses-batches.md) | A slow reader makes a rollback's skip slow | promise | caused by a fix | **no bug**: It is the cost of skipping the right batches: now 51 s, for about 30 |
+| [a damaged entry blocks rollbacks](bugs/a-launch-empties-a-restored-backup.md) | One damaged entry of the log blocks rollbacks and exports of whole checkpoints | promise | caused by a fix | **fixed**: `test_a_damaged_entry_bars_no_rollback_to_an_earlier_checkpoint` |
+| [an export no longer loads](bugs/an-export-drops-what-is-no-tensor.md) | An export with a `deque` or NumPy keys does not load | promise | caused by a fix | **fixed**: `tests/job/test_job_exports.py` |
+| [plain saves (kept)](bugs/a-fourth-launch-destroys-a-save.md) | A script that amends each save fills the disk with kept copies | promise | caused by a fix | **fixed**: `test_a_script_that_amends_each_save_does_not_fill_the_disk` |

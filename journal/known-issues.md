@@ -5,7 +5,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 
 - **id.** K1 to K101 come from a reading of that release's documents and journal. The rest are named, most after the script that first showed them. An id links to its account.
 - **class.** *Loss* of data, a *wrong* result, *security*, a *hang*, a *crash*, or another broken *promise*. *Lead/test* is a suspicion, an untraced failure, or a flaky or loosened test.
-- **origin.** *Known* before the fixes began, *new* since then though 0.2.0 has it too, or *caused by a fix*. An earlier suspicion that proved true is new.
+- **origin.** *Known* before the fixes began, *new* since then, or *caused by a fix*. An earlier suspicion that proved true is new.
 - **state.** *Fixed*, with its test; *partly*, with what is left; *open*, with what has been tried since 0.2.0; *impossible*; or *no bug*. "xfail" names a test that shows the bug and is expected to fail.
 
 | id | what happens | class | origin | state |
@@ -29,8 +29,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K19](bugs/own-shards-resume-inexactly-on-other-workers.md) | A rank's own shards miss or repeat samples after a resume on another number of workers, with a warning | wrong | known | **open**: Not tried; xfail `test_a_ranks_own_sampler_resumes_exactly_on_fewer_workers` |
 | [K20](bugs/running-statistics-saw-repeats.md) | With one pass over a short step's batches, running statistics see repeats | wrong | known | **partly**: `test_one_pass_over_a_short_step_leaves_no_repeat_in_running_statistics`. Left: a script that reads one batch ahead; xfail `test_running_statistics_have_no_repeat_if_batches_are_read_one_ahead` |
 | [the report miscounts after an undone rollback](bugs/the-report-miscounts-after-an-undone-rollback.md) | The report miscounts kept steps after an undone rollback | wrong | known | **partly**: `test_only_the_branch_that_was_left_is_lost_when_a_rollback_is_undone`. Left: a rollback by name to the older of two checkpoints of one step; no test |
-| [accelerate resume reopens a finished epoch](bugs/accelerates-resume-reopened-a-finished-epoch.md) | Accelerate's resume reopens an epoch that `break` had ended | wrong | known | **partly**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`. Left: a kill between that save and the next epoch. Taking every `break` for the end lost samples, and was undone; xfail `test_a_kill_after_a_break_and_its_save_does_not_reopen_the_epoch` |
-| [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **partly**: `test_a_script_with_a_rarer_use_passes_its_own_checks`. Left: a signal that also kills loader processes. Blocking it there hung their decoders, and was undone; xfail `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too` |
+| [accelerate resume reopens a finished epoch](bugs/accelerates-resume-reopened-a-finished-epoch.md) | Accelerate's resume reopens an epoch that `break` had ended | wrong | known | **partly**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `accelerate plain break`. Left: a kill between that save and the next epoch. Taking every `break` for the end lost samples, and was undone; xfail `test_a_kill_after_a_break_and_its_save_does_not_reopen_the_epoch` |
+| [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **partly**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `lightning_ends_the_update_in_which_sigterm_comes`. Left: a signal that also kills loader processes. Blocking it there hung their decoders, and was undone; xfail `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too` |
 | [a dataset that grows is an epoch late](bugs/a-growing-dataset-is-an-epoch-late.md) | A dataset that a task grows is an epoch late, and its checkpoint does not resume | wrong | known | **partly**: `test_an_epoch_has_the_items_that_the_last_ones_tasks_left_and_resumes`. Left: a `Stream`'s shards, with a warning. Refusing that ended sound jobs, and was undone; xfail `test_a_streams_epoch_has_the_shards_that_the_last_ones_tasks_left` |
 | [a resume overwrites a scripts constant](bugs/a-load-overwrote-a-scripts-constant.md) | A resume overwrites a constant that an object's state names | wrong | known | **partly**: `test_a_constant_that_an_objects_state_names_is_not_overwritten`. Left: a resume from a checkpoint of 0.2.0, which does not say which tensors were replaced; no test |
 | [a resume sorts an objects state](bugs/a-load-sorted-an-objects-state.md) | A resume gives an object its state in alphabetical order | wrong | known | **partly**: `test_an_object_gets_its_state_in_the_order_that_was_saved`. Left: a checkpoint of 0.2.0 has lost the order, if the object is empty until the load; no test |
@@ -116,6 +116,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [orders cannot find a local job with its own name](bugs/orders-cannot-find-a-local-job-with-its-own-name.md) | Under `ringsum run -n`, `status`, `save` and `pause` cannot find a job that its script names with `job=`, even with `--job` | promise | known | **open**: Not tried; xfail `test_a_job_that_its_script_has_named_is_sought_with_its_launchers_secret` |
 | [one array task requeues the whole sweep](bugs/one-array-task-requeues-the-whole-sweep.md) | Under `sbatch --array`, the last task's requeue in `job.sbatch` also cancels and requeues the other tasks | promise | known | **open**: Not tried; xfail `test_the_last_task_of_an_array_requeues_only_itself` |
 | [a healed link is held to an old rate](bugs/a-healed-link-is-held-to-an-old-rate.md) | A worker that was evicted for a slow link stays out for about ten minutes after it heals, if all links have become much slower meanwhile | promise | new | **open**: Not tried; xfail `a_link_is_cleared_once_it_is_as_fast_as_the_others_have_become` |
+| [sigterm kills tee and the save](bugs/sigterm-kills-tee-and-the-save.md) | The launcher's SIGTERM kills a `tee`, and the next `print` fails the save | promise | new | **partly**: `test_a_script_can_print_into_a_pipe_while_it_saves`. Left: a scheduler that itself signals every process; no test |
 | [two checkpoints follow no flush](bugs/two-checkpoints-of-frameworks-follow-no-flush.md) | Trainer's checkpoint at a stream's end, or one after a launch's first step, follows no flush | promise | new | **open**: Not tried; xfail `test_trainer_flushes_before_a_checkpoint_that_it_cannot_foresee` |
 | [ordinary data is refused](bugs/unseeded-augmentation-hides-a-ranks-part.md) | Whole data with unseeded augmentation, and no labels or rare ones, is refused at a new job's launch | promise | caused by a fix | **open**: Kept as the cost of K13's fix, with an upgrade step; no test |
 | [skip at save](bugs/a-skip-in-the-saving-step-is-not-saved.md) | A resume from a step that the script had just skipped is not bit for bit | promise | new | **open**: Not tried; xfail `test_a_resume_is_exact_though_the_saving_step_was_skipped` |
@@ -164,8 +165,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K2](bugs/a-fourth-launch-destroys-a-save.md) | The fourth launch that does not resume destroys the first one's save | loss | known | **fixed**: `test_all_the_files_that_other_runs_wrote_are_kept` |
 | [K4](bugs/sigterm-in-anothers-long-score-saves-nothing.md) | SIGTERM during another worker's long score saves nothing | loss | known | **fixed**: `test_sigterm_saves_though_another_workers_score_outlasts_the_wait_for_a_silent_ring` |
 | [K5](bugs/ctrl-c-saves-no-job.md) | Ctrl-C of a `Job` saves nothing, and killing all workers leaves a gap in its log | loss | known | **fixed**: `test_ctrl_c_saves_and_the_same_command_resumes`, `test_a_checkpoint_is_confirmed_only_once_the_log_has_its_steps` |
-| [accelerate rotation keeps the stale checkpoint](bugs/accelerates-rotation-kept-a-stale-checkpoint.md) | After a restart, Accelerate's rotation keeps a stale checkpoint and deletes newer ones | loss | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
-| [trainer pause skips the epochs evaluation](bugs/trainers-pause-skipped-an-epochs-evaluation.md) | Trainer's pause skips an epoch's evaluation, and the best checkpoint is then rotated out | loss | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [accelerate rotation keeps the stale checkpoint](bugs/accelerates-rotation-kept-a-stale-checkpoint.md) | After a restart, Accelerate's rotation keeps a stale checkpoint and deletes newer ones | loss | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `accelerate plain accumulation` |
+| [trainer pause skips the epochs evaluation](bugs/trainers-pause-skipped-an-epochs-evaluation.md) | Trainer's pause skips an epoch's evaluation, and the best checkpoint is then rotated out | loss | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `transformers plain` |
 | [an old log deletes later checkpoints](bugs/an-old-log-deletes-later-checkpoints.md) | A restored old log deletes later checkpoints | loss | known | **fixed**: `test_a_backup_with_an_old_log_keeps_its_later_saves` |
 | [retention deletes through a link](bugs/retention-deletes-through-a-link.md) | Retention deletes another folder's checkpoints through a link | loss | known | **fixed**: `test_a_branch_removes_nothing_through_its_links` |
 | [a launch empties a restored backup](bugs/a-launch-empties-a-restored-backup.md) | A launch deletes a restored backup's newest checkpoints | loss | known | **fixed**: `test_a_backup_whose_log_was_copied_last_resumes_from_its_newest_save` |
@@ -173,7 +174,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [two s3 folders are one](bugs/two-s3-folders-are-one.md) | Two S3 folders whose names differ after `#` or `?` are one | loss | known | **fixed**: `test_names_that_differ_in_any_way_are_different_folders_in_s3` |
 | [a save keeps one shard of a dataclass](bugs/a-save-keeps-one-shard.md) | `model.save` of a dataclass keeps only one shard | loss | known | **fixed**: `sharded_tensors_are_saved_whole_whatever_holds_them` |
 | [save model deletes other ranks files](bugs/a-merge-deletes-other-ranks-files.md) | `save_model` to a new folder deletes what other ranks wrote there | loss | new | **fixed**: `test_a_merge_into_a_new_folder_leaves_what_others_put_there_meanwhile` |
-| [trainer pause rotates out an epochs checkpoint](bugs/trainers-pause-rotated-out-an-epochs-checkpoint.md) | Trainer's pause rotates out an epoch's checkpoint | loss | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [trainer pause rotates out an epochs checkpoint](bugs/trainers-pause-rotated-out-an-epochs-checkpoint.md) | Trainer's pause rotates out an epoch's checkpoint | loss | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `transformers plain save_strategy eval_strategy eval_steps` |
 | [sigterms a step apart save nothing](bugs/sigterms-a-step-apart-save-nothing.md) | SIGTERMs that come a step apart save nothing | loss | new | **fixed**: `test_sigterms_that_come_steps_apart_add_up_to_a_pause` |
 | [undoing a rollback (best)](bugs/an-undone-rollback-loses-the-best.md) | A rollback that is undone has cost the best checkpoint | loss | new | **fixed**: `test_a_rollback_that_is_undone_has_not_cost_the_first_line_its_best` |
 | [another hosts scratch](bugs/another-hosts-scratch-is-removed.md) | With a shared `TMPDIR`, a launch removes another host's live residuals | loss | new | **fixed**: `test_another_hosts_folder_stays_though_its_lock_looks_free` |
@@ -191,17 +192,17 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [status says stepping while no step is made](bugs/status-says-stepping-while-no-step-is-made.md) | The status says STEPPING while no step is made | wrong | known | **fixed**: `test_rounds_that_sum_nothing_are_not_taken_for_steps` |
 | [a host of an ended launch sums in the next](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A rebooted host runs an ended launch's command inside the next launch | wrong | known | **fixed**: `test_a_host_that_repeats_an_ended_launch_takes_no_seat_in_the_next` |
 | [a launch succeeds without running](bugs/a-launch-succeeds-without-running.md) | A launch that overlaps another exits with 0, and never runs | wrong | known | **fixed**: `test_a_launch_that_overlaps_another_runs_after_it` |
-| [accelerates own epoch count repeats an old epoch](bugs/a-scripts-own-epoch-count-repeated-an-epoch.md) | A loop over `range(loader.epoch, n)` repeats the epoch of a checkpoint of 0.1.0 | wrong | known | **fixed**: `test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order` |
-| [an old accelerate checkpoint repeats samples](bugs/an-old-checkpoint-resumed-in-another-order.md) | Accelerate resumes a checkpoint of 0.1.0 in another order | wrong | known | **fixed**: `test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order` |
-| [an old trainer checkpoint restarts its stream](bugs/trainer-restarted-a-streams-second-pass.md) | Trainer's resume restarts a stream's second pass | wrong | known | **fixed**: `test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order` |
-| [lightning no longer tells a stream its epoch](bugs/lightning-no-longer-told-a-stream-its-epoch.md) | Under Lightning, nobody tells a stream its epoch | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
-| [accelerate dispatched resume repeats batches](bugs/a-dispatched-loaders-resume-repeated-batches.md) | With `dispatch_batches`, a resume repeats batches | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
-| [accelerate resume reshuffles the epoch](bugs/accelerates-resume-reshuffled-the-epoch.md) | Accelerate's resume reshuffles the epoch | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
-| [accelerate second pass moves the saved place](bugs/a-look-at-the-data-moved-accelerates-place.md) | A look at the training data moves Accelerate's saved place | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
-| [lightning resume misplaces the shorter loader](bugs/lightnings-resume-misplaced-the-shorter-loader.md) | Lightning's resume misplaces the shorter of two loaders | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [accelerates own epoch count repeats an old epoch](bugs/a-scripts-own-epoch-count-repeated-an-epoch.md) | A loop over `range(loader.epoch, n)` repeats the epoch of a checkpoint of 0.1.0 | wrong | known | **fixed**: `test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order`, case `0.1.0-accelerate-plain` |
+| [an old accelerate checkpoint repeats samples](bugs/an-old-checkpoint-resumed-in-another-order.md) | Accelerate resumes a checkpoint of 0.1.0 in another order | wrong | known | **fixed**: `test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order`, case `0.1.0-accelerate-generator` |
+| [an old trainer checkpoint restarts its stream](bugs/trainer-restarted-a-streams-second-pass.md) | Trainer's resume restarts a stream's second pass | wrong | known | **fixed**: `test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order`, case `0.1.0-transformers-stream` |
+| [lightning no longer tells a stream its epoch](bugs/lightning-no-longer-told-a-stream-its-epoch.md) | Under Lightning, nobody tells a stream its epoch | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `lightning stream two loaders accumulation saving` |
+| [accelerate dispatched resume repeats batches](bugs/a-dispatched-loaders-resume-repeated-batches.md) | With `dispatch_batches`, a resume repeats batches | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `accelerate generator dispatch_batches` |
+| [accelerate resume reshuffles the epoch](bugs/accelerates-resume-reshuffled-the-epoch.md) | Accelerate's resume reshuffles the epoch | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `accelerate persistent` |
+| [accelerate second pass moves the saved place](bugs/a-look-at-the-data-moved-accelerates-place.md) | A look at the training data moves Accelerate's saved place | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `accelerate plain scores` |
+| [lightning resume misplaces the shorter loader](bugs/lightnings-resume-misplaced-the-shorter-loader.md) | Lightning's resume misplaces the shorter of two loaders | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `lightning plain two loaders accumulation saving` |
 | [speechbrain applies a step that ddp skips](bugs/the-hook-made-up-infinite-gradients.md) | After a NaN, SpeechBrain applies a step that it skips under DDP | wrong | known | **fixed**: `test_a_recipe_skips_all_modules_steps_as_under_ddp_if_one_has_a_nan` |
-| [trainer pause forgets an early stop](bugs/trainers-pause-forgot-an-early-stop.md) | Trainer's pause forgets an early stop | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
-| [trainer pause reshuffles the epoch](bugs/trainers-pause-reshuffled-the-epoch.md) | Trainer's pause reshuffles an epoch that is grouped by length | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [trainer pause forgets an early stop](bugs/trainers-pause-forgot-an-early-stop.md) | Trainer's pause forgets an early stop | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `transformers plain save_strategy save_steps eval_strategy eval_steps stops early` |
+| [trainer pause reshuffles the epoch](bugs/trainers-pause-reshuffled-the-epoch.md) | Trainer's pause reshuffles an epoch that is grouped by length | wrong | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `transformers grouped` |
 | [a batch of weight zero loses its gradient](bugs/a-step-of-no-weight-is-left-out.md) | A batch of weight 0 loses its gradient | wrong | known | **fixed**: `test_batches_of_no_weight_count_even_in_a_step_that_has_no_others` |
 | [a longer cosine after a warmup stays at zero](bugs/a-longer-cosine-after-a-warm-up-stays-at-zero.md) | An accepted longer cosine after a warm-up stays at rate 0 | wrong | known | **fixed**: It is refused: `test_a_change_whose_rates_cannot_be_told_is_refused_before_any_step` |
 | [a resume cuts off the scripts param groups](bugs/a-load-replaced-param-groups.md) | A resume replaces the `param_groups` that the script holds | wrong | known | **fixed**: `test_what_a_script_names_of_its_optimizer_stays_the_optimizers` |
@@ -224,14 +225,14 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [clipping misses the error of a larger task](bugs/a-larger-task-drowns-a-smaller.md) | A clipped large task's error swamps a small task | wrong | known | **fixed**: `uneven_steps_have_no_more_error_than_steady_ones_and_cost_bits_only_while_they_last` |
 | [length buckets and clipping cost accuracy](bugs/length-buckets-cost-accuracy.md) | Length buckets with clipping cost 1.4 to 1.8% of the loss | wrong | known | **fixed**: `uneven_steps_have_no_more_error_than_steady_ones_and_cost_bits_only_while_they_last` |
 | [turns that share weights get each others error](bugs/optimizers-get-each-others-error.md) | Optimizers that share weights get each other's error | wrong | known | **fixed**: `test_a_parameter_of_two_optimizers_gets_8_bits_unless_the_script_has_chosen` |
-| [lightning resume skips before set epoch](bugs/lightning-resumed-before-the-epoch-was-told.md) | Lightning resumes in the first epoch's order, if a hook tells the sampler its epoch | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
-| [lightning setup turns resume in epoch off](bugs/counting-steps-in-setup-lost-lightnings-place.md) | Counting steps in `setup()` loses Lightning's place in the epoch | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
-| [lightning resume reshuffles a random sampler](bugs/lightnings-resume-reshuffled-a-random-sampler.md) | Lightning's resume reshuffles a random sampler | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [lightning resume skips before set epoch](bugs/lightning-resumed-before-the-epoch-was-told.md) | Lightning resumes in the first epoch's order, if a hook tells the sampler its epoch | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `lightning processes reload_dataloaders_every_n_epochs` |
+| [lightning setup turns resume in epoch off](bugs/counting-steps-in-setup-lost-lightnings-place.md) | Counting steps in `setup()` loses Lightning's place in the epoch | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `lightning plain counts steps saving` |
+| [lightning resume reshuffles a random sampler](bugs/lightnings-resume-reshuffled-a-random-sampler.md) | Lightning's resume reshuffles a random sampler | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `lightning subset saving` |
 | [accelerate stateful loader cuts the next epoch](bugs/a-stateful-loader-cut-accelerates-next-epoch.md) | After a resume, a stateful loader cuts Accelerate's next epoch short | wrong | new | **fixed**: `test_accelerates_stateful_loader_leaves_out_the_batches_of_one_epoch_alone` |
-| [trainer lengths ignores the scripts sampler](bugs/trainers-lengths-ignored-the-scripts-sampler.md) | Trainer's `lengths=` drops the script's sampler | wrong | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks` |
-| [lightning second resume drops a streams epoch](bugs/a-second-resume-dropped-a-streams-epoch.md) | Lightning's second resume drops the rest of a stream's epoch | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [trainer lengths ignores the scripts sampler](bugs/trainers-lengths-ignored-the-scripts-sampler.md) | Trainer's `lengths=` drops the script's sampler | wrong | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `trainer_refuses_lengths_with_a_sampler_of_the_scripts` |
+| [lightning second resume drops a streams epoch](bugs/a-second-resume-dropped-a-streams-epoch.md) | Lightning's second resume drops the rest of a stream's epoch | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `lightning stream saving` |
 | [lightning exception in the last batch resumes at the first](bugs/an-error-in-the-last-batch-restarted-the-epoch.md) | After an error in an epoch's last batch, Lightning resumes at its first | wrong | new | **fixed**: `test_lightning_makes_the_last_step_of_an_epoch_again_after_an_error_in_it` |
-| [accelerate resume with another batch size](bugs/accelerates-resume-ignored-a-new-batch-size.md) | Accelerate's resume with another batch size repeats samples | wrong | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks` |
+| [accelerate resume with another batch size](bugs/accelerates-resume-ignored-a-new-batch-size.md) | Accelerate's resume with another batch size repeats samples | wrong | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `accelerate_resumes_at_its_sample_with_another_batch_size` |
 | [one sick worker gives its own second opinion](bugs/a-sick-worker-is-its-own-second-opinion.md) | A worker that lacks the data confirms its own failure, and good batches are dropped | wrong | new | **fixed**: `test_a_worker_that_lacks_half_of_the_files_is_no_second_opinion_on_them` |
 | [recomputation adds twice](bugs/a-recomputed-block-adds-twice.md) | `job.add` in a checkpointed block adds twice | wrong | new | **fixed**: `test_what_a_checkpointed_block_adds_counts_once` |
 | [a late worker returns with a wrong state](bugs/a-late-worker-returns-with-a-wrong-state.md) | A late worker whose state is damaged returns from `job.run` with it | wrong | new | **fixed**: `test_a_worker_that_replays_the_jobs_end_on_a_wrong_state_returns_with_the_checkpoints` |
@@ -251,7 +252,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [carry sets a buffer again](bugs/a-carried-batch-sets-a-buffer-again.md) | Under `carry`, a buffer that is set once is set again | wrong | new | **fixed**: `test_a_buffer_that_the_first_pass_sets_is_not_set_again_by_a_carried_batch` |
 | [a load changes a sparse layout](bugs/a-load-changed-a-sparse-layout.md) | A load changes a sparse tensor's layout | wrong | new | **fixed**: `test_a_sparse_tensor_keeps_its_layout` |
 | [a later optimizer or scaler](bugs/the-wrapper-missed-a-later-optimizer-or-scaler.md) | The wrapper misses an optimizer that is made later, and a second scaler | wrong | new | **fixed**: `test_an_optimizer_that_is_made_after_wrapping_ends_steps_too` |
-| [lightning skips a validation](bugs/a-kill-in-an-epochs-evaluation-skips-it.md) | Lightning's resume inside an epoch skips a validation that was due | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [lightning skips a validation](bugs/a-kill-in-an-epochs-evaluation-skips-it.md) | Lightning's resume inside an epoch skips a validation that was due | wrong | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `lightning plain val_check_interval saving` |
 | [a last flush spoils a trained model](bugs/a-spikes-error-returns-under-join.md) | Under `join`, the last flush delivers an old spike's error into the saved model | wrong | caused by a fix | **fixed**: The fix was undone: `test_an_early_spike_leaves_nothing_for_a_checkpoints_flush` |
 | [accelerate break then save drops the epochs rest](bugs/accelerates-resume-reopened-a-finished-epoch.md) | A script that breaks, saves and stops loses the rest of Accelerate's epoch | wrong | caused by a fix | **fixed**: `accelerate_keeps_its_batch_if_the_script_breaks_saves_and_stops` |
 | [lightning skips twice in a stream that keeps its place](a-place-in-an-epoch.md) | Lightning skips twice in a stream that keeps its own place | wrong | caused by a fix | **fixed**: `lightning_leaves_a_stream_that_resumes_itself_alone` |
@@ -270,9 +271,9 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [zero with tied weights hangs at the start](bugs/zero-hung-with-tied-weights.md) | ZeRO with tied weights hangs at the start | hang | known | **fixed**: `test_in_a_replica[zero_starts_alike_with_tied_weights]` |
 | [an s3 folder hangs loaders that use obstore](bugs/an-s3-folder-hangs-loaders.md) | An S3 folder hangs loader processes that use obstore | hang | known | **fixed**: `test_a_process_that_is_forked_after_a_save_can_use_obstore` |
 | [lightning loaders decoder ignores terminate](bugs/lightnings-sigterm-saved-half-an-update.md) | A decoder that Lightning's loader process starts ignores SIGTERM | hang | caused by a fix | **fixed**: The fix was undone, and the reproducer passes; no test |
-| [lhotses loader crashes after the upgrade](bugs/a-loader-of-lhotses-crashed-after-the-upgrade.md) | A loader of lhotse's crashes Accelerate, and Trainer's resume | crash | known | **fixed**: `test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order` |
-| [accelerate copy beside checkpoints stops every save](bugs/a-copy-beside-accelerates-checkpoints-ended-the-run.md) | A copy beside Accelerate's checkpoints fails the next save | crash | known | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks` |
-| [lightning last link fails the resumed run](bugs/lightnings-own-link-failed-a-resumed-run.md) | Lightning's `save_last="link"` fails a resumed run at its end | crash | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [lhotses loader crashes after the upgrade](bugs/a-loader-of-lhotses-crashed-after-the-upgrade.md) | A loader of lhotse's crashes Accelerate, and Trainer's resume | crash | known | **fixed**: `test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order`, case `0.1.0-transformers-lhotse` |
+| [accelerate copy beside checkpoints stops every save](bugs/a-copy-beside-accelerates-checkpoints-ended-the-run.md) | A copy beside Accelerate's checkpoints fails the next save | crash | known | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `accelerate_saves_and_loads_beside_a_copy_of_a_checkpoint` |
+| [lightning last link fails the resumed run](bugs/lightnings-own-link-failed-a-resumed-run.md) | Lightning's `save_last="link"` fails a resumed run at its end | crash | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `lightning plain link` |
 | [lightning swa is refused in its last epoch](bugs/weight-averaging-was-refused-in-its-last-epoch.md) | Lightning's weight averaging is refused in its last epoch | crash | known | **fixed**: `test_lightning_averages_the_weights_of_a_model_with_batch_norm_as_under_ddp` |
 | [a mix adds up dropped batches over epochs](bugs/a-mix-adds-up-its-dropped-batches.md) | A mix counts several epochs' dropped batches against `max_dropped` | crash | known | **fixed**: `test_a_mix_may_lose_max_dropped_in_each_of_the_jobs_epochs` |
 | [three bad batches at the end fail the job](bugs/three-bad-batches-at-the-end-fail-the-job.md) | Three bad batches at the end fail the job before its last save | crash | known | **fixed**: `test_a_job_whose_last_three_batches_are_bad_finishes_and_saves` |
@@ -287,9 +288,9 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a stray s3 key blocks every resume](bugs/a-stray-key-blocks-every-resume.md) | An S3 key with two slashes blocks every resume | crash | known | **fixed**: `test_a_key_with_two_slashes_stops_no_resume_or_rollback` |
 | [ten seconds of slowdown end a resume](bugs/a-slowdown-ends-a-resume.md) | Ten seconds of 503 from S3 end a resume | crash | known | **fixed**: `test_a_resume_outlasts_more_refusals_than_the_client_retries` |
 | [trainer takes a kept folder for an adapter](bugs/a-kept-folder-is-taken-for-an-adapter.md) | Trainer takes a kept folder for an adapter, and cannot resume | crash | new | **fixed**: `test_a_subfolder_that_a_merge_keeps_does_not_look_like_another_adapter`. It was not run again with PEFT |
-| [accelerate prepared model cannot be copied](bugs/a-prepared-model-could-not-be-copied.md) | A model that Accelerate has prepared cannot be copied | crash | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks` |
-| [accelerate resume refuses a loader that had not begun](bugs/accelerate-refused-a-loader-that-had-not-begun.md) | Accelerate's resume refuses a loader that had not begun | crash | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks` |
-| [a scripts longer timeout is ignored](bugs/a-scripts-longer-timeout-was-ignored.md) | Under Accelerate, the script's longer timeout is ignored | crash | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks` |
+| [accelerate prepared model cannot be copied](bugs/a-prepared-model-could-not-be-copied.md) | A model that Accelerate has prepared cannot be copied | crash | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `accelerate_copies_a_prepared_model` |
+| [accelerate resume refuses a loader that had not begun](bugs/accelerate-refused-a-loader-that-had-not-begun.md) | Accelerate's resume refuses a loader that had not begun | crash | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `accelerate_resumes_before_a_loaders_loop_has_begun` |
+| [a scripts longer timeout is ignored](bugs/a-scripts-longer-timeout-was-ignored.md) | Under Accelerate, the script's longer timeout is ignored | crash | new | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `accelerate_waits_as_long_as_the_script_says` |
 | [another number of losses](bugs/a-resume-with-another-number-of-losses.md) | A resume with another number of losses fails | crash | new | **fixed**: `test_a_resume_with_another_number_of_losses_has_the_rest_of_the_epoch` |
 | [a multiplier trained in update is refused](bugs/an-optimizer-in-the-state-trains-nothing.md) | A multiplier that `update` trains itself is refused | crash | caused by a fix | **fixed**: `test_an_update_may_itself_train_what_only_an_optimizer_in_the_state_has` |
 | [a new shard ends a stream](bugs/a-growing-dataset-is-an-epoch-late.md) | A shard that arrives in a stream's folder ends the job | crash | caused by a fix | **fixed**: `test_a_shard_that_arrives_in_a_streams_folder_counts_in_a_later_epoch` |
@@ -317,13 +318,12 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a slowly deadly batch is passed on unblamed](bugs/a-slowly-deadly-batch-is-not-blamed.md) | A batch that is slow to kill is passed on, and kills every worker | promise | new | **fixed**: `test_a_batch_that_is_slow_to_kill_has_only_four_victims` |
 | [a loaders crash drops the batch before](bugs/a-loaders-crash-drops-the-batch-before.md) | A loader process's crash also drops the batch before the bad one | promise | new | **fixed**: `test_a_read_that_kills_its_loader_process_does_not_cost_the_batch_before_it` |
 | [a loaders request is dropped](bugs/a-loaders-request-is-dropped.md) | `job.request` in a loader process does nothing | promise | new | **fixed**: `test_a_loader_process_may_ask_the_job_to_stop` |
-| [sigterm kills tee and the save](bugs/sigterm-kills-tee-and-the-save.md) | The launcher's SIGTERM kills a `tee`, and the next `print` fails the save | promise | new | **fixed**: `test_a_script_can_print_into_a_pipe_while_it_saves`. A scheduler's own signal can still kill a `tee` |
 | [a pause at a stages end does not pause](bugs/a-stop-at-a-jobs-end-misses-the-next-job.md) | `ringsum pause` at a `Job`'s end does not stop the script's next | promise | new | **fixed**: Mended with the signal's case, but not run; no test |
 | [sigterm closes a wrapped replicas output](bugs/sigterm-closes-a-wrapped-replicas-output.md) | SIGTERM closes the output of a replica behind a shell, which fails the save | promise | new | **fixed**: `test_a_replicas_script_can_print_while_it_saves_though_its_shell_has_died` |
-| [trainer ignores sigterm](bugs/trainers-pause-forgot-an-early-stop.md) | With `save_strategy="best"`, Trainer ignores SIGTERM | promise | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp` |
+| [trainer ignores sigterm](bugs/trainers-pause-forgot-an-early-stop.md) | With `save_strategy="best"`, Trainer ignores SIGTERM | promise | new | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `transformers plain save_strategy eval_strategy eval_steps` |
 | [a reset link changes a lockstep jobs bits](bugs/a-reset-link-changes-a-widened-jobs-bits.md) | A reset link changes the bits of a widened job in lockstep | promise | caused by a fix | **fixed**: That part of the fix was undone, and the reproducer passes; no test |
 | [accepted changes that were right are refused](bugs/a-longer-cosine-after-a-warm-up-stays-at-zero.md) | An accepted change to two schedulers that step together is refused | promise | caused by a fix | **fixed**: `test_an_accepted_schedule_has_the_rates_of_a_new_run` |
 | [skip batches with a slow reader](bugs/a-rollbacks-skip-misses-batches.md) | A slow reader makes a rollback's skip slow | promise | caused by a fix | **no bug**: It is the cost of skipping the right batches: now 51 s, for about 30 |
-| [a damaged entry blocks rollbacks](bugs/a-launch-empties-a-restored-backup.md) | One damaged entry of the log blocks rollbacks and exports of whole checkpoints | promise | caused by a fix | **fixed**: `test_a_damaged_entry_bars_no_rollback_to_an_earlier_checkpoint` |
+| [a damaged entry blocks rollbacks](bugs/synced-copies-are-mixed.md) | One damaged entry of the log blocks rollbacks and exports of whole checkpoints | promise | caused by a fix | **fixed**: `test_a_damaged_entry_bars_no_rollback_to_an_earlier_checkpoint` |
 | [an export no longer loads](bugs/an-export-drops-what-is-no-tensor.md) | An export with a `deque` or NumPy keys does not load | promise | caused by a fix | **fixed**: `tests/job/test_job_exports.py` |
 | [plain saves (kept)](bugs/a-fourth-launch-destroys-a-save.md) | A script that amends each save fills the disk with kept copies | promise | caused by a fix | **fixed**: `test_a_script_that_amends_each_save_does_not_fill_the_disk` |

@@ -28,7 +28,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K14](../docs/drill.md) | A fault loses state that a `Job` has not declared, and `join` misses a change of state between `begin` and `finish` | wrong | known | **open**: Not tried; no test |
 | [K19](bugs/own-shards-resume-inexactly-on-other-workers.md) | A rank's own shards miss or repeat samples after a resume on another number of workers, with a warning | wrong | known | **open**: Not tried; xfail `test_a_ranks_own_sampler_resumes_exactly_on_fewer_workers` |
 | [K20](bugs/running-statistics-saw-repeats.md) | With one pass over a short step's batches, running statistics see repeats | wrong | known | **partly**: `test_one_pass_over_a_short_step_leaves_no_repeat_in_running_statistics`. Left: a script that reads one batch ahead; xfail `test_running_statistics_have_no_repeat_if_batches_are_read_one_ahead` |
-| [the report miscounts after an undone rollback](bugs/the-report-miscounts-after-an-undone-rollback.md) | The report miscounts kept steps after an undone rollback | wrong | known | **partly**: `test_only_the_branch_that_was_left_is_lost_when_a_rollback_is_undone`. Left: a rollback by name to the older of two checkpoints of one step; no test |
 | [accelerate resume reopens a finished epoch](bugs/accelerates-resume-reopened-a-finished-epoch.md) | Accelerate's resume reopens an epoch that `break` had ended | wrong | known | **partly**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `accelerate plain break`. Left: a kill between that save and the next epoch. Taking every `break` for the end lost samples, and was undone; xfail `test_a_kill_after_a_break_and_its_save_does_not_reopen_the_epoch` |
 | [lightning sigterm saves half an update](bugs/lightnings-sigterm-saved-half-an-update.md) | With `save_on_exception`, SIGTERM makes Lightning save half an update | wrong | known | **partly**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `lightning_ends_the_update_in_which_sigterm_comes`. Left: a signal that also kills loader processes. Blocking it there hung their decoders, and was undone; xfail `test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_too` |
 | [a dataset that grows is an epoch late](bugs/a-growing-dataset-is-an-epoch-late.md) | A dataset that a task grows is an epoch late, and its checkpoint does not resume | wrong | known | **partly**: `test_an_epoch_has_the_items_that_the_last_ones_tasks_left_and_resumes`. Left: a `Stream`'s shards, with a warning. Refusing that ended sound jobs, and was undone; xfail `test_a_streams_epoch_has_the_shards_that_the_last_ones_tasks_left` |
@@ -52,8 +51,11 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [report error when gradients cancel](bugs/the-reported-error-hides-a-runaway.md) | `report.error` is far off if the workers' gradients nearly cancel | wrong | caused by a fix | **open**: One attempt helped little; xfail `test_the_reported_error_is_true_if_each_worker_keeps_a_large_part_that_cancels` |
 | [a load cuts off an objects tensor](bugs/a-load-overwrote-a-scripts-constant.md) | A load cuts an object's tensor off from others that hold it | wrong | caused by a fix | **partly**: `test_a_tensor_that_an_object_shares_stays_shared`. Left: in the wrapper's first copy, a tensor that differs from rank 0's; no test |
 | lightning checkpoint of a resumed validation has no order | A checkpoint of Lightning's resumed validation lacks the epoch's order, so a second resume repeats samples | wrong | new | **open**: Not tried; no test |
-| a drained host sums its next stage into this one | With two stages under one `--launch`, a drained host's next command enters the running stage | wrong | new | **open**: Not tried; no test |
-| a shell with a rank returns | As K7, for commands that name their rank, if the shell is killed in the first job | wrong | new | **open**: Not tried; no test |
+| compare forms (gan) | With several losses, `ringsum compare` still reads the progress bar | wrong | new | **open**: Not tried; no test |
+| a drill passes a dataclass | A drill misses a small difference in a tensor inside a logged dataclass | wrong | new | **open**: Not tried; no test |
+| [the report follows the wrong branch](bugs/the-report-miscounts-after-an-undone-rollback.md) | After two rollbacks, the report counts an abandoned run's steps as kept | wrong | new | **open**: Not tried; no test |
+| accelerate no grad generator loses the place | Accelerate's resume repeats the epoch if its batches pass through a generator under `no_grad` | wrong | caused by a fix | **open**: Not tried; no test |
+| lightning overrides the scripts set epoch | Under Lightning, the script's own `set_epoch` of a reloaded stream is overwritten | wrong | caused by a fix | **open**: Not tried; no test |
 | [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **open**: Not tried; no test |
 | [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **open**: Not tried; no test |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
@@ -77,7 +79,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K44](bugs/each-hang-costs-a-timeout.md) | A ring that may not skip waits `step_timeout` for each hung script in turn, and any ring may wait for a returning worker that cannot gain on it | hang | known | **open**: Not tried; xfail `a_ring_that_may_not_skip_pays_one_timeout_for_scripts_that_hang_a_step_apart`, which shows a part |
 | [K46](known-issues-of-0.1.0.md) | A worker that is away when the job ends raises, and its restart waits in `join` | hang | known | **open**: Not tried; no test |
 | [a restart makes the job wait for a hung worker](bugs/a-restart-makes-the-job-wait-for-a-hung-worker.md) | A small ring that is going on without a hung worker stands still once another worker restarts | hang | known | **open**: Not tried; xfail `test_a_ring_that_skips_a_hung_worker_goes_on_while_another_restarts` |
-| a late host with its own command undoes the result | A late host with a command of its own reopens a launch that has succeeded | hang | caused by a fix | **open**: Not tried; no test |
+| [a late host with its own command undoes the result](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A late host with a command of its own reopens a launch that has succeeded | hang | caused by a fix | **open**: Hosts may no longer differ in their commands, with an upgrade step; no test |
 | [K30](bugs/a-cut-off-leaver-ends-the-job.md) | With `min_workers=1`, a worker that leaves while the others are cut off evicts them all and exits, which ends the job | crash | known | **open**: Not tried; xfail `a_job_outlives_a_leaver_that_was_cut_off_from_all_the_rest` |
 | [K39](waits-in-vain.md) | In lockstep, two pauses under 0.1 s apart count as one, and can end the job | crash | known | **open**: Not tried; no test |
 | [K40](../docs/pytorch.md) | Ctrl-C cannot be survived in a `Loader`'s short step, a replica's `backward()` or a collective | crash | known | **open**: Not tried; no test |
@@ -92,6 +94,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a restart in an outage fails at once](bugs/a-slowdown-ends-a-resume.md) | A launch fails at once if its object store drops connections from the first request | crash | new | **open**: Not tried; xfail `test_a_resume_outlasts_dropped_connections_from_its_first_request` |
 | lightning resume crashes if a cycled stream is uneven | Lightning's resume raises `CallMismatch` if a cycled stream is longer on some ranks | crash | caused by a fix | **open**: Not tried; no test |
 | [a rerun with a flag on one rank is refused](bugs/a-restarted-shell-enters-its-second-job.md) | A finished job of `join` is refused when it is run again with a new command line on only some ranks | crash | caused by a fix | **open**: Kept as the cost of K7's fix, with an upgrade step; no test |
+| lightning cannot predict on its train dataloader | Lightning cannot predict on `trainer.train_dataloader` after a fit | crash | caused by a fix | **open**: Not tried; no test |
 | [K47](breaking-the-core.md) | A healthy, overloaded member can be evicted when a tenth of a large ring goes silent | promise | known | **open**: Not tried; xfail `an_overloaded_member_keeps_its_place_when_a_tenth_of_the_ring_goes_silent` |
 | [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **open**: Not tried; no test |
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **open**: Not tried; xfail `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`, which shows a part |
@@ -121,6 +124,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [ordinary data is refused](bugs/unseeded-augmentation-hides-a-ranks-part.md) | Whole data with unseeded augmentation, and no labels or rare ones, is refused at a new job's launch | promise | caused by a fix | **open**: Kept as the cost of K13's fix, with an upgrade step; no test |
 | [skip at save](bugs/a-skip-in-the-saving-step-is-not-saved.md) | A resume from a step that the script had just skipped is not bit for bit | promise | new | **open**: Not tried; xfail `test_a_resume_is_exact_though_the_saving_step_was_skipped` |
 | lightning test ignores sigterm | Lightning's `test()` ignores SIGTERM | promise | caused by a fix | **open**: Not tried; no test |
+| [sigterm kills a capturing shell](bugs/sigterm-kills-tee-and-the-save.md) | SIGTERM kills a shell that captures the script's output, or a named pipe's reader, and the next `print` fails the save | promise | new | **open**: No fix was built; xfail `test_a_script_can_print_while_it_saves_though_its_shell_captures_the_output` |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **open**: Not tried; no test |
 | [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **open**: Not tried; no test |
@@ -190,6 +194,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a time limit cuts the export and slurm says completed](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A time limit cuts the export off, and Slurm says that the job has completed | wrong | known | **fixed**: `test_a_job_succeeds_only_once_its_export_is_whole` |
 | [compare reads the progress bar](bugs/compare-reads-the-progress-bar.md) | `ringsum compare` takes the progress bar's loss for the validation's | wrong | known | **fixed**: `test_it_reads_the_loss_that_the_script_printed_last` |
 | [status says stepping while no step is made](bugs/status-says-stepping-while-no-step-is-made.md) | The status says STEPPING while no step is made | wrong | known | **fixed**: `test_rounds_that_sum_nothing_are_not_taken_for_steps` |
+| [the report miscounts after an undone rollback](bugs/the-report-miscounts-after-an-undone-rollback.md) | The report miscounts kept steps after an undone rollback | wrong | known | **fixed**: `test_only_the_branch_that_was_left_is_lost_when_a_rollback_is_undone`. A rollback to the older of two checkpoints of one step has its own row |
 | [a host of an ended launch sums in the next](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A rebooted host runs an ended launch's command inside the next launch | wrong | known | **fixed**: `test_a_host_that_repeats_an_ended_launch_takes_no_seat_in_the_next` |
 | [a launch succeeds without running](bugs/a-launch-succeeds-without-running.md) | A launch that overlaps another exits with 0, and never runs | wrong | known | **fixed**: `test_a_launch_that_overlaps_another_runs_after_it` |
 | [accelerates own epoch count repeats an old epoch](bugs/a-scripts-own-epoch-count-repeated-an-epoch.md) | A loop over `range(loader.epoch, n)` repeats the epoch of a checkpoint of 0.1.0 | wrong | known | **fixed**: `test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order`, case `0.1.0-accelerate-plain` |
@@ -266,6 +271,12 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a fused optimizer passes the guard](bugs/an-overflow-blocked-a-save.md) | A fused optimizer passes the guard against overflows, though its scaler found none | wrong | new | **fixed**: `test_no_update_is_made_of_the_gradients_that_stand_for_an_overflow` |
 | [a later pass of no weight](bugs/a-weight-held-for-one-pass.md) | A later summed pass with weight 0 on all workers clears the earlier passes | wrong | new | **fixed**: It is refused: `test_a_later_pass_that_has_no_weight_anywhere_is_refused` |
 | [kills in order](bugs/kills-in-order-meet-an-epochs-last-batch.md) | Workers that are killed in order take an epoch's last batch with them | wrong | caused by a fix | **fixed**: `test_workers_that_are_killed_in_order_take_no_batch_with_them` |
+| [a drained host sums its next stage into this one](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | With two stages under one `--launch`, a drained host's next command enters the running stage | wrong | new | **fixed**: `test_a_drained_hosts_next_command_takes_no_seat_in_the_launch_that_it_left` |
+| [a shell with a rank returns](bugs/a-restarted-shell-enters-its-second-job.md) | As K7, for commands that name their rank, if the shell is killed in the first job | wrong | new | **fixed**: `test_a_lost_worker_with_a_command_of_its_own_does_not_found_the_next_job` |
+| [a drain cuts the export and the job succeeds](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain cuts an export off while other scripts still run, and the job succeeds | wrong | new | **fixed**: `test_a_host_that_leaves_in_its_export_stops_the_generation_though_others_still_run` |
+| [a drain skips the next stage](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | After a drain, the next stage under that `--launch` exits with 0, and never runs | wrong | new | **fixed**: `test_a_drained_hosts_next_command_takes_no_seat_in_the_launch_that_it_left` |
+| [a launchs name used again runs nothing](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A loop that uses a `--launch` and its command again exits with 0, and runs nothing, where 0.2.0 ran it | wrong | caused by a fix | **no bug**: `--launch` has always promised that. The changelog has the upgrade step |
+| [compare forms (list)](bugs/compare-reads-the-progress-bar.md) | `ringsum compare` takes the first of a printed list of losses | wrong | caused by a fix | **fixed**: `test_it_reads_the_loss_that_the_script_printed_last` |
 | [a loader is forked while the log holds a lock](bugs/a-loader-is-forked-inside-the-logs-lock.md) | A loader process is forked while the log holds a lock | hang | known | **fixed**: `test_no_loader_process_is_forked_while_the_log_holds_a_lock` |
 | [an epochs end kills a loader inside its read](bugs/a-loader-is-killed-inside-its-read.md) | An epoch's end kills a loader process that holds a lock | hang | known | **fixed**: `test_a_loader_process_finishes_the_read_that_it_has_begun` |
 | [zero with tied weights hangs at the start](bugs/zero-hung-with-tied-weights.md) | ZeRO with tied weights hangs at the start | hang | known | **fixed**: `test_in_a_replica[zero_starts_alike_with_tied_weights]` |
@@ -302,6 +313,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [leader flush](bugs/flushes-were-guessed-from-the-last-turn.md) | `flush_every` on rank 0 alone ends the job | crash | caused by a fix | **fixed**: `test_one_worker_alone_may_ask_for_flushes` |
 | [a functions shards (refused)](bugs/a-save-keeps-one-shard.md) | A whole distributed save is refused for a scheduler's state beside it | crash | caused by a fix | **fixed**: `a_save_that_would_lack_a_shard_fails` |
 | [plain saves (gzip)](bugs/an-unclosed-file-is-confirmed-torn.md) | A save that copies an open gzip file is refused as torn | crash | caused by a fix | **fixed**: The check was undone, and the reproducer passes; no test |
+| [a host back during the export refuses the next launch](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A host that reboots during an export gets the next launch refused | crash | caused by a fix | **fixed**: `test_a_host_that_repeats_a_nameless_launch_alone_gives_way_to_the_next` |
+| [compare forms (stderr)](bugs/compare-reports-a-false-gap.md) | `ringsum compare` refuses a script that redirects `sys.stderr` | crash | caused by a fix | **fixed**: By its author's word; no test |
 | [a second job is deaf after a late sigterm](bugs/a-stop-at-a-jobs-end-misses-the-next-job.md) | After SIGTERM in a `Job`'s last step, the script's next `Job` ignores SIGTERM | promise | known | **fixed**: `test_sigterm_in_a_jobs_last_step_stops_the_scripts_next_job` |
 | [a job with another secret ends a live one](bugs/a-job-with-another-secret-ends-a-live-one.md) | A job with the same name and another secret ends a live one | promise | known | **fixed**: `test_a_later_generation_with_another_secret_leaves_a_live_run_alone` |
 | [a resume straight after a pause does not run](bugs/a-resume-straight-after-a-pause-does-not-run.md) | A resume straight after `ringsum pause` exits without running | promise | known | **fixed**: `test_the_same_command_resumes_a_job_as_soon_as_pause_has_returned` |
@@ -327,3 +340,4 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a damaged entry blocks rollbacks](bugs/synced-copies-are-mixed.md) | One damaged entry of the log blocks rollbacks and exports of whole checkpoints | promise | caused by a fix | **fixed**: `test_a_damaged_entry_bars_no_rollback_to_an_earlier_checkpoint` |
 | [an export no longer loads](bugs/an-export-drops-what-is-no-tensor.md) | An export with a `deque` or NumPy keys does not load | promise | caused by a fix | **fixed**: `tests/job/test_job_exports.py` |
 | [plain saves (kept)](bugs/a-fourth-launch-destroys-a-save.md) | A script that amends each save fills the disk with kept copies | promise | caused by a fix | **fixed**: `test_a_script_that_amends_each_save_does_not_fill_the_disk` |
+| [a lost finisher fails the job](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A host that is lost just after its `Job` has ended fails the job | promise | caused by a fix | **fixed**: `test_a_job_succeeds_only_once_its_export_is_whole` |

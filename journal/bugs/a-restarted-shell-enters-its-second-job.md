@@ -7,6 +7,7 @@
 **Cause.** Only `ringsum run` counts a shell's jobs across its processes.
 
 **Fix.** A worker carries a digest of its command line and folder. A run's view lists those that finished the runs before it, and admits none of them.
+An independent attack found that the first version missed a restart that came as the second job gathered, if each worker had its own `--rank`.
 Comparing a restart with the last bearer of its name was the other way. It would refuse `train.py || train.py --resume`, unattended, with no sign of a second job.
 
 **Cost.** Up to five bytes a member in a view, and as many for each finished command. If only some workers change their command between two runs, those that did not are refused at the start.

@@ -6,7 +6,7 @@
 
 **Cause.** Both commands had the allocation's `RINGSUM_LAUNCH`, and an ended launch was known by that alone.
 
-**Fix.** An ended launch settles only the commands that it ran.
+**Fix.** An ended launch settles only the command that it ran.
 
 **Cost.** None.
 

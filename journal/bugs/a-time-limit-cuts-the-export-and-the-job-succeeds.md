@@ -6,8 +6,8 @@
 
 **Cause.** The rules left out a finisher that was signalled or silent, and took the others' zeros.
 
-**Fix.** After a signal the script runs again, or the job ends with 75. A finisher whose host is lost fails the job.
+**Fix.** After a signal or a lost host the script runs again, or the job ends with 75. An independent attack found that the first version missed a drain while other scripts still ran, and failed the job for any lost finisher.
 
-**Cost.** A host that is lost between its `Job`'s end and its script's now fails a job whose checkpoint is safe.
+**Cost.** What follows a `Job` in its script may run twice.
 
 **Test.** `test_a_job_succeeds_only_once_its_export_is_whole`, in `tests/launch/test_launches_in_a_row.py`.

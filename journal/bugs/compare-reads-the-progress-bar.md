@@ -6,7 +6,7 @@
 
 **Cause.** The pattern missed a wrapped number, so an earlier match stood.
 
-**Fix.** It takes wrapped and quoted numbers, skips a `Job`'s bar, and shows the line that it used.
+**Fix.** It takes wrapped and quoted numbers, skips a `Job`'s bar, and shows the line that it used. The first version also took the first of a list of losses, which an independent attack found.
 
 **Cost.** None.
 

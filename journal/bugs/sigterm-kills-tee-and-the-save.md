@@ -6,7 +6,7 @@
 
 **Cause.** The launcher signalled the whole process group.
 
-**Fix.** It spares what reads, through a pipe, from a process that has joined or handles SIGTERM. A scheduler that signals every process still kills a `tee`.
+**Fix.** It spares what reads, through a pipe, from a process that has joined or handles SIGTERM. **It stays open** under a scheduler that signals every process, for a named pipe, and for a shell that captures the output, which has an expected failure. Sparing that shell would let it run its next command.
 
 **Cost.** None.
 

@@ -91,6 +91,19 @@ def test_a_shells_finished_command_does_not_found_the_next_ones_job(crew, monkey
     assert REFUSAL in str(ask(restart, JOIN))
 
 
+def test_a_lost_worker_with_a_command_of_its_own_does_not_found_the_next_job(crew, monkeypatch):
+    def start(command, rank):
+        (folder := crew.folder / f"{command}{rank}").mkdir(exist_ok=True)
+        monkeypatch.chdir(folder)
+        return crew.start([rank])[0]
+
+    ask(workers := [start("a", rank) for rank in range(3)], JOIN)
+    lose_the_last(workers)
+    ask(workers, "ring.close()")
+    tell([start("b", 0), start("b", 1)], JOIN)
+    assert REFUSAL in str(ask([start("a", 2)], JOIN))
+
+
 FOLDS = """
 import os, pathlib, sys, time, numpy, ringsum
 tried = pathlib.Path("tried")

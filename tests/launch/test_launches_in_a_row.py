@@ -6,7 +6,18 @@ from pathlib import Path
 
 import pytest
 from hosts import SCRIPT, hosts  # noqa: F401
-from ringsum.launch.roster import CLOSING, host_of
+from ringsum.launch import rules
+from ringsum.launch.roster import (
+    CHANGING,
+    CLOSING,
+    GATHERING,
+    RUNNING,
+    Report,
+    Roster,
+    Seat,
+    Terms,
+    host_of,
+)
 from support import until
 
 STAGED = SCRIPT.replace('"finish"', '"finish-" + sys.argv[1]')
@@ -51,6 +62,33 @@ def test_a_host_that_repeats_an_ended_launch_takes_no_seat_in_the_next(hosts, fi
     hosts.await_steps(*"ab")
 
 
+def test_a_drained_hosts_next_command_takes_no_seat_in_the_launch_that_it_left(hosts):
+    stage(hosts, "pretrain", "one").start(*"abc")
+    hosts.await_steps(*"abc")
+    assert hosts.cli("drain", "c").returncode == 0 and hosts.codes("c") == [0]
+    stage(hosts, "tune", "one").start("c")
+    assert hosts.codes("c") == [1] and "Give every host the same" in hosts.log("c")
+
+
+def test_a_host_that_repeats_a_nameless_launch_alone_gives_way_to_the_next(hosts):
+    stage(hosts, "pretrain", "").start(*"abc")
+    assert finish(hosts, "pretrain", *"abc") == [0] * 3
+    hosts.start("c")
+    until(lambda: hosts.roster().phase == GATHERING and is_listed(hosts, "c"))
+    stage(hosts, "tune", "").start(*"abd")
+    assert finish(hosts, "tune", *"abd") == [0] * 3
+
+
+def test_a_host_that_leaves_in_its_export_stops_the_generation_though_others_still_run():
+    seats = [Seat("a/1", 1), Seat("b/1", 1)]
+    roster = Roster("shape", 1, phase=RUNNING, present=["a/1", "b/1"], size=2, seats=seats)
+    running = Report("shape", 2, roll=1, ticket=1, is_in_a_ring=True, has_finished=True)
+    reports = {"a/1": running._replace(is_leaving=True, is_done=True, code=143), "b/1": running}
+    sight = rules.Sight(reports, 0, 0, lambda: None, set)
+    roster = rules.decide(roster, Terms(2, 1, 1, 3, 60, 10, "shape"), sight)
+    assert (roster.phase, roster.seats) == (CHANGING, seats)
+
+
 def test_a_launch_that_overlaps_another_runs_after_it(hosts):
     stage(hosts, "pretrain", "one").start(*"abc")
     hosts.await_steps(*"abc")
@@ -88,7 +126,7 @@ def test_the_same_command_resumes_a_job_as_soon_as_pause_has_returned(hosts):
     [
         (signal.SIGTERM, "ab", 75, "half"),
         (signal.SIGTERM, "a", 0, "whole"),
-        (signal.SIGKILL, "a", 1, "half"),
+        (signal.SIGKILL, "a", 0, "whole"),
     ],
 )
 def test_a_job_succeeds_only_once_its_export_is_whole(hosts, number, struck, code, export):

@@ -89,6 +89,16 @@ def test_a_script_can_print_into_a_pipe_while_it_saves(tmp_path, output):
     assert (tmp_path / "log").read_text() == "last words\n"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the signal kills the reading shell")
+def test_a_script_can_print_while_it_saves_though_its_shell_captures_the_output(tmp_path):
+    (tmp_path / "go").touch()
+    front = """echo 'print("last words"); open("printed", "w")' >> train.py; said=$("$@")"""
+    with training(tmp_path, front) as (launcher, _):
+        launcher.terminate()
+        launcher.wait(120)
+    assert (tmp_path / "printed").exists()
+
+
 def test_a_replicas_script_can_print_while_it_saves_though_its_shell_has_died(tmp_path):
     (tmp_path / "go").touch()
     front = """echo 'print("last words"); open("printed", "w")' >> train.py

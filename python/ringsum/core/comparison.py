@@ -1,7 +1,6 @@
 """What a worker tells `ringsum compare`. Its output is all that every launcher brings back."""
 
 import os
-import sys
 
 from ringsum.core.widths import is_compression_off
 
@@ -14,4 +13,4 @@ def proof(*, is_exact: bool) -> str:
 
 def report_a_gradient() -> None:
     if SEED in os.environ:
-        sys.stderr.write(proof(is_exact=is_compression_off()) + "\n")
+        os.write(2, f"{proof(is_exact=is_compression_off())}\n".encode())

@@ -221,7 +221,6 @@ class Agent:
             self._terms.hosts,
             self._meeting.address,
             self._terms.launch,
-            self._terms.command,
             is_leaving=self._left_at is not None and not self._has_done_its_part,
             heeds_a_warning=self._warning > 0 and self._parting_code == 128 + self._warning,
             has_given_up=self._has_given_up or self._left_at is not None,

@@ -149,12 +149,14 @@ class Delegate:
     def _survey(self, roster: Roster) -> bool:
         reports, terms = self._board.reports(roster), self._terms
         is_rival = roster.launch == terms.launch and roster.phase in (GATHERING, RUNNING)
+        if roster.phase == GATHERING and any(each.shape == roster.shape for each in roster.earlier):
+            is_rival = False  # A host that has rebooted repeats it, and may have to give way.
         for other, report in reports.items() if is_rival and not roster.is_of(terms) else ():
             if roster.is_of(report) and report.roll > (self._first_roll or 0):
                 raise SettingError(
                     f"this agent has {terms.shape}, and that on {host_of(other)} has "
                     f"{roster.shape}. Give every host the same, or this job a name of its own. "
-                    "Hosts may have different commands if they have the same --launch"
+                    "For what differs between hosts, have the script read RINGSUM_HOST"
                 )
         ages = self._since_roll, self._since_epoch
         sight = rules.Sight(reports, *ages, self._stepping, partial(self._lost, roster))

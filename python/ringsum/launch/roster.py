@@ -25,11 +25,9 @@ class Terms(NamedTuple):
     wait: float
     lost_after: float
     shape: str
-    """The options that all agents must share, in words."""
+    """The options and the command that all agents must share, in words."""
     names: frozenset[str] = frozenset()
     launch: str = ""
-    command: str = ""
-    """A digest. The hosts of a launch that has a name may each have their own."""
 
 
 class Report(NamedTuple):
@@ -40,7 +38,6 @@ class Report(NamedTuple):
     address: str = ""
     """Its MASTER_ADDR:MASTER_PORT for the next generation."""
     launch: str = ""
-    command: str = ""
     first_roll: int = 0
     roll: int = 0
     is_leaving: bool = False
@@ -86,13 +83,13 @@ class Outcome(NamedTuple):
 
     identity: str
     launch: str
-    commands: list[str]
+    shape: str
     code: int
     is_held: bool
 
     def settles(self, terms: Terms) -> bool:
         """Whether an agent that comes with these terms has nothing left to run."""
-        is_its = self.launch == terms.launch and terms.command in self.commands
+        is_its = (self.launch, self.shape) == (terms.launch, terms.shape)
         return bool(self.launch) and is_its and self.code != LOST
 
 
@@ -106,8 +103,6 @@ class Roster:
     launch: str = ""
     """What the user calls this launch."""
     identity: str = field(default_factory=lambda: secrets.token_hex(8))
-    commands: list[str] = field(default_factory=list)
-    """Of all its agents so far."""
     serial: int = 0
     phase: str = GATHERING
     epoch: int = 0
@@ -154,7 +149,7 @@ class Roster:
     @property
     def outcomes(self) -> list[Outcome]:
         """Of the launches that have ended, which may include this one."""
-        own = [Outcome(self.identity, self.launch, self.commands, self.code, self.is_held)]
+        own = [Outcome(self.identity, self.launch, self.shape, self.code, self.is_held)]
         return (self.earlier + own * (self.phase == ENDED))[-_OUTCOMES_KEPT:]
 
     def successor(self, terms: Terms, buckets: int) -> "Roster":

@@ -82,8 +82,6 @@ class _Decision:
         if not own:
             return
         roster, self.wanted = self.roster, max(report.hosts for report in own)
-        if roster.phase in (GATHERING, RUNNING):
-            roster.commands = sorted({*roster.commands, *(report.command for report in own)})
         if self._is_abandoned(own):
             self._begin_afresh()
         elif roster.phase == GATHERING:
@@ -241,12 +239,15 @@ class _Decision:
         staying = {seat: report for seat, report in seats.items() if not report.is_leaving}
         failed = [report for report in staying.values() if report.code or report.is_lost]
         succeeded = [report for report in staying.values() if report.is_done and not report.code]
+        is_past_its_job = any(it.is_leaving and it.has_finished for it in seats.values())
         is_short = len(seats) < roster.size or any(map(self._is_silent, seats))
 
         if any(map(_has_the_result, seats.values())):
             roster.has_a_result = True
             self._enter(CLOSING)
-        elif leaving and (roster.is_whole or not is_live or not self._has_enough()):
+        elif leaving and (
+            roster.is_whole or is_past_its_job or not is_live or not self._has_enough()
+        ):
             self._enter(CHANGING, f"{_hosts(leaving)} must leave, so all workers get SIGTERM")
         elif any(report.is_paused for report in seats.values()):
             self._enter(PAUSING)
@@ -316,13 +317,13 @@ class _Decision:
         reports = [self._report(seat) for seat in roster.seats]
         is_signalled = any(report.is_leaving for report in reports)
         finishers = [report.code for report in reports if _has_the_result(report)]
-        silent = map(self._report, filter(self._is_silent, roster.seats))
-        if finishers and any(report.has_finished for report in silent):
-            finishers.append(_FAILED)
-        # A signal has cut off what a script does after its `Job`, so that must be done again.
-        is_cut_short = any(it.has_finished and it.is_leaving and it.code for it in reports)
+        # What a script does after its `Job`, such as an export, must then be done again.
+        is_cut_short = any(
+            report.has_finished and (self._is_silent(seat) or (report.is_leaving and report.code))
+            for seat, report in zip(roster.seats, reports, strict=True)
+        )
         if any(finishers) or (finishers and not is_cut_short):
-            self._end(_worst(finishers), "a worker failed or was lost after the last checkpoint")
+            self._end(_worst(finishers), "a worker failed after the last checkpoint")
         elif roster.phase == CLOSING and not is_cut_short:
             codes = {seat: self._final_code(seat) for seat in roster.seats}
             hosts = some_of(host_of(s.agent) or s.last_host for s, code in codes.items() if code)

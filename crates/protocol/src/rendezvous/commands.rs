@@ -27,11 +27,12 @@ pub fn finished_before<'a>(
     commands.split_off(commands.len().saturating_sub(MOST_KEPT))
 }
 
-/// Whether `ahead` has finished the very command that `behind` runs, and gone on to another.
-pub fn has_gone_on(ahead: &Peer, behind: &Peer, finished: &View) -> bool {
-    let is_finished = |command| {
-        finished.finished_commands.contains(&command)
-            || finished.find(&ahead.name).is_some_and(|(before, _)| before.command == command)
-    };
-    behind.command != 0 && is_finished(behind.command) && !is_finished(ahead.command)
+/// Whether `ahead` has gone on to another command, while `behind` runs one that `ahead` has
+/// finished, or the one in which it `was_lost` itself.
+pub fn has_gone_on(ahead: &Peer, behind: &Peer, finished: &View, was_lost: bool) -> bool {
+    let ran = |worker: &Peer| finished.find(&worker.name).map(|(before, _)| before.command);
+    let is_finished =
+        |command| finished.finished_commands.contains(&command) || ran(ahead) == Some(command);
+    let repeats = is_finished(behind.command) || (was_lost && ran(behind) == Some(behind.command));
+    behind.command != 0 && repeats && ran(ahead).is_some() && !is_finished(ahead.command)
 }

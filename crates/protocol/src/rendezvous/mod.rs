@@ -217,8 +217,9 @@ impl Rendezvous {
     /// Whether the first has finished the job that the second has come for.
     fn is_beyond(&self, (ahead, its): (&Peer, Turn), (behind, others): (&Peer, Turn)) -> bool {
         let finished = self.last_run.as_ref().filter(|last| last.note.is_closing(&last.view));
-        its.is_beyond(others, self.was_lost(behind))
-            || finished.is_some_and(|last| commands::has_gone_on(ahead, behind, &last.view))
+        let was_lost = self.was_lost(behind);
+        its.is_beyond(others, was_lost)
+            || finished.is_some_and(|it| commands::has_gone_on(ahead, behind, &it.view, was_lost))
     }
 
     fn was_lost(&self, worker: &Peer) -> bool {

@@ -17,7 +17,7 @@ from ringsum.core.comparison import SEED, proof
 from ringsum.core.errors import Error
 
 _NUMBER = r"[-+]?(?:(?:\d+\.?\d*|\.\d+)(?:e[-+]?\d+)?|nan\b|inf\b)"
-_LOSS = rf"(?i)loss[\"']?\s*[=:]?\s*(?:[a-z][\w.]*\()?[\[\"']*({_NUMBER})"
+_LOSS = rf"(?i)loss[\"']?\s*[=:]?\s*(?:[a-z][\w.]*\((?:\[(?=[^], ]*\]))?)?[\"']?({_NUMBER})"
 _OWN_PROGRESS = re.compile(r"epoch \d+:.*, \d+ workers\]")
 """A `Job`'s bar has the last batch's training loss."""
 _GATE_PERCENT = 0.4

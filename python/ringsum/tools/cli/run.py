@@ -128,8 +128,8 @@ def run(
         layout = Layout(per_host, processes, group or Group.JOB)
         shape = f"ringsum {_core.VERSION} with --per-host {per_host}"
         shape += f" --processes {processes} --group {layout.group.value}" if processes else ""
-        digest = f"{zlib.crc32(os.fsencode(shlex.join(command))):08x}"
-        shape += "" if launch else f" and a command whose digest is {digest}"
+        digest = zlib.crc32(os.fsencode(shlex.join(command)))
+        shape += f" and a command whose digest is {digest:08x}"
         terms = Terms(
             hosts=hosts,
             min_hosts=min_hosts or (hosts + 1) // 2,
@@ -140,7 +140,6 @@ def run(
             shape=shape,
             names=frozenset(expand(names)),
             launch=launch,
-            command=digest,
         )
         name = host or socket.gethostname()
         raise typer.Exit(_run_an_agent(command, layout, terms, name, grace, printer))

@@ -1,0 +1,86 @@
+"""A job outlives one bad member of etcd, and its own old writes there."""
+
+import contextlib
+import os
+import socket
+import subprocess
+
+import pytest
+from open_bugs import is_open
+from ringsum import _core
+from support import hold_a_port, until
+
+SECRET, KEY = "s" * 32, "ringsum/job/ring"
+
+
+@pytest.fixture
+def start_etcd(tmp_path):
+    """Starts a member with each list of flags, and returns their addresses."""
+
+    def start(scheme, *flags):
+        clients, peers = (
+            [hold_a_port(stack.enter_context(socket.socket())) for _ in flags] for _ in range(2)
+        )
+        for at, own in enumerate(flags):
+            command = [
+                *("etcd", "--logger=zap", f"--name=m{at}", *own),
+                f"--listen-client-urls={scheme}://{clients[at]}",
+                f"--advertise-client-urls={scheme}://{clients[at]}",
+                f"--listen-peer-urls=http://{peers[at]}",
+                f"--initial-advertise-peer-urls=http://{peers[at]}",
+                "--initial-cluster=" + ",".join(f"m{n}=http://{it}" for n, it in enumerate(peers)),
+            ]
+            env, quiet = os.environ | {"NO_PROXY": "*"}, subprocess.DEVNULL
+            member = subprocess.Popen(command, cwd=tmp_path, env=env, stderr=quiet)
+            stack.callback(stack.enter_context(member).kill)
+        return clients
+
+    with contextlib.ExitStack() as stack:
+        yield start
+
+
+def reading(url):
+    """How a new client's first read ends. None if no member answers."""
+    try:
+        _core.Store(url, SECRET).read(KEY)
+    except ConnectionError:
+        return None
+    except PermissionError as error:
+        return str(error)
+    return "answered"
+
+
+@is_open("one-etcd-members-certificate-stops-workers")
+def test_two_members_of_etcd_serve_while_the_thirds_certificate_has_expired(
+    start_etcd, tmp_path, monkeypatch
+):
+    def openssl(line):
+        subprocess.run(["openssl", *line.split()], cwd=tmp_path, check=True, capture_output=True)
+
+    new_key = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
+    openssl(f"req -x509 {new_key} -subj /CN=ca -keyout ca.key -out ca.crt")
+    openssl(f"req {new_key} -subj /CN=etcd -keyout key -out request")
+    (tmp_path / "names").write_text("subjectAltName=IP:127.0.0.1\n")
+    for name, days in ("good", 1), ("expired", -1):
+        signed = "-CA ca.crt -CAkey ca.key -CAcreateserial -extfile names"
+        openssl(f"x509 -req -in request {signed} -days {days} -out {name}")
+    monkeypatch.setenv("RINGSUM_ETCD_CACERT", str(tmp_path / "ca.crt"))
+    flags = (["--key-file=key", f"--cert-file={name}"] for name in ("good", "good", "expired"))
+    members = start_etcd("https", *flags)
+    until(lambda: all(reading(f"etcds://{member}") for member in members))
+
+    # Each client begins at a random member, and 60 all miss the third once in 10^10 runs.
+    url = "etcds://" + ",".join(members)
+    assert {until(lambda: reading(url)) for _ in range(60)} == {"answered"}
+
+
+@is_open("a-jobs-own-writes-fill-etcd")
+def test_a_key_that_is_written_again_and_again_does_not_fill_etcd(start_etcd):
+    (member,) = start_etcd("http", [f"--quota-backend-bytes={1 << 20}", "--backend-batch-limit=1"])
+    store, written = _core.Store(f"etcd://{member}", SECRET), 0
+    until(lambda: reading(f"etcd://{member}"))
+    while written < 400:
+        try:
+            written += store.swap(KEY, store.read(KEY)[0], os.urandom(16 << 10))
+        except ConnectionError as error:
+            assert "space exceeded" not in str(error), f"after {written} writes"

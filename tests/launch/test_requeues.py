@@ -1,0 +1,75 @@
+"""A job that is warned of its time limit ends with the code for a requeue, and requeues itself."""
+
+import signal
+import subprocess
+from pathlib import Path
+
+from open_bugs import given, is_open
+from ringsum.core.errors import LOST
+from staged_fleet import fleet  # noqa: F401
+
+BATCH_SCRIPT = Path(__file__).parents[2] / "examples/fleet/job.sbatch"
+SECONDS_LEFT = 300
+
+
+def results(fleet):
+    """What `ringsum hosts --result` goes by."""
+    return [(outcome.code, outcome.is_held) for outcome in fleet.roster.outcomes]
+
+
+def test_a_job_that_saves_at_the_warning_asks_for_a_requeue(fleet):
+    fleet.start("abc")
+    fleet.signal_all()
+    fleet.wait(SECONDS_LEFT)
+    assert results(fleet) == [(LOST, False)]
+
+
+@is_open("a-store-that-stalls-at-the-warning-costs-the-requeue")
+def test_a_job_asks_for_a_requeue_though_its_store_stalls_at_the_warning(fleet):
+    fleet.start("abc")
+    fleet.has_a_store = False
+    fleet.signal_all()
+    fleet.wait(20)
+    fleet.has_a_store = True
+    fleet.wait(SECONDS_LEFT - 20)
+    assert results(fleet) == [(LOST, False)]
+
+
+@is_open("one-hung-worker-costs-the-requeue")
+def test_a_job_asks_for_a_requeue_in_time_though_one_worker_hangs(fleet):
+    fleet.start("abc")
+    fleet.stepping[1].hangs = True
+    fleet.signal_all()
+    fleet.wait(SECONDS_LEFT)
+    assert results(fleet) == [(LOST, False)]
+
+
+@is_open("a-failure-after-a-warning-exits-138")
+def test_no_agent_says_that_the_job_has_failed_when_a_worker_dies_after_a_warning(fleet):
+    hosts = fleet.start("abc")
+    for host in hosts:
+        host.agent.warn(signal.SIGUSR1)
+    fleet.wait(2)
+    fleet.stepping[2].exit(-signal.SIGKILL)
+    fleet.wait(60)
+    assert {host.code for host in hosts} <= {None, 0, LOST, 128 + signal.SIGTERM}
+
+
+@is_open("one-array-task-requeues-the-whole-sweep")
+def test_the_last_task_of_an_array_requeues_only_itself(tmp_path):
+    """Its job id is also the array's. Only stand-ins for the commands are on the path."""
+    for name, body in {"srun": "exit 75", "ringsum": "exit 75", "scontrol": 'echo "$@"'}.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{body}\n")
+        (tmp_path / name).chmod(0o755)
+    (tmp_path / "fleet.env").touch()
+    task = {"SLURM_JOB_ID": "7", "SLURM_ARRAY_JOB_ID": "7", "SLURM_ARRAY_TASK_ID": "1"}
+    done = subprocess.run(
+        ["/bin/bash", BATCH_SCRIPT],
+        cwd=tmp_path,
+        env=task | {"PATH": str(tmp_path)},
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+    )
+    given(done.stdout.startswith("requeue"), done)
+    assert done.stdout == "requeue 7_1\n"

@@ -24,6 +24,7 @@ The frozen ring reads the store before its next step, and ends. One that is cut 
 **Test.** `newcomers_go_on_waiting_for_a_silent_run_when_the_store_forgets_it` and `test_a_ring_between_two_steps_shows_an_empty_store_where_it_is`.
 `newcomers_give_a_live_ring_time_to_find_a_store_that_has_come_back` and `test_newcomers_that_waited_for_the_store_do_not_replace_the_ring_that_it_forgot`.
 `test_newcomers_do_not_replace_a_silent_run_that_the_store_has_forgotten` failed until then.
+For the case that stays open, `test_no_launch_steps_beside_a_cut_off_run_that_the_store_has_forgotten` is expected to fail.
 
 **Cost.** To restart the coordinator no longer cuts the newcomers' wait short. `RINGSUM_REPLACE_AFTER=0` does. A job whose workers start before its
 store begins 7 s later.

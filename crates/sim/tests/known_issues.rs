@@ -62,3 +62,12 @@ fn an_overloaded_ring_evicts_a_frozen_member_within_the_bound() {
          within 3s w4 evicted",
     );
 }
+
+#[test]
+#[should_panic(expected = "within 2s w0 counts")]
+fn a_tenth_of_a_ring_that_freezes_at_once_is_bypassed_as_soon_as_one_member() {
+    assert_holds(
+        "ring 40 min 21 patient auto\nawait all counts\nawait all counts\nwait 3s\n\
+         pause w30-w33 for 10s\nwithin 2s w0 counts",
+    );
+}

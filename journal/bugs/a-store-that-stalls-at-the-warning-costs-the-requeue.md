@@ -1,0 +1,14 @@
+# A store that stalls at the warning costs the requeue
+
+**Open.**
+
+**Found by.** A trial of the guide's `job.sbatch` on Slurm.
+
+**How it showed.** If the store stalls for longer than `--lost-after` at Slurm's warning, the job saves, but is not requeued.
+
+**Cause.** A signalled agent waits only that long for the store, so nobody writes the launch's end. The batch script goes by `ringsum hosts --result`, which finds none.
+
+**Fix.** None has been tried. Agents could wait longer after a pause.
+
+**Test.** `test_a_job_asks_for_a_requeue_though_its_store_stalls_at_the_warning` is expected to fail. It runs the real agents and rules, with stand-ins for the workers,
+the store and the clock.

@@ -4,11 +4,12 @@ import signal
 import time
 from pathlib import Path
 
+import pytest
 from crews import launch  # noqa: F401
-from job_scripts import Script, check_each_item_once, history, variant
+from job_scripts import Script, check_against_plain_pytorch, check_each_item_once, history, variant
 from ringsum.checkpoints import Folder
 from ringsum.core.errors import LOST
-from ringsum.job import log, watchdog
+from ringsum.job import log, requests, watchdog
 from ringsum.torch import Batches
 from support import until
 
@@ -109,3 +110,49 @@ def test_training_waits_for_a_log_that_is_far_behind(launch):
     crew.wait_for(lambda: len(logged(crew)) >= 40)
     crew.close()
     assert len(history(crew)) - len(logged(crew)) <= 5 + 5 / Lagging.seconds
+
+
+@pytest.mark.parametrize("gap", [1, 2])
+def test_sigterms_that_come_steps_apart_add_up_to_a_pause(launch, gap):
+    class Preempted(Script):
+        """Its steps are longer than the time that a signal is given to spread."""
+
+        options = {"bits": 2}  # So a worker that leaves first hands in its residual.
+        epochs, faults = None, [(f"w{at}", "loss", 3 + gap * at, signal.SIGTERM) for at in range(2)]
+
+        def main(self):
+            requests._SECONDS_FOR_A_SIGNAL_TO_SPREAD = 0.0
+            super().main()
+
+    crew = launch(Preempted)
+    assert crew.code("w1") == crew.code("w2") == LOST
+    assert Folder(crew.folder / "exp").newest().step == history(crew)[-1]["step"] + 1
+
+
+def test_a_worker_that_replays_the_jobs_end_on_a_wrong_state_returns_with_the_checkpoints(launch):
+    class Flipped(Script):
+        steps, options = 8, {"straggler_wait": 0.2}
+
+        def main(self):
+            watchdog._SECONDS_OF_QUIET = 1000.0
+            super().main()
+
+        def at(self, place):
+            if (self.name, place) == ("w0", "loss") and self.job.step >= 3 and self.once("flip"):
+                self.model[4].bias.data[0] = 64
+                until(lambda: Folder("exp").newest("final"))
+
+    check_against_plain_pytorch(launch(Flipped).ends())
+
+
+def test_sigterm_in_a_jobs_last_step_stops_the_scripts_next_job(launch):
+    class Staged(Script):
+        steps, faults = 3, [("w0", "update", 2, signal.SIGTERM)]
+
+        def main(self):
+            super().main()
+            self.steps, self.options = 50, {"checkpoints": "second"}
+            super().main()
+
+    assert (crew := launch(Staged, 1)).code("w0") in (LOST, 128 + signal.SIGTERM)
+    assert len(crew.events("update")) == 3

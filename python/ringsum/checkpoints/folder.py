@@ -10,7 +10,7 @@ from dataclasses import replace
 import numpy as np
 
 from ringsum.checkpoints import background, lease
-from ringsum.checkpoints.errors import Damaged, InUse, Refused
+from ringsum.checkpoints.errors import Damaged, InUse, Refused, Thinned
 from ringsum.checkpoints.layout import File, Layout, digest_of
 from ringsum.checkpoints.log import LOG, Checkpoint, Entry, Log, place_of
 from ringsum.checkpoints.state import State, Tensor
@@ -56,9 +56,13 @@ class Folder:
             logger.warning("%s is %s, which a rollback has set aside", which, found.name)
         return found
 
+    def open(self, checkpoint: Checkpoint) -> tuple[Sequence[File], Layout]:
+        files = self.entry_of(checkpoint, self.log.last()).files
+        return files, Layout.from_index(bytes(self.read(checkpoint.name, files[0])))
+
     def load(self, checkpoint: Checkpoint, state: State) -> None:
         """Reads all of it into a state, which is of no use if this raises."""
-        files, layout = self._open(checkpoint)
+        files, layout = self.open(checkpoint)
         buffers = layout.buffers_in(state)
         files = [file for file in files if layout.concerns(file.number, buffers)]
         self._fill(checkpoint, layout, files, buffers)
@@ -66,7 +70,7 @@ class Folder:
 
     def tensors(self, checkpoint: Checkpoint, prefix: str = "") -> tuple[bytes, list[Tensor]]:
         """Its header, and the tensors with a name that starts so. Their buffers are bytes."""
-        files, layout = self._open(checkpoint)
+        files, layout = self.open(checkpoint)
         wanted = {
             at: spec
             for at, spec in enumerate(layout.specs)
@@ -93,6 +97,8 @@ class Folder:
             revived = [replace(each, is_set_aside=not is_current(each)) for each in revived]
         known = sorted([*last.kept, *revived], key=lambda each: each.entry)
         target = self._choose(known, which)
+        if str(which) == str(target.step):
+            target = self._before_any_skip(target, known)
         self.check_free(last)
         entry = self.entry_of(target, last)
         background.for_each(lambda file: self.read(target.name, file), entry.files, _READERS)
@@ -119,7 +125,7 @@ class Folder:
         except FileNotFoundError:
             fault, kept = "is missing", self.checkpoints()
             if kept and checkpoint not in (each.name for each in kept):
-                raise Refused(
+                raise Thinned(
                     f"the job has saved again, and removed {checkpoint} from {self.location} "
                     "while that was being read. Nothing is wrong with the folder, so try again"
                 ) from None
@@ -178,6 +184,22 @@ class Folder:
             raise Refused(f"{self.location} holds no checkpoint")
         known = ", ".join(" ".join([str(each.step), *each.tags]) for each in among)
         raise Refused(f"{self.location} has no checkpoint {which}. It has steps {known}")
+
+    def _before_any_skip(self, checkpoint: Checkpoint, known: Sequence[Checkpoint]) -> Checkpoint:
+        """A run may save the step that it resumed from again, after it has passed over batches."""
+        each = chosen = checkpoint
+        with suppress(FileNotFoundError, Damaged):
+            while True:
+                claim = self.log.read(place_of(each.name)[0])
+                if (before := claim.newest()) is None or before.step != each.step:
+                    break
+                each, chosen = before, before if claim.skip_batches else chosen
+        if chosen.name not in (each.name for each in known):
+            raise Refused(
+                f"step {chosen.step} is kept only as it was after --skip-batches. To go on from "
+                f"there, roll back to {checkpoint.name}"
+            )
+        return chosen
 
     def _as_of(self, entry: Entry, known: Sequence[Checkpoint]) -> list[Checkpoint]:
         """If the checkpoint that then had a tag has been thinned, no older one inherits it."""
@@ -239,10 +261,6 @@ class Folder:
                     f"ringsum 0.2.0 took {self.location} to mean {other}, where it has left a "
                     "job. To go on with that job, give that name. Otherwise choose another"
                 )
-
-    def _open(self, checkpoint: Checkpoint) -> tuple[Sequence[File], Layout]:
-        files = self.entry_of(checkpoint, self.log.last()).files
-        return files, Layout.from_index(bytes(self.read(checkpoint.name, files[0])))
 
     def _fill(
         self, checkpoint: Checkpoint, layout: Layout, files: Sequence[File], into: Sequence[Buffer]

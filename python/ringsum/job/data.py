@@ -109,15 +109,18 @@ class Catalogue:
         return len(self._units(source, epoch))
 
     def unit(self, batch: BatchId) -> Any:
-        """The batch's indices, or its shard. One that is repeated as a control may be of an epoch
-        that was longer than it would now be, and another then stands for it."""
+        """The batch's indices, or its shard."""
         place, source = divmod(batch.unit, len(self.data.sources))
-        units = self._units(source, batch.epoch)
-        return units[place % len(units)]
+        return self._units(source, batch.epoch)[place]
+
+    def as_control(self, batch: BatchId) -> BatchId:
+        """A batch that was good, or the first if the data has since shrunk and so lacks it."""
+        place, source = divmod(batch.unit, len(self.data.sources))
+        return batch if place < self.count(source, batch.epoch) else BatchId(batch.epoch, source, 0)
 
     def describe(self, batch: BatchId) -> str:
         if self.data.is_indexed:
-            return f"the batch of {self.name} with the items {[*map(_item, self.unit(batch))]}"
+            return f"the batch of {self.name} with the items {[*map(plain, self.unit(batch))]}"
         return f"batch {batch.position} of the shard {self.unit(batch)!s:.300} of {self.name}"
 
     def digest(self, source: int, epoch: int) -> str:
@@ -179,7 +182,7 @@ def digest_of(value: object) -> str:
 
 def versioned(version: object) -> dict[str, Any]:
     """The fact that a script's `version=` adds to a fingerprint."""
-    if not isinstance(version := _item(version), str | int | float | None):
+    if not isinstance(version := plain(version), str | int | float | None):
         raise JobError(f"version= takes a string or a number, and not a {type(version).__name__}")
     return {} if version is None else {"version": version}
 
@@ -191,5 +194,5 @@ def _own(unit: Any) -> Any:
     return unit.copy() if type(unit) in (list, dict, np.ndarray) else unit
 
 
-def _item(index: Any) -> Any:
+def plain(index: Any) -> Any:
     return index.item() if isinstance(index, np.generic | torch.Tensor) else index

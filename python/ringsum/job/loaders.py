@@ -8,6 +8,7 @@ import math
 import multiprocessing
 import os
 import pickle
+import random
 import threading
 import time
 import traceback
@@ -19,10 +20,11 @@ from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 from typing import Any, NamedTuple
 
+import psutil
 import torch
 
 from ringsum.core import sigterm
-from ringsum.job.data import BatchFailed, BatchId, Catalogue, alone
+from ringsum.job.data import BatchFailed, BatchId, Catalogue, alone, plain
 from ringsum.job.order import extended
 from ringsum.job.seeds import seed_everything
 from ringsum.torch.tensor_bytes import bytes_of
@@ -33,6 +35,7 @@ _END = object()
 _SECONDS_TO_END = 10.0
 _SECONDS_BEFORE_REREADING = 0.5
 _UNITS_TRIED = 4
+_ITEMS_TRIED, _MOST_BAD_ITEMS = 16, 2
 
 
 class Read(NamedTuple):
@@ -48,6 +51,9 @@ class Read(NamedTuple):
         return pickle.loads(self.pickled)
 
 
+_DIED = Read(None, error="the loader process died, as by a crash or for lack of memory")
+
+
 class Loaders:
     def __init__(
         self,
@@ -56,7 +62,7 @@ class Loaders:
         is_signalled: Callable[[], bool] = bool,
     ) -> None:
         self._forking, self.is_signalled = forking, is_signalled
-        self._catalogue, self.sources = catalogue, len(catalogue.data.sources)
+        self.catalogue, self.sources = catalogue, len(catalogue.data.sources)
         self._reader = _Reader(catalogue)
         self._processes: list[_Process] = []
         self._retired: list[_Process] = []
@@ -75,7 +81,7 @@ class Loaders:
             self._retired += self._processes
             begun = [BatchId(*unit, at) for unit, at in self._held.items() if at]
             self.hold(begun if keeps_shards else [], [])
-            count = self._catalogue.data.num_workers
+            count = self.catalogue.data.num_workers
             self._processes = [_Process(self._reader, self._forking) for _ in range(count)]
 
     def hold(self, fronts: Sequence[BatchId], coming: Sequence[BatchId]) -> None:
@@ -103,12 +109,32 @@ class Loaders:
                 return read
             for other in [each for each in self._reads if each[:2] == batch[:2] and each >= batch]:
                 self._reads.pop(other).cancel()
+        if read is _DIED and not self.catalogue.data.is_indexed:
+            # The next batch may be the cause, since the reader stays one ahead.
+            only = self.read(batch, self.catalogue.unit(batch), looks_ahead=False)
+            if only.result().pickled is not None:
+                self._reads[batch] = only
+                return only.result()
         why = read.error or "the shard is shorter than when it was last read"
         raise BatchFailed(batch, why, is_unreadable=True)
 
+    def check_items(self, batch: BatchId, dropped: Set[int]) -> None:
+        """Raises if several items of other batches cannot be read now.
+
+        They are drawn at random, since a cache may have those that were last read.
+        """
+        count, dice, errors = self.catalogue.count(0, batch.epoch), random.Random(), list[str]()
+        for unit in {*dice.sample(range(count), min(count, _ITEMS_TRIED))} - {batch.unit, *dropped}:
+            indices = [*self.catalogue.unit(batch._replace(unit=unit))]
+            some = [*map(plain, dice.sample(indices, min(1, len(indices))))]
+            errors += filter(None, [self.read(BatchId(-1, 0, 0), some).result().error])
+            if len(errors) > _MOST_BAD_ITEMS:
+                time.sleep(_SECONDS_BEFORE_REREADING)
+                raise BatchFailed(batch, errors[-1], is_unreadable=True)
+
     def check_source(self, batch: BatchId) -> None:
         """Raises if none of a few units from all over that batch's source can be read now."""
-        catalogue, source = self._catalogue, batch.unit % self.sources
+        catalogue, source = self.catalogue, batch.unit % self.sources
         count = catalogue.count(source, batch.epoch)
         places = sorted({at * count // _UNITS_TRIED for at in range(_UNITS_TRIED)})
         others = (batch._replace(unit=place * self.sources + source) for place in places)
@@ -118,9 +144,9 @@ class Loaders:
         time.sleep(_SECONDS_BEFORE_REREADING)
         raise BatchFailed(batch, read.error or "", is_unreadable=True)
 
-    def read(self, batch: BatchId, unit: Any) -> "Future[Read]":
+    def read(self, batch: BatchId, unit: Any, *, looks_ahead: bool = True) -> "Future[Read]":
         """Once, and keeps nothing."""
-        request = batch, unit, frozenset(self._held)
+        request = batch, unit, frozenset(self._held), looks_ahead
         if self._processes:
             return self._process_for(batch[:2]).submit(request)
         future: Future[Read] = Future()
@@ -135,7 +161,7 @@ class Loaders:
 
     def _ask(self, batch: BatchId) -> "Future[Read]":
         if batch not in self._reads:
-            self._reads[batch] = self.read(batch, self._catalogue.unit(batch))
+            self._reads[batch] = self.read(batch, self.catalogue.unit(batch))
         return self._reads[batch]
 
     def _process_for(self, unit: _Unit) -> "_Process":
@@ -151,15 +177,15 @@ class _Reader:
 
     def __init__(self, catalogue: Catalogue) -> None:
         self._sources, self._key = catalogue.data.sources, (catalogue.seed, catalogue.name)
-        self._is_indexed = catalogue.data.is_indexed
+        self.is_indexed = catalogue.data.is_indexed
         self._open: dict[_Unit, tuple[int, Iterator[Read]]] = {}
 
-    def read(self, batch: BatchId, unit: Any, held: Set[_Unit]) -> Read:
+    def read(self, batch: BatchId, unit: Any, held: Set[_Unit], looks_ahead: bool) -> Read:
         self._open = {key: each for key, each in self._open.items() if key in held}
         position, reads = self._open.get(batch[:2], (None, None))
-        if reads is None or position != batch.position:
-            reads = self._reads_from(batch, unit)
-        self._open[batch[:2]] = batch.position + 1, reads
+        if reads is None or position != batch.position or not looks_ahead:
+            reads = self._reads_from(batch, unit, looks_ahead)
+        self._open[batch[:2]] = batch.position + 1 if looks_ahead else -1, reads
         with alone():
             return next(reads)
 
@@ -167,12 +193,12 @@ class _Reader:
         """The open shards' generators run their `finally`."""
         self._open = {}
 
-    def _reads_from(self, first: BatchId, unit: Any) -> Iterator[Read]:
+    def _reads_from(self, first: BatchId, unit: Any, looks_ahead: bool) -> Iterator[Read]:
         """Stays one batch ahead, to know the last. It then repeats how the unit ended."""
         source = self._sources[first.unit % len(self._sources)]
         ahead, error, checksum = None, None, 0
         try:
-            for position in range(1) if self._is_indexed else count():
+            for position in range(1) if self.is_indexed else count():
                 seed_everything(*self._key, first.epoch, first.unit, position, "read")
                 if not position:
                     batches = iter(source.read(unit))
@@ -183,8 +209,8 @@ class _Reader:
                     checksums = checksum, (checksum := extended(checksum, source.key(batch)))
                 if position >= first.position:
                     before, ahead = ahead, Read(_pickled(batch), False, None, checksums)
-                    if before is not None:
-                        yield before
+                    if before is not None or not looks_ahead:
+                        yield before or ahead
         except Exception:
             error = traceback.format_exc()
         if ahead is not None:
@@ -251,12 +277,14 @@ class _Process:
             return Read(pipe.recv_bytes() or None, is_last, error, checksums)
         except (EOFError, OSError):
             pipe.close()
-            return Read(None, error="the loader process died, as by a crash or for lack of memory")
+            return _DIED
         except Exception:
             return Read(None, error=traceback.format_exc())
 
 
 def _serve(reader: _Reader, pipe: Connection, dismissal: Connection, parent: int) -> None:
+    is_spoilt = False
+
     def end_when_needless() -> None:
         while os.getppid() == parent and not dismissal.poll(0.2):
             pass
@@ -265,8 +293,14 @@ def _serve(reader: _Reader, pipe: Connection, dismissal: Connection, parent: int
             reader.close()
             os._exit(0)
 
-    # A signal to the whole job reaches us too, and the worker needs batches until it has paused.
-    sigterm.outlive()
+    def on_signal(*_: object) -> None:
+        nonlocal is_spoilt
+        is_spoilt |= reader.is_indexed or bool(psutil.Process().children())
+
+    # The worker needs batches until it has paused. So a signal to its group must not reach our
+    # decoders, and after one to all processes we read again whatever those may have cut short.
+    sigterm.outlive(on_signal)
+    os.setsid()
     torch.set_num_threads(1)
     reading = threading.Lock()
     threading.Thread(target=end_when_needless, daemon=True).start()
@@ -274,6 +308,10 @@ def _serve(reader: _Reader, pipe: Connection, dismissal: Connection, parent: int
         request = pickle.loads(pipe.recv_bytes())
         with reading:
             read = reader.read(*request)
+            while is_spoilt:
+                is_spoilt = False
+                reader.close()
+                read = reader.read(*request)
         pipe.send(read[1:])
         pipe.send_bytes(read.pickled or b"")
 

@@ -46,6 +46,11 @@ def test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order(version
         "lightning_leaves_a_stream_that_resumes_itself_alone",
         "trainer_refuses_lengths_with_a_sampler_of_the_scripts",
         "lightning_ends_the_update_in_which_sigterm_comes",
+        "lightning_shows_sigterm_to_every_workers_hooks",
+        "lightning_shows_sigterm_in_a_validation_and_ends_after_it",
+        "lightning_ends_a_test_after_the_batch_in_which_sigterm_comes",
+        "lightning_resumes_where_one_workers_cycle_of_a_stream_has_ended",
+        "lightning_keeps_the_order_in_a_save_before_a_resumes_first_batch",
     ],
 )
 def test_a_script_with_a_rarer_use_passes_its_own_checks(case, tmp_path):

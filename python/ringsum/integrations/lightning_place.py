@@ -27,13 +27,16 @@ class _Followed:
         """Lightning begins a pass before anyone tells the epoch. A resume begins another later."""
         self.trained: deque[tuple[int, Pass]] = deque()
         """This epoch's latest passes, each after the index of its first batch."""
+        self.resumed: dict[int, Mark] = {}
+        """The mark from which this epoch was resumed, by the epoch's batches until then."""
 
     def read(self) -> Iterator[Any]:
         if self._is_put_off:
             self._is_put_off = False
             return iter(())
         mark, self.next_mark = self.next_mark, Mark()
-        return self.passes.open(lambda: iter(self.loader), mark, is_optional=self.is_optional)
+        is_optional, self.is_optional = self.is_optional, False
+        return self.passes.open(lambda: iter(self.loader), mark, is_optional=is_optional)
 
     def tell_epoch(self, epoch: int) -> None:
         """Lightning tells samplers alone."""
@@ -46,7 +49,7 @@ class _Followed:
         for first, record in reversed(self.trained):
             if first <= batches:
                 return record.mark(min(batches - first, record.given))
-        return Mark(batches)
+        return self.resumed.get(batches, Mark(batches))
 
 
 class Place:
@@ -100,7 +103,9 @@ class Place:
     def state_dict(self, loop: Mapping[str, Any]) -> dict[str, Any]:
         """All call it."""
         followed = self._followed()
-        if (batches := _counted(loop, self._trainer.accumulate_grad_batches)) is None:
+        if self._is_resuming and self._loaded:
+            own = self._loaded
+        elif (batches := _counted(loop, self._trainer.accumulate_grad_batches)) is None:
             own = [each.passes.mark_between() for each in followed]
         else:
             own = [each.mark(batches) for each in followed if not self._takes_an_iterator()]
@@ -144,6 +149,7 @@ class Place:
             self._resume_between_epochs()
         for data in self._followed():
             data.trained.clear()
+            data.resumed.clear()
             data.tell_epoch(epoch)
         type(self._loop).on_advance_start(self._loop)
         if self._is_resuming and not self._loop.epoch_loop.batch_progress.is_last_batch:
@@ -162,6 +168,7 @@ class Place:
             length = fabric.utilities.data.sized_len(data.loader)
             if length and mark.batches > length and combined._mode == "max_size_cycle":
                 mark = mark.moved_to(mark.batches % length)
+            data.resumed = {self._batches: mark}
             stream = getattr(data.loader, "dataset", data.loader)
             if not (self._is_optional and getattr(stream, "may_begin_again", False)):
                 data.next_mark, data.is_optional = mark, self._is_optional

@@ -8,7 +8,8 @@ import os
 import re
 import signal
 import subprocess
-from functools import partial
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from ringsum.integrations import signals
@@ -18,10 +19,13 @@ logger = logging.getLogger("ringsum")
 
 
 def answer_between_steps(trainer: pl.Trainer) -> None:
-    """No hook follows a step's validation, or an epoch's end, so the loops' methods get one."""
-    vars(trainer._signal_connector)["_sigterm_notifier_fn"] = signals.note
-    vars(trainer.fit_loop)["on_advance_end"] = partial(_end_epoch, trainer)
-    vars(trainer.fit_loop.epoch_loop)["on_advance_end"] = partial(_end_batch, trainer)
+    """Lightning has no hooks at these places, so the loops' methods get them."""
+    answers, steps = _Answers(trainer), trainer.fit_loop.epoch_loop
+    vars(trainer._signal_connector)["_sigterm_notifier_fn"] = answers.note
+    vars(steps.batch_progress)["increment_processed"] = answers.end_update
+    vars(steps.val_loop).update(run=answers.validate, _evaluation_step=answers.validate_batch)
+    vars(steps)["on_advance_end"] = answers.end_batch
+    vars(trainer.fit_loop)["on_advance_end"] = answers.end_epoch
 
 
 def catch_slurms_warning() -> None:
@@ -30,30 +34,76 @@ def catch_slurms_warning() -> None:
         signal.signal(signal.SIGUSR1, signals.note)
 
 
-def _end_batch(trainer: pl.Trainer, *arguments: object) -> None:
-    loop = trainer.fit_loop.epoch_loop
-    type(loop).on_advance_end(loop, *arguments)
-    if not (loop._should_accumulate() or loop.done):
-        _answer(trainer)
+class _Answers:
+    """The workers agree before a step's last hooks, so that all of them see `received_sigterm`."""
 
+    def __init__(self, trainer: pl.Trainer) -> None:
+        self._trainer, self._steps = trainer, trainer.fit_loop.epoch_loop
+        self._agreed: set[int] = set()
+        self._is_cut_short = False
+        """The script has answered SIGTERM with `should_stop`, so the fit has not finished."""
 
-def _end_epoch(trainer: pl.Trainer) -> None:
-    loop = trainer.fit_loop
-    type(loop).on_advance_end(loop)
-    if not loop.done:
-        _answer(trainer)
+    def note(self, number: int, *_: object) -> None:
+        if is_fit := self._trainer.state.fn == "fit":
+            signals.note(number)
+        # Workers cannot agree inside an evaluation, in which some may have more batches.
+        if not is_fit or self._trainer.validating:
+            self._trainer._signal_connector.received_sigterm = True
 
+    def end_update(self) -> None:
+        type(progress := self._steps.batch_progress).increment_processed(progress)
+        if not self._steps._should_accumulate():
+            self._agree()
 
-def _answer(trainer: pl.Trainer) -> None:
-    received = signals.agree(trainer.strategy.root_device)
-    if signal.SIGUSR1 in received:
-        _requeue(trainer)
-        signals.forget(signal.SIGUSR1)
-    if signal.SIGTERM in received:
-        signals.forget(signal.SIGTERM)
-        logger.warning("Received SIGTERM, so all workers end after step %d", trainer.global_step)
-        trainer._signal_connector.received_sigterm = True
-        raise pl.utilities.exceptions.SIGTERMException
+    def validate(self) -> object:
+        results = type(loop := self._steps.val_loop).run(loop)
+        if not self._trainer.sanity_checking:
+            self._agree()
+        return results
+
+    def validate_batch(self, *arguments: object) -> None:
+        with self._going_on():
+            type(loop := self._steps.val_loop)._evaluation_step(loop, *arguments)
+
+    def end_batch(self, *arguments: object) -> None:
+        self._is_cut_short = self._trainer.received_sigterm and self._trainer.should_stop
+        with self._going_on():
+            type(self._steps).on_advance_end(self._steps, *arguments)
+        if self._steps._should_accumulate():  # Lightning would not begin the step's next batch.
+            self._trainer._signal_connector.received_sigterm = False
+        elif not self._steps.done:
+            self._answer()
+
+    def end_epoch(self) -> None:
+        loop = self._trainer.fit_loop
+        with self._going_on():
+            type(loop).on_advance_end(loop)
+        if self._is_cut_short or not loop.done:
+            self._agree()
+            self._answer()
+
+    @contextmanager
+    def _going_on(self) -> Iterator[None]:
+        """Those methods of Lightning's raise in their last line, if `received_sigterm`."""
+        try:
+            yield
+        except pl.utilities.exceptions.SIGTERMException:
+            if not self._trainer.received_sigterm:
+                raise
+
+    def _agree(self) -> None:
+        self._agreed = signals.agree(self._trainer.strategy.root_device)
+        self._trainer._signal_connector.received_sigterm = signal.SIGTERM in self._agreed
+
+    def _answer(self) -> None:
+        received, self._agreed, step = self._agreed, set(), self._trainer.global_step
+        if signal.SIGUSR1 in received:
+            _requeue(self._trainer)
+            signals.forget(signal.SIGUSR1)
+        if signal.SIGTERM in received:
+            signals.forget(signal.SIGTERM)
+            logger.warning("Received SIGTERM, so all workers end after step %d", step)
+            raise pl.utilities.exceptions.SIGTERMException
 
 
 def _requeue(trainer: pl.Trainer) -> None:

@@ -133,7 +133,9 @@ class Pass:
         if self.start.seed is not None or (self.start.opening and not self.start.first):
             # The loader may yet draw a seed for its processes, which it then did not.
             self.start = replace(self.start, first=self.passes.generators.everything())
-        return self._rest(self._noted(items)) if self.skipped else self._noted(items)
+        items = self._noted(items)
+        # All vote on an optional mark, even a worker that has nothing to leave out.
+        return self._rest(items) if self.skipped or self._is_optional else items
 
     def _noted(self, items: Iterator[Any]) -> Iterator[Any]:
         generators, latest = self.passes.generators, 0
@@ -158,7 +160,7 @@ class Pass:
         self.differs |= self._is_optional and expected[:1] == [0]
         if self._is_optional and _on_any_worker(self.differs):
             self.given = self.skipped = 0
-        else:
+        elif self.skipped:
             deque(islice(items, (self.skipped - 1) * unit), maxlen=0)
             self.differs |= bool(expected) and [*self._digests[-1:]] != expected[1:]
         if self.differs and not self.is_quiet:

@@ -216,4 +216,97 @@ def lightning_leaves_a_stream_that_resumes_itself_alone():
         assert seen == [*range(first, 6)]
 
 
+def new_trainer(**settings):
+    quiet = {"logger": False, "enable_progress_bar": False, "num_sanity_val_steps": 0}
+    return lightning.Trainer(strategy=RingsumStrategy(bits=32), max_epochs=1, **quiet | settings)
+
+
+def lightning_shows_sigterm_to_every_workers_hooks():
+    class Preempted(Module):
+        def on_train_batch_start(self, batch, index):
+            if (trial.rank(), index) == (1, 1):
+                signal.raise_signal(signal.SIGTERM)
+
+        def on_train_batch_end(self, *_):
+            if self.trainer.received_sigterm:
+                self.trainer.save_checkpoint("paused.ckpt")
+                self.trainer.should_stop = True
+
+    with pytest.raises(SystemExit) as ended:
+        new_trainer().fit(Preempted(), swept.loader())
+    assert ended.value.code == 143
+    assert torch.load("paused.ckpt")["global_step"] == 2
+
+
+def lightning_shows_sigterm_in_a_validation_and_ends_after_it():
+    class Preempted(Module):
+        def validation_step(self, batch, index):
+            if index == 1:
+                signal.raise_signal(signal.SIGTERM)
+            seen.append(self.trainer.received_sigterm)
+
+    seen, trainer = [], new_trainer(val_check_interval=2)
+    with pytest.raises(SystemExit) as ended:
+        trainer.fit(Preempted(), swept.loader(), swept.loader())
+    assert (ended.value.code, trainer.global_step, seen) == (143, 2, [False, True, True, True])
+
+
+def lightning_ends_a_test_after_the_batch_in_which_sigterm_comes():
+    class Preempted(Module):
+        def test_step(self, batch, index):
+            seen.append(index)
+            if index == 1:
+                torch.distributed.barrier()
+                signal.raise_signal(signal.SIGTERM)
+
+    seen = []
+    with pytest.raises(SystemExit) as ended:
+        new_trainer().test(Preempted(), swept.loader())
+    assert (ended.value.code, seen) == (143, [0, 1])
+
+
+def lightning_resumes_where_one_workers_cycle_of_a_stream_has_ended():
+    class Mixing(Module):
+        def training_step(self, batches):
+            runs[-1].append([each["index"].tolist() for each in batches])
+            return super().training_step(batches[0])
+
+    runs = []
+    for checkpoint in None, "out/step=2.ckpt":
+        runs.append([])
+        saver = ModelCheckpoint("out", "{step}", every_n_train_steps=2, save_top_k=-1)
+        uneven = torch.utils.data.DataLoader(swept.Stream(slice(trial.rank(), 9, 2)), 2)
+        new_trainer(callbacks=saver).fit(Mixing(), [swept.loader(), uneven], ckpt_path=checkpoint)
+    assert len(runs[0]) == 4 and runs[1] == runs[0][2:]
+
+
+def lightning_keeps_the_order_in_a_save_before_a_resumes_first_batch():
+    class Saving(Module):
+        def on_train_start(self):
+            if len(runs) == 2:
+                self.trainer.save_checkpoint("started.ckpt")
+
+        def on_before_batch_transfer(self, batch, _):
+            if len(runs) == 2 and not runs[-1]:  # In the validation that was due, and after it.
+                self.trainer.save_checkpoint("validated.ckpt")
+            return batch
+
+        def training_step(self, batch):
+            runs[-1].append(batch["index"].tolist())
+            return super().training_step(batch)
+
+        def validation_step(self, batch):
+            pass
+
+    runs = []
+    for checkpoint in None, "out/step=2.ckpt", "validated.ckpt", "started.ckpt":
+        runs.append([])
+        saver = ModelCheckpoint("out", "{step}", every_n_train_steps=2, save_top_k=-1)
+        sampler = torch.utils.data.SubsetRandomSampler(range(swept.COUNT))
+        data = torch.utils.data.DataLoader(swept.TRAINING, 2, sampler=sampler)
+        trainer = new_trainer(callbacks=saver, val_check_interval=2)
+        trainer.fit(Saving(), data, swept.loader(), ckpt_path=checkpoint)
+    assert len(runs[0]) == 4 and runs[1:] == [runs[0][2:]] * 3, runs
+
+
 globals()[sys.argv[1]]()

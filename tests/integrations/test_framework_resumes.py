@@ -51,6 +51,9 @@ def test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order(version
         "lightning_ends_a_test_after_the_batch_in_which_sigterm_comes",
         "lightning_resumes_where_one_workers_cycle_of_a_stream_has_ended",
         "lightning_keeps_the_order_in_a_save_before_a_resumes_first_batch",
+        "lightning_keeps_the_number_that_the_script_gives_its_stream",
+        "lightning_predicts_on_its_training_loader_and_keeps_its_place_after_a_fit",
+        "accelerate_keeps_the_place_of_batches_that_are_read_without_gradients",
     ],
 )
 def test_a_script_with_a_rarer_use_passes_its_own_checks(case, tmp_path):
@@ -155,3 +158,10 @@ def test_lightning_ends_an_update_in_which_its_loaders_processes_are_signalled_t
     case = "lightning_ends_the_update_in_which_sigterm_comes"
     command = [str(HERE / "scripts/rarer_uses.py"), case]
     run(None, tmp_path, workers=2, command=command, data="processes").succeeded()
+
+
+@pytest.mark.xfail(strict=True, reason="the script's number is the one that ringsum last gave")
+def test_lightning_keeps_a_number_that_a_stream_is_given_as_the_epoch_before_ends(tmp_path):
+    case = "lightning_keeps_the_number_that_the_script_gives_its_stream"
+    command = [str(HERE / "scripts/rarer_uses.py"), case]
+    run(None, tmp_path, workers=2, command=command, more={"reloads": 0}).succeeded()

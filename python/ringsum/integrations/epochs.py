@@ -57,6 +57,8 @@ class Epochs:
     """The pass of that epoch in which a model has stepped."""
     _latest: Pass | None = None
     _counts_itself = _is_read = _has_trained = False
+    _reads_with_grad = False
+    """If the checkpoint's pass did, a pass without gradients is not the one that resumes it."""
 
     def epochs(self, total: int) -> Iterator[int]:
         """`range(total)`, except that it goes on from a state that was loaded before it."""
@@ -133,7 +135,8 @@ class Epochs:
 
     def __iter__(self: Any) -> Iterator[Any]:
         begin, self._is_read = super().__iter__, True  # type: ignore[misc]
-        is_look = self._training in self._open or not torch.is_grad_enabled()
+        is_score = self.is_resuming and self._reads_with_grad and not torch.is_grad_enabled()
+        is_look = is_score or self._training in self._open
         if is_look or not (self.is_in_epochs or self._counts_itself):
             yield from begin()
             return
@@ -145,6 +148,8 @@ class Epochs:
         reading = self.passes.open(begin, None if self._training else self._start.mark)
         self._open.append(record := reading.record)
         self._latest = record
+        if not self._training:
+            self._reads_with_grad = torch.is_grad_enabled()
         try:
             for batch in reading:
                 step = (record.given - 1) // GradientState().num_steps
@@ -255,6 +260,7 @@ def state_dict(loaders: Sequence[Epochs], unapplied: int) -> dict[str, Any]:
         ],
         "token": secrets.token_hex(8),
         "batch_sizes": [*map(_batch_size, loaders)],
+        "reads_with_grad": [each._reads_with_grad for each in loaders],
         "marks": marks.gathered([each.mark if each else Mark() for each in places]),
     }
 
@@ -290,6 +296,8 @@ def load(loaders: Sequence[Epochs], saved: Mapping[str, Any], folder: Path) -> b
     unbegun = Place() if any(places) or {*saved.get("steps", ())} == {0} else _UNKNOWN
     for index, loader in enumerate(loaders):
         loader.load_place(places[index] or unbegun if index < len(places) else _UNKNOWN)
+    for loader, is_so in zip(loaders, saved.get("reads_with_grad", ()), strict=False):
+        loader._reads_with_grad = is_so
     return any(places)
 
 

@@ -105,6 +105,11 @@ class RingsumStrategy(Strategy, pl.strategies.DDPStrategy):
         super().load_optimizer_state_dict(checkpoint)
         self.ringsum.load_state_dict(checkpoint.get(KEY, {}))
 
+    def teardown(self) -> None:
+        if self._place is not None:
+            self._place.end()
+        super().teardown()
+
     def on_exception(self, exception: BaseException) -> None:
         """Lightning answers a SIGTERM with exit code 0, which would pass for a finished job."""
         super().on_exception(exception)

@@ -69,6 +69,8 @@ class Place:
         self._batches = self._next_epoch = 0
         """Those that the checkpoint's epoch has had, and the first epoch that it has not begun."""
         self._metrics: dict[str, Any] | None = None
+        self._ended: list[_Followed] = []
+        """For a save after the fit."""
         self.stream_length: float = math.inf
         """Of this epoch, once its end is in sight."""
 
@@ -76,8 +78,15 @@ class Place:
         if isinstance(loader, fabric.utilities.types._Stateful):
             return loader
         data = _Followed(loader, self._is_resuming)
-        data.tell_epoch(self._loop.epoch_progress.current.processed)
+        self._tell_epoch(data)
         return Proxy(loader, data.read, _followed=data)
+
+    def end(self) -> None:
+        """The script gets its own loaders back, since Lightning cannot rebuild a proxy."""
+        if not self._ended and (followed := self._followed()):
+            self._ended, combined = followed, self._loop._combined_loader
+            loaders = combined.flattened
+            combined.flattened = [x.__wrapped__ if type(x) is Proxy else x for x in loaders]
 
     def load(self, loop: Mapping[str, Any], saved: Mapping[str, Any]) -> None:
         """Before Lightning loads the state of its `loop`."""
@@ -150,10 +159,15 @@ class Place:
         for data in self._followed():
             data.trained.clear()
             data.resumed.clear()
-            data.tell_epoch(epoch)
+            self._tell_epoch(data)
         type(self._loop).on_advance_start(self._loop)
         if self._is_resuming and not self._loop.epoch_loop.batch_progress.is_last_batch:
             self._resume_inside_the_epoch()
+
+    def _tell_epoch(self, data: _Followed) -> None:
+        """A script that makes its loaders anew has made them for this epoch."""
+        if not self._trainer.reload_dataloaders_every_n_epochs:
+            data.tell_epoch(self._loop.epoch_progress.current.processed)
 
     def _resume_between_epochs(self) -> None:
         self._is_resuming, is_new = False, self._trainer.reload_dataloaders_every_n_epochs
@@ -200,7 +214,7 @@ class Place:
 
     def _followed(self) -> list[_Followed]:
         loaders = getattr(self._loop._combined_loader, "flattened", ())
-        return [each._followed for each in loaders if type(each) is Proxy]
+        return [each._followed for each in loaders if type(each) is Proxy] or self._ended
 
     def _takes_an_iterator(self) -> bool:
         """Such a `training_step` reads as many batches as it likes."""

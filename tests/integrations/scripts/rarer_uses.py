@@ -128,6 +128,26 @@ def accelerate_keeps_its_batch_if_the_script_breaks_saves_and_stops():
     assert [len([*loader]) for _ in loader.epochs(2)] == [3, 4]
 
 
+def accelerate_keeps_the_place_of_batches_that_are_read_without_gradients():
+    for number, reading in enumerate([torch.no_grad, torch.enable_grad]):
+        accelerator, model, optimizer, loader = prepared()
+        accelerator.project_configuration.iteration = number
+        batches = reading()(lambda source: (yield from source))(loader)
+        for _ in loader.epochs(1):
+            accelerator.backward(model(**next(batches))["loss"])
+            optimizer.step()
+            accelerator.save_state()
+            batches.close()
+            break
+        accelerator.wait_for_everyone()
+        accelerator.load_state()
+        for _ in loader.epochs(1):
+            with torch.no_grad():  # A score of the data has all of it, and leaves the place.
+                assert reading is torch.no_grad or len([*loader]) == 4
+            rest = len([*reading()(lambda source: (yield from source))(loader)])
+        assert rest == 3
+
+
 def trainer_refuses_lengths_with_a_sampler_of_the_scripts():
     from ringsum.integrations.transformers import Trainer
     from transformers import TrainingArguments
@@ -218,7 +238,9 @@ def lightning_leaves_a_stream_that_resumes_itself_alone():
 
 def new_trainer(**settings):
     quiet = {"logger": False, "enable_progress_bar": False, "num_sanity_val_steps": 0}
-    return lightning.Trainer(strategy=RingsumStrategy(bits=32), max_epochs=1, **quiet | settings)
+    return lightning.Trainer(
+        strategy=RingsumStrategy(bits=32), **quiet | {"max_epochs": 1} | settings
+    )
 
 
 def lightning_shows_sigterm_to_every_workers_hooks():
@@ -307,6 +329,33 @@ def lightning_keeps_the_order_in_a_save_before_a_resumes_first_batch():
         trainer = new_trainer(callbacks=saver, val_check_interval=2)
         trainer.fit(Saving(), data, swept.loader(), ckpt_path=checkpoint)
     assert len(runs[0]) == 4 and runs[1:] == [runs[0][2:]] * 3, runs
+
+
+def lightning_keeps_the_number_that_the_script_gives_its_stream():
+    class Staged(Module):
+        def train_dataloader(self):
+            self.stream = swept.Stream()
+            self.stream.set_epoch(self.current_epoch // 2)
+            return torch.utils.data.DataLoader(self.stream, 8)
+
+        def on_train_epoch_end(self):
+            seen.append(self.stream.epoch)
+            self.stream.set_epoch((self.current_epoch + 1) // 2)
+
+    seen, reloads = [], trial.options.more.get("reloads", 1)
+    new_trainer(max_epochs=3, reload_dataloaders_every_n_epochs=reloads).fit(Staged())
+    assert seen == [0, 0, 1]
+
+
+def lightning_predicts_on_its_training_loader_and_keeps_its_place_after_a_fit():
+    class Predicting(Module):
+        def predict_step(self, batch):
+            return self.net(batch["x"])
+
+    (trainer := new_trainer(max_steps=2)).fit(module := Predicting(), swept.loader())
+    trainer.save_checkpoint("after.ckpt")
+    assert len(torch.load("after.ckpt")["ringsum"]["marks"]) == 1
+    assert len(trainer.predict(module, trainer.train_dataloader)) == 4
 
 
 globals()[sys.argv[1]]()

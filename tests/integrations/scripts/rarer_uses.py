@@ -128,6 +128,26 @@ def accelerate_keeps_its_batch_if_the_script_breaks_saves_and_stops():
     assert [len([*loader]) for _ in loader.epochs(2)] == [3, 4]
 
 
+def accelerate_keeps_the_place_of_batches_that_are_read_without_gradients():
+    for number, reading in enumerate([torch.no_grad, torch.enable_grad]):
+        accelerator, model, optimizer, loader = prepared()
+        accelerator.project_configuration.iteration = number
+        batches = reading()(lambda source: (yield from source))(loader)
+        for _ in loader.epochs(1):
+            accelerator.backward(model(**next(batches))["loss"])
+            optimizer.step()
+            accelerator.save_state()
+            batches.close()
+            break
+        accelerator.wait_for_everyone()
+        accelerator.load_state()
+        for _ in loader.epochs(1):
+            with torch.no_grad():  # A score of the data has all of it, and leaves the place.
+                assert reading is torch.no_grad or len([*loader]) == 4
+            rest = len([*reading()(lambda source: (yield from source))(loader)])
+        assert rest == 3
+
+
 def trainer_refuses_lengths_with_a_sampler_of_the_scripts():
     from ringsum.integrations.transformers import Trainer
     from transformers import TrainingArguments
@@ -214,6 +234,128 @@ def lightning_leaves_a_stream_that_resumes_itself_alone():
         trainer = lightning.Trainer(strategy=RingsumStrategy(), **settings)
         trainer.fit(Resuming(), ckpt_path=checkpoint)
         assert seen == [*range(first, 6)]
+
+
+def new_trainer(**settings):
+    quiet = {"logger": False, "enable_progress_bar": False, "num_sanity_val_steps": 0}
+    return lightning.Trainer(
+        strategy=RingsumStrategy(bits=32), **quiet | {"max_epochs": 1} | settings
+    )
+
+
+def lightning_shows_sigterm_to_every_workers_hooks():
+    class Preempted(Module):
+        def on_train_batch_start(self, batch, index):
+            if (trial.rank(), index) == (1, 1):
+                signal.raise_signal(signal.SIGTERM)
+
+        def on_train_batch_end(self, *_):
+            if self.trainer.received_sigterm:
+                self.trainer.save_checkpoint("paused.ckpt")
+                self.trainer.should_stop = True
+
+    with pytest.raises(SystemExit) as ended:
+        new_trainer().fit(Preempted(), swept.loader())
+    assert ended.value.code == 143
+    assert torch.load("paused.ckpt")["global_step"] == 2
+
+
+def lightning_shows_sigterm_in_a_validation_and_ends_after_it():
+    class Preempted(Module):
+        def validation_step(self, batch, index):
+            if index == 1:
+                signal.raise_signal(signal.SIGTERM)
+            seen.append(self.trainer.received_sigterm)
+
+    seen, trainer = [], new_trainer(val_check_interval=2)
+    with pytest.raises(SystemExit) as ended:
+        trainer.fit(Preempted(), swept.loader(), swept.loader())
+    assert (ended.value.code, trainer.global_step, seen) == (143, 2, [False, True, True, True])
+
+
+def lightning_ends_a_test_after_the_batch_in_which_sigterm_comes():
+    class Preempted(Module):
+        def test_step(self, batch, index):
+            seen.append(index)
+            if index == 1:
+                torch.distributed.barrier()
+                signal.raise_signal(signal.SIGTERM)
+
+    seen = []
+    with pytest.raises(SystemExit) as ended:
+        new_trainer().test(Preempted(), swept.loader())
+    assert (ended.value.code, seen) == (143, [0, 1])
+
+
+def lightning_resumes_where_one_workers_cycle_of_a_stream_has_ended():
+    class Mixing(Module):
+        def training_step(self, batches):
+            runs[-1].append([each["index"].tolist() for each in batches])
+            return super().training_step(batches[0])
+
+    runs = []
+    for checkpoint in None, "out/step=2.ckpt":
+        runs.append([])
+        saver = ModelCheckpoint("out", "{step}", every_n_train_steps=2, save_top_k=-1)
+        uneven = torch.utils.data.DataLoader(swept.Stream(slice(trial.rank(), 9, 2)), 2)
+        new_trainer(callbacks=saver).fit(Mixing(), [swept.loader(), uneven], ckpt_path=checkpoint)
+    assert len(runs[0]) == 4 and runs[1] == runs[0][2:]
+
+
+def lightning_keeps_the_order_in_a_save_before_a_resumes_first_batch():
+    class Saving(Module):
+        def on_train_start(self):
+            if len(runs) == 2:
+                self.trainer.save_checkpoint("started.ckpt")
+
+        def on_before_batch_transfer(self, batch, _):
+            if len(runs) == 2 and not runs[-1]:  # In the validation that was due, and after it.
+                self.trainer.save_checkpoint("validated.ckpt")
+            return batch
+
+        def training_step(self, batch):
+            runs[-1].append(batch["index"].tolist())
+            return super().training_step(batch)
+
+        def validation_step(self, batch):
+            pass
+
+    runs = []
+    for checkpoint in None, "out/step=2.ckpt", "validated.ckpt", "started.ckpt":
+        runs.append([])
+        saver = ModelCheckpoint("out", "{step}", every_n_train_steps=2, save_top_k=-1)
+        sampler = torch.utils.data.SubsetRandomSampler(range(swept.COUNT))
+        data = torch.utils.data.DataLoader(swept.TRAINING, 2, sampler=sampler)
+        trainer = new_trainer(callbacks=saver, val_check_interval=2)
+        trainer.fit(Saving(), data, swept.loader(), ckpt_path=checkpoint)
+    assert len(runs[0]) == 4 and runs[1:] == [runs[0][2:]] * 3, runs
+
+
+def lightning_keeps_the_number_that_the_script_gives_its_stream():
+    class Staged(Module):
+        def train_dataloader(self):
+            self.stream = swept.Stream()
+            self.stream.set_epoch(self.current_epoch // 2)
+            return torch.utils.data.DataLoader(self.stream, 8)
+
+        def on_train_epoch_end(self):
+            seen.append(self.stream.epoch)
+            self.stream.set_epoch((self.current_epoch + 1) // 2)
+
+    seen, reloads = [], trial.options.more.get("reloads", 1)
+    new_trainer(max_epochs=3, reload_dataloaders_every_n_epochs=reloads).fit(Staged())
+    assert seen == [0, 0, 1]
+
+
+def lightning_predicts_on_its_training_loader_and_keeps_its_place_after_a_fit():
+    class Predicting(Module):
+        def predict_step(self, batch):
+            return self.net(batch["x"])
+
+    (trainer := new_trainer(max_steps=2)).fit(module := Predicting(), swept.loader())
+    trainer.save_checkpoint("after.ckpt")
+    assert len(torch.load("after.ckpt")["ringsum"]["marks"]) == 1
+    assert len(trainer.predict(module, trainer.train_dataloader)) == 4
 
 
 globals()[sys.argv[1]]()

@@ -27,13 +27,16 @@ class _Followed:
         """Lightning begins a pass before anyone tells the epoch. A resume begins another later."""
         self.trained: deque[tuple[int, Pass]] = deque()
         """This epoch's latest passes, each after the index of its first batch."""
+        self.resumed: dict[int, Mark] = {}
+        """The mark from which this epoch was resumed, by the epoch's batches until then."""
 
     def read(self) -> Iterator[Any]:
         if self._is_put_off:
             self._is_put_off = False
             return iter(())
         mark, self.next_mark = self.next_mark, Mark()
-        return self.passes.open(lambda: iter(self.loader), mark, is_optional=self.is_optional)
+        is_optional, self.is_optional = self.is_optional, False
+        return self.passes.open(lambda: iter(self.loader), mark, is_optional=is_optional)
 
     def tell_epoch(self, epoch: int) -> None:
         """Lightning tells samplers alone."""
@@ -46,7 +49,7 @@ class _Followed:
         for first, record in reversed(self.trained):
             if first <= batches:
                 return record.mark(min(batches - first, record.given))
-        return Mark(batches)
+        return self.resumed.get(batches, Mark(batches))
 
 
 class Place:
@@ -66,6 +69,8 @@ class Place:
         self._batches = self._next_epoch = 0
         """Those that the checkpoint's epoch has had, and the first epoch that it has not begun."""
         self._metrics: dict[str, Any] | None = None
+        self._ended: list[_Followed] = []
+        """For a save after the fit."""
         self.stream_length: float = math.inf
         """Of this epoch, once its end is in sight."""
 
@@ -73,8 +78,15 @@ class Place:
         if isinstance(loader, fabric.utilities.types._Stateful):
             return loader
         data = _Followed(loader, self._is_resuming)
-        data.tell_epoch(self._loop.epoch_progress.current.processed)
+        self._tell_epoch(data)
         return Proxy(loader, data.read, _followed=data)
+
+    def end(self) -> None:
+        """The script gets its own loaders back, since Lightning cannot rebuild a proxy."""
+        if not self._ended and (followed := self._followed()):
+            self._ended, combined = followed, self._loop._combined_loader
+            loaders = combined.flattened
+            combined.flattened = [x.__wrapped__ if type(x) is Proxy else x for x in loaders]
 
     def load(self, loop: Mapping[str, Any], saved: Mapping[str, Any]) -> None:
         """Before Lightning loads the state of its `loop`."""
@@ -100,7 +112,9 @@ class Place:
     def state_dict(self, loop: Mapping[str, Any]) -> dict[str, Any]:
         """All call it."""
         followed = self._followed()
-        if (batches := _counted(loop, self._trainer.accumulate_grad_batches)) is None:
+        if self._is_resuming and self._loaded:
+            own = self._loaded
+        elif (batches := _counted(loop, self._trainer.accumulate_grad_batches)) is None:
             own = [each.passes.mark_between() for each in followed]
         else:
             own = [each.mark(batches) for each in followed if not self._takes_an_iterator()]
@@ -144,10 +158,16 @@ class Place:
             self._resume_between_epochs()
         for data in self._followed():
             data.trained.clear()
-            data.tell_epoch(epoch)
+            data.resumed.clear()
+            self._tell_epoch(data)
         type(self._loop).on_advance_start(self._loop)
         if self._is_resuming and not self._loop.epoch_loop.batch_progress.is_last_batch:
             self._resume_inside_the_epoch()
+
+    def _tell_epoch(self, data: _Followed) -> None:
+        """A script that makes its loaders anew has made them for this epoch."""
+        if not self._trainer.reload_dataloaders_every_n_epochs:
+            data.tell_epoch(self._loop.epoch_progress.current.processed)
 
     def _resume_between_epochs(self) -> None:
         self._is_resuming, is_new = False, self._trainer.reload_dataloaders_every_n_epochs
@@ -162,6 +182,7 @@ class Place:
             length = fabric.utilities.data.sized_len(data.loader)
             if length and mark.batches > length and combined._mode == "max_size_cycle":
                 mark = mark.moved_to(mark.batches % length)
+            data.resumed = {self._batches: mark}
             stream = getattr(data.loader, "dataset", data.loader)
             if not (self._is_optional and getattr(stream, "may_begin_again", False)):
                 data.next_mark, data.is_optional = mark, self._is_optional
@@ -193,7 +214,7 @@ class Place:
 
     def _followed(self) -> list[_Followed]:
         loaders = getattr(self._loop._combined_loader, "flattened", ())
-        return [each._followed for each in loaders if type(each) is Proxy]
+        return [each._followed for each in loaders if type(each) is Proxy] or self._ended
 
     def _takes_an_iterator(self) -> bool:
         """Such a `training_step` reads as many batches as it likes."""

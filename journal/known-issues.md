@@ -17,7 +17,9 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [all restart overwrites checkpoint](bugs/a-restarts-own-torch-save.md) | After a restart of all, a script that does not resume replaces its own `torch.save` file with an earlier step | loss | known | **open**: Designs were weighed, and none was built; xfail `test_a_restart_that_does_not_resume_keeps_the_later_save` |
 | [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **open**: Not tried; xfail `a_function_that_pickles_one_processs_shards_fails` |
 | [plain saves (quiet)](bugs/an-unclosed-file-is-confirmed-torn.md) | As K1, for a function that leaves its file unclosed with warnings silenced | loss | new | **open**: Not tried; no test |
-| lightning script never sees received sigterm | A Lightning script that saves if `trainer.received_sigterm` never sees it, and saves nothing | loss | caused by a fix | **open**: Not tried; no test |
+| [lightning script never sees received sigterm](bugs/lightnings-hooks-never-saw-sigterm.md) | A Lightning script that saves if `trainer.received_sigterm` never sees it, and saves nothing | loss | caused by a fix | **partly**: `lightning_shows_sigterm_to_every_workers_hooks`. Left, by reading: `training_step`, and hooks before the update's end; no test |
+| another hosts drain kills the export | A drain or SIGTERM of any host that is past its `Job` cuts off rank 0's export, and fails the job | loss | caused by a fix | **open**: Not tried; no test |
+| a signal to all processes (pool) | SIGTERM to every process kills a pool inside a loader process, and the pause saves nothing | loss | caused by a fix | **open**: Not tried; no test |
 | [K7](bugs/a-restarted-shell-enters-its-second-job.md) | Outside `ringsum run`, a restarted shell's first command enters the job of its second, and both get wrong sums | wrong | known | **partly**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job`. Left: commands that differ only in their environment or input; xfail `test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own` |
 | [K8](bugs/an-etcd-member-with-an-old-disk.md) | One etcd member with an old disk can let both sides of a cut commit, if each has `min_workers` | wrong | known | **open**: Not tried; xfail `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign` |
 | [K9](bugs/an-empty-store-hides-a-silent-run.md) | A first launch on other machines, on a store that has lost the job, runs beside a cut-off old run until that reaches the store or its lease ends | wrong | known | **open**: Its journal argues that it cannot be told from a first launch. An explicit step that initializes a store was not tried; xfail `test_no_launch_steps_beside_a_cut_off_run_that_the_store_has_forgotten` |
@@ -50,12 +52,12 @@ What is still open comes first, by class. Each named test exists, but none was r
 | buckets sorted in pools | Length buckets that are sorted, up or down, in pools of 60 steps cost about 1% of the loss | wrong | new | **open**: Not tried; no test |
 | [report error when gradients cancel](bugs/the-reported-error-hides-a-runaway.md) | `report.error` is far off if the workers' gradients nearly cancel | wrong | caused by a fix | **open**: One attempt helped little; xfail `test_the_reported_error_is_true_if_each_worker_keeps_a_large_part_that_cancels` |
 | [a load cuts off an objects tensor](bugs/a-load-overwrote-a-scripts-constant.md) | A load cuts an object's tensor off from others that hold it | wrong | caused by a fix | **partly**: `test_a_tensor_that_an_object_shares_stays_shared`. Left: in the wrapper's first copy, a tensor that differs from rank 0's; no test |
-| lightning checkpoint of a resumed validation has no order | A checkpoint of Lightning's resumed validation lacks the epoch's order, so a second resume repeats samples | wrong | new | **open**: Not tried; no test |
 | compare forms (gan) | With several losses, `ringsum compare` still reads the progress bar | wrong | new | **open**: Not tried; no test |
 | a drill passes a dataclass | A drill misses a small difference in a tensor inside a logged dataclass | wrong | new | **open**: Not tried; no test |
 | [the report follows the wrong branch](bugs/the-report-miscounts-after-an-undone-rollback.md) | After two rollbacks, the report counts an abandoned run's steps as kept | wrong | new | **open**: Not tried; no test |
-| accelerate no grad generator loses the place | Accelerate's resume repeats the epoch if its batches pass through a generator under `no_grad` | wrong | caused by a fix | **open**: Not tried; no test |
-| lightning overrides the scripts set epoch | Under Lightning, the script's own `set_epoch` of a reloaded stream is overwritten | wrong | caused by a fix | **open**: Not tried; no test |
+| [lightning overrides the scripts set epoch](bugs/lightning-overrode-the-scripts-set-epoch.md) | Under Lightning, the number that the script gives its stream's `set_epoch` is overwritten | wrong | caused by a fix | **partly**: `lightning_keeps_the_number_that_the_script_gives_its_stream`. Left: a loader that is not reloaded, and is told before `on_train_epoch_start`; xfail `test_lightning_keeps_a_number_that_a_stream_is_given_as_the_epoch_before_ends` |
+| an evaluation without loaders is read in a fork | Sampling an evaluation in a fork moves its open file's offset, so it scores other items' bytes | wrong | caused by a fix | **open**: Not tried; no test |
+| a signal to all processes (file) | SIGTERM to every process kills a loader's decoder that writes a file, and half an item is trained on | wrong | caused by a fix | **open**: Not tried; no test |
 | [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **open**: Not tried; no test |
 | [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **open**: Not tried; no test |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
@@ -92,9 +94,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a drain fails the next stage](bugs/a-drain-fails-the-next-stage.md) | A restart in one `Job` makes the script's next refuse its new folder | crash | new | **partly**: `test_a_stage_needs_no_folder_only_if_the_restart_was_in_an_earlier_one`. Left: a restart between two jobs. Trusting a folder beside it hid a missing mount, and was undone; no test |
 | by hand | A worker's own addition to `.grad` between summed passes raises `Diverged`, where DDP averages it | crash | caused by a fix | **open**: Kept, since the guide has always forbidden it, with an upgrade step; no test |
 | [a restart in an outage fails at once](bugs/a-slowdown-ends-a-resume.md) | A launch fails at once if its object store drops connections from the first request | crash | new | **open**: Not tried; xfail `test_a_resume_outlasts_dropped_connections_from_its_first_request` |
-| lightning resume crashes if a cycled stream is uneven | Lightning's resume raises `CallMismatch` if a cycled stream is longer on some ranks | crash | caused by a fix | **open**: Not tried; no test |
 | [a rerun with a flag on one rank is refused](bugs/a-restarted-shell-enters-its-second-job.md) | A finished job of `join` is refused when it is run again with a new command line on only some ranks | crash | caused by a fix | **open**: Kept as the cost of K7's fix, with an upgrade step; no test |
-| lightning cannot predict on its train dataloader | Lightning cannot predict on `trainer.train_dataloader` after a fit | crash | caused by a fix | **open**: Not tried; no test |
 | [K47](breaking-the-core.md) | A healthy, overloaded member can be evicted when a tenth of a large ring goes silent | promise | known | **open**: Not tried; xfail `an_overloaded_member_keeps_its_place_when_a_tenth_of_the_ring_goes_silent` |
 | [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **open**: Not tried; no test |
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **open**: Not tried; xfail `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`, which shows a part |
@@ -123,8 +123,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [two checkpoints follow no flush](bugs/two-checkpoints-of-frameworks-follow-no-flush.md) | Trainer's checkpoint at a stream's end, or one after a launch's first step, follows no flush | promise | new | **open**: Not tried; xfail `test_trainer_flushes_before_a_checkpoint_that_it_cannot_foresee` |
 | [ordinary data is refused](bugs/unseeded-augmentation-hides-a-ranks-part.md) | Whole data with unseeded augmentation, and no labels or rare ones, is refused at a new job's launch | promise | caused by a fix | **open**: Kept as the cost of K13's fix, with an upgrade step; no test |
 | [skip at save](bugs/a-skip-in-the-saving-step-is-not-saved.md) | A resume from a step that the script had just skipped is not bit for bit | promise | new | **open**: Not tried; xfail `test_a_resume_is_exact_though_the_saving_step_was_skipped` |
-| lightning test ignores sigterm | Lightning's `test()` ignores SIGTERM | promise | caused by a fix | **open**: Not tried; no test |
 | [sigterm kills a capturing shell](bugs/sigterm-kills-tee-and-the-save.md) | SIGTERM kills a shell that captures the script's output, or a named pipe's reader, and the next `print` fails the save | promise | new | **open**: No fix was built; xfail `test_a_script_can_print_while_it_saves_though_its_shell_captures_the_output` |
+| a hung decoder outlives its job | A hung loader process, or its decoder, outlives the job | promise | caused by a fix | **open**: Not tried; no test |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **open**: Not tried; no test |
 | [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **open**: Not tried; no test |
@@ -271,12 +271,14 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a fused optimizer passes the guard](bugs/an-overflow-blocked-a-save.md) | A fused optimizer passes the guard against overflows, though its scaler found none | wrong | new | **fixed**: `test_no_update_is_made_of_the_gradients_that_stand_for_an_overflow` |
 | [a later pass of no weight](bugs/a-weight-held-for-one-pass.md) | A later summed pass with weight 0 on all workers clears the earlier passes | wrong | new | **fixed**: It is refused: `test_a_later_pass_that_has_no_weight_anywhere_is_refused` |
 | [kills in order](bugs/kills-in-order-meet-an-epochs-last-batch.md) | Workers that are killed in order take an epoch's last batch with them | wrong | caused by a fix | **fixed**: `test_workers_that_are_killed_in_order_take_no_batch_with_them` |
+| [lightning checkpoint of a resumed validation has no order](bugs/a-save-before-a-resumes-first-batch-had-no-order.md) | A checkpoint of Lightning's resumed validation lacks the epoch's order, so a second resume repeats samples | wrong | new | **fixed**: `lightning_keeps_the_order_in_a_save_before_a_resumes_first_batch` |
 | [a drained host sums its next stage into this one](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | With two stages under one `--launch`, a drained host's next command enters the running stage | wrong | new | **fixed**: `test_a_drained_hosts_next_command_takes_no_seat_in_the_launch_that_it_left` |
 | [a shell with a rank returns](bugs/a-restarted-shell-enters-its-second-job.md) | As K7, for commands that name their rank, if the shell is killed in the first job | wrong | new | **fixed**: `test_a_lost_worker_with_a_command_of_its_own_does_not_found_the_next_job` |
 | [a drain cuts the export and the job succeeds](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain cuts an export off while other scripts still run, and the job succeeds | wrong | new | **fixed**: `test_a_host_that_leaves_in_its_export_stops_the_generation_though_others_still_run` |
 | [a drain skips the next stage](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | After a drain, the next stage under that `--launch` exits with 0, and never runs | wrong | new | **fixed**: `test_a_drained_hosts_next_command_takes_no_seat_in_the_launch_that_it_left` |
 | [a launchs name used again runs nothing](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A loop that uses a `--launch` and its command again exits with 0, and runs nothing, where 0.2.0 ran it | wrong | caused by a fix | **no bug**: `--launch` has always promised that. The changelog has the upgrade step |
 | [compare forms (list)](bugs/compare-reads-the-progress-bar.md) | `ringsum compare` takes the first of a printed list of losses | wrong | caused by a fix | **fixed**: `test_it_reads_the_loss_that_the_script_printed_last` |
+| [accelerate no grad generator loses the place](bugs/a-generator-without-gradients-lost-accelerates-place.md) | Accelerate's resume repeats the epoch if its batches pass through a generator under `no_grad` | wrong | caused by a fix | **fixed**: `accelerate_keeps_the_place_of_batches_that_are_read_without_gradients` |
 | [a loader is forked while the log holds a lock](bugs/a-loader-is-forked-inside-the-logs-lock.md) | A loader process is forked while the log holds a lock | hang | known | **fixed**: `test_no_loader_process_is_forked_while_the_log_holds_a_lock` |
 | [an epochs end kills a loader inside its read](bugs/a-loader-is-killed-inside-its-read.md) | An epoch's end kills a loader process that holds a lock | hang | known | **fixed**: `test_a_loader_process_finishes_the_read_that_it_has_begun` |
 | [zero with tied weights hangs at the start](bugs/zero-hung-with-tied-weights.md) | ZeRO with tied weights hangs at the start | hang | known | **fixed**: `test_in_a_replica[zero_starts_alike_with_tied_weights]` |
@@ -313,8 +315,10 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [leader flush](bugs/flushes-were-guessed-from-the-last-turn.md) | `flush_every` on rank 0 alone ends the job | crash | caused by a fix | **fixed**: `test_one_worker_alone_may_ask_for_flushes` |
 | [a functions shards (refused)](bugs/a-save-keeps-one-shard.md) | A whole distributed save is refused for a scheduler's state beside it | crash | caused by a fix | **fixed**: `a_save_that_would_lack_a_shard_fails` |
 | [plain saves (gzip)](bugs/an-unclosed-file-is-confirmed-torn.md) | A save that copies an open gzip file is refused as torn | crash | caused by a fix | **fixed**: The check was undone, and the reproducer passes; no test |
+| [lightning resume crashes if a cycled stream is uneven](bugs/an-uneven-cycled-stream-crashed-lightnings-resume.md) | Lightning's resume raises `CallMismatch` if a cycled stream is longer on some ranks | crash | caused by a fix | **fixed**: `lightning_resumes_where_one_workers_cycle_of_a_stream_has_ended` |
 | [a host back during the export refuses the next launch](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A host that reboots during an export gets the next launch refused | crash | caused by a fix | **fixed**: `test_a_host_that_repeats_a_nameless_launch_alone_gives_way_to_the_next` |
 | [compare forms (stderr)](bugs/compare-reports-a-false-gap.md) | `ringsum compare` refuses a script that redirects `sys.stderr` | crash | caused by a fix | **fixed**: By its author's word; no test |
+| [lightning cannot predict on its train dataloader](bugs/lightning-could-not-predict-on-its-training-loader.md) | Lightning cannot predict on `trainer.train_dataloader` after a fit | crash | caused by a fix | **fixed**: `lightning_predicts_on_its_training_loader_and_keeps_its_place_after_a_fit` |
 | [a second job is deaf after a late sigterm](bugs/a-stop-at-a-jobs-end-misses-the-next-job.md) | After SIGTERM in a `Job`'s last step, the script's next `Job` ignores SIGTERM | promise | known | **fixed**: `test_sigterm_in_a_jobs_last_step_stops_the_scripts_next_job` |
 | [a job with another secret ends a live one](bugs/a-job-with-another-secret-ends-a-live-one.md) | A job with the same name and another secret ends a live one | promise | known | **fixed**: `test_a_later_generation_with_another_secret_leaves_a_live_run_alone` |
 | [a resume straight after a pause does not run](bugs/a-resume-straight-after-a-pause-does-not-run.md) | A resume straight after `ringsum pause` exits without running | promise | known | **fixed**: `test_the_same_command_resumes_a_job_as_soon_as_pause_has_returned` |
@@ -340,4 +344,5 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a damaged entry blocks rollbacks](bugs/synced-copies-are-mixed.md) | One damaged entry of the log blocks rollbacks and exports of whole checkpoints | promise | caused by a fix | **fixed**: `test_a_damaged_entry_bars_no_rollback_to_an_earlier_checkpoint` |
 | [an export no longer loads](bugs/an-export-drops-what-is-no-tensor.md) | An export with a `deque` or NumPy keys does not load | promise | caused by a fix | **fixed**: `tests/job/test_job_exports.py` |
 | [plain saves (kept)](bugs/a-fourth-launch-destroys-a-save.md) | A script that amends each save fills the disk with kept copies | promise | caused by a fix | **fixed**: `test_a_script_that_amends_each_save_does_not_fill_the_disk` |
+| [lightning test ignores sigterm](bugs/lightnings-test-ignored-sigterm.md) | Lightning's `test()` ignores SIGTERM | promise | caused by a fix | **fixed**: `lightning_ends_a_test_after_the_batch_in_which_sigterm_comes` |
 | [a lost finisher fails the job](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A host that is lost just after its `Job` has ended fails the job | promise | caused by a fix | **fixed**: `test_a_job_succeeds_only_once_its_export_is_whole` |

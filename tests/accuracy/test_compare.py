@@ -69,6 +69,7 @@ BAR = "epoch 0: 100%|#####| 60/60 [00:01<00:00, 50.00step/s, loss 0.5, 2 workers
         ["loss 3", "valid loss: tensor([100.25])"],
         ["{'val_loss': 100.25, 'class_loss': [0.5, 1], 'word_loss': tensor([0.5, 1])}"],
         ["valid loss: 100.25", BAR],
+        ["valid loss: 100.25", BAR[:-9]],
         ["valid loss: 100.25", "wrote the loss info"],
     ],
 )

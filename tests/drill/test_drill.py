@@ -108,8 +108,10 @@ def test_a_value_that_differs_is_found_though_its_name_is_logged_again_in_that_s
     assert "n first differs at step 15" in drill(project, "--steps=20", *TRAIN, script=script)
 
 
-def test_a_difference_in_the_middle_of_a_large_logged_tensor_is_found(project):
-    logs = "seen = torch.zeros(2000)\njob.every(lambda: [seen[999].add_(1), job.log(seen=seen)]"
+@pytest.mark.parametrize("value", ["seen", "dataclasses.make_dataclass('Box', ['it'])(seen)"])
+def test_a_difference_in_the_middle_of_a_large_logged_tensor_is_found(project, value):
+    logs = "import dataclasses\nseen = torch.zeros(2000)\n"
+    logs += f"job.every(lambda: [seen[999].add_(1), job.log(seen={value})]"
     script = SCRIPT.replace("job.run(lambda", logs + ", steps=5)\njob.run(lambda")
     said = drill(project, "--steps=20", *TRAIN, script=script)
     assert "seen first differs at step 15" in said and len(said) < 4000

@@ -6,16 +6,10 @@ from pathlib import Path
 
 import pytest
 from hosts import SCRIPT, hosts  # noqa: F401
-from ringsum.launch import rules
+from ringsum.launch.board import Board
 from ringsum.launch.roster import (
-    CHANGING,
     CLOSING,
     GATHERING,
-    RUNNING,
-    Report,
-    Roster,
-    Seat,
-    Terms,
     host_of,
 )
 from support import until
@@ -23,7 +17,7 @@ from support import until
 STAGED = SCRIPT.replace('"finish"', '"finish-" + sys.argv[1]')
 EXPORTING = """
 import os, pathlib, time
-from ringsum.core.reporting import report_finished
+from ringsum.core.reporting import report_finished, report_formed
 report_finished()
 if os.environ["RANK"] == "0":
     pathlib.Path("export").write_text("half")
@@ -79,16 +73,6 @@ def test_a_host_that_repeats_a_nameless_launch_alone_gives_way_to_the_next(hosts
     assert finish(hosts, "tune", *"abd") == [0] * 3
 
 
-def test_a_host_that_leaves_in_its_export_stops_the_generation_though_others_still_run():
-    seats = [Seat("a/1", 1), Seat("b/1", 1)]
-    roster = Roster("shape", 1, phase=RUNNING, present=["a/1", "b/1"], size=2, seats=seats)
-    running = Report("shape", 2, roll=1, ticket=1, is_in_a_ring=True, has_finished=True)
-    reports = {"a/1": running._replace(is_leaving=True, is_done=True, code=143), "b/1": running}
-    sight = rules.Sight(reports, 0, 0, lambda: None, set)
-    roster = rules.decide(roster, Terms(2, 1, 1, 3, 60, 10, "shape"), sight)
-    assert (roster.phase, roster.seats) == (CHANGING, seats)
-
-
 def test_a_launch_that_overlaps_another_runs_after_it(hosts):
     stage(hosts, "pretrain", "one").start(*"abc")
     hosts.await_steps(*"abc")
@@ -139,3 +123,22 @@ def test_a_job_succeeds_only_once_its_export_is_whole(hosts, number, struck, cod
     hosts.finish("b")
     assert hosts.cli("hosts", "--result").returncode == code
     assert (hosts.folder / "export").read_text() == export
+
+
+@pytest.mark.parametrize("drained", ["a", "c"])
+def test_a_drain_while_all_scripts_are_past_their_job_leaves_the_export_whole(hosts, drained):
+    script = EXPORTING.replace("report_finished()", "report_formed(), report_finished()")
+    script += 'while not os.path.exists("finish"): time.sleep(0.1)'
+    hosts.run("", "--hosts=3", script=script).start(*"abc")
+    board = Board(hosts.lab.store.url, hosts.env["RINGSUM_JOB"], hosts.lab.secret)
+
+    def reports():
+        return board.reports(roster).values() if (roster := board.roster()) else ()
+
+    until(lambda: sum(each.has_finished for each in reports()) == 3)
+    hosts.agents[drained].terminate()
+    until(lambda: not is_listed(hosts, drained) or any(each.is_done for each in reports()))
+    hosts.start("other", options=["--launch=another"])  # Its arrival makes the rules run.
+    until(lambda: is_listed(hosts, "other"))
+    assert hosts.finish("b") == [0]
+    assert (hosts.folder / "export").read_text() == "whole"

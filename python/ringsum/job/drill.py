@@ -3,6 +3,7 @@
 import json
 import os
 from collections.abc import Mapping
+from dataclasses import fields, is_dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -46,6 +47,8 @@ def _in_full(value: object) -> object:
     """A tensor's text has only its corners, to four decimals. JSON takes few kinds of key."""
     if isinstance(value, torch.Tensor | np.ndarray | np.generic):
         return value.tolist()
+    if is_dataclass(value):
+        value = {field.name: getattr(value, field.name) for field in fields(value)}
     if isinstance(value, Mapping):
         return {str(key): _in_full(each) for key, each in value.items()}
     return [*map(_in_full, value)] if isinstance(value, list | tuple) else value

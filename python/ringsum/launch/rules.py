@@ -239,15 +239,15 @@ class _Decision:
         staying = {seat: report for seat, report in seats.items() if not report.is_leaving}
         failed = [report for report in staying.values() if report.code or report.is_lost]
         succeeded = [report for report in staying.values() if report.is_done and not report.code]
-        is_past_its_job = any(it.is_leaving and it.has_finished for it in seats.values())
+        is_past_its_job = all(report.has_finished for report in seats.values())
         is_short = len(seats) < roster.size or any(map(self._is_silent, seats))
 
         if any(map(_has_the_result, seats.values())):
             roster.has_a_result = True
             self._enter(CLOSING)
-        elif leaving and (
-            roster.is_whole or is_past_its_job or not is_live or not self._has_enough()
-        ):
+        elif leaving and is_past_its_job and is_live:
+            pass  # The others may be exporting, and `_conclude` must see this seat's report.
+        elif leaving and (roster.is_whole or not is_live or not self._has_enough()):
             self._enter(CHANGING, f"{_hosts(leaving)} must leave, so all workers get SIGTERM")
         elif any(report.is_paused for report in seats.values()):
             self._enter(PAUSING)

@@ -18,7 +18,7 @@ from ringsum.core.errors import Error
 
 _NUMBER = r"[-+]?(?:(?:\d+\.?\d*|\.\d+)(?:e[-+]?\d+)?|nan\b|inf\b)"
 _LOSS = rf"(?i)loss[\"']?\s*[=:]?\s*(?:[a-z][\w.]*\((?:\[(?=[^], ]*\]))?)?[\"']?({_NUMBER})"
-_OWN_PROGRESS = re.compile(r"epoch \d+:.*, \d+ workers\]")
+_OWN_PROGRESS = re.compile(r"epoch \d+:.*\[[\d:]+.*(?:step/s|s/step).*")
 """A `Job`'s bar has the last batch's training loss."""
 _GATE_PERCENT = 0.4
 # Student's t for 95%, with 1, 2, 3... degrees of freedom. The last serves for any more.

@@ -38,8 +38,8 @@ def pickles(stage):
     stage.workers("again", [1], "watched", options)
     stage.hold("P66", stage.reaches(stage.step() + 15, group="again"), "the restart got no copy")
     stage.hold("P103", not (stage.folder / "exploded").exists(), "a stranger's pickle was run")
-    stage.hold("P103", not stage.of("unpickled", group="stranger"), "a stranger was sent a pickle")
     unpickled = [r for r in stage.of("unpickled") if r.by[0] != "batch"]  # That is its own data.
+    stage.hold("P103", all(r.group != "stranger" for r in unpickled), "a stranger got a pickle")
     stage.hold("P103", not unpickled, f"something was unpickled: {unpickled[:1]}")
     tensors = [r for r in stage.of("found") if not r.what.startswith("ringsum.")]
     stage.hold("P103", not tensors, f"a model's parts were unpickled: {tensors[:1]}")

@@ -58,6 +58,9 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [lightning overrides the scripts set epoch](bugs/lightning-overrode-the-scripts-set-epoch.md) | Under Lightning, the number that the script gives its stream's `set_epoch` is overwritten | wrong | caused by a fix | **partly**: `lightning_keeps_the_number_that_the_script_gives_its_stream`. Left: a loader that is not reloaded, and is told before `on_train_epoch_start`; xfail `test_lightning_keeps_a_number_that_a_stream_is_given_as_the_epoch_before_ends` |
 | an evaluation without loaders is read in a fork | Sampling an evaluation in a fork moves its open file's offset, so it scores other items' bytes | wrong | caused by a fix | **open**: Not tried; no test |
 | a signal to all processes (file) | SIGTERM to every process kills a loader's decoder that writes a file, and half an item is trained on | wrong | caused by a fix | **open**: Not tried; no test |
+| a kill cuts the export | If the exporter's host is killed just as its `Job` ends, the job succeeds with half a file | wrong | new | **open**: Not tried; no test |
+| [shared tensors (detached)](bugs/a-load-overwrote-a-scripts-constant.md) | A resume cuts an object's tensor off from other holders, if `state_dict` gives it detached or bare | wrong | caused by a fix | **open**: Not tried; no test |
+| shared tensors (aliased) | A resume unties one tensor that an object's state has under two keys | wrong | new | **open**: Not tried; no test |
 | [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **open**: Not tried; no test |
 | [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **open**: Not tried; no test |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
@@ -82,6 +85,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K46](known-issues-of-0.1.0.md) | A worker that is away when the job ends raises, and its restart waits in `join` | hang | known | **open**: Not tried; no test |
 | [a restart makes the job wait for a hung worker](bugs/a-restart-makes-the-job-wait-for-a-hung-worker.md) | A small ring that is going on without a hung worker stands still once another worker restarts | hang | known | **open**: Not tried; xfail `test_a_ring_that_skips_a_hung_worker_goes_on_while_another_restarts` |
 | [a late host with its own command undoes the result](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A late host with a command of its own reopens a launch that has succeeded | hang | caused by a fix | **open**: Hosts may no longer differ in their commands, with an upgrade step; no test |
+| [a host back during the export blocks the next](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | On two hosts, one that reboots during an export holds up the next launch | hang | caused by a fix | **open**: Not tried; no test |
+| [a finished job waits for a lost host](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A finished job that needs all its hosts waits for one that was lost just after its `Job` | hang | caused by a fix | **open**: Not tried; no test |
 | [K30](bugs/a-cut-off-leaver-ends-the-job.md) | With `min_workers=1`, a worker that leaves while the others are cut off evicts them all and exits, which ends the job | crash | known | **open**: Not tried; xfail `a_job_outlives_a_leaver_that_was_cut_off_from_all_the_rest` |
 | [K39](waits-in-vain.md) | In lockstep, two pauses under 0.1 s apart count as one, and can end the job | crash | known | **open**: Not tried; no test |
 | [K40](../docs/pytorch.md) | Ctrl-C cannot be survived in a `Loader`'s short step, a replica's `backward()` or a collective | crash | known | **open**: Not tried; no test |
@@ -95,6 +100,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | by hand | A worker's own addition to `.grad` between summed passes raises `Diverged`, where DDP averages it | crash | caused by a fix | **open**: Kept, since the guide has always forbidden it, with an upgrade step; no test |
 | [a restart in an outage fails at once](bugs/a-slowdown-ends-a-resume.md) | A launch fails at once if its object store drops connections from the first request | crash | new | **open**: Not tried; xfail `test_a_resume_outlasts_dropped_connections_from_its_first_request` |
 | [a rerun with a flag on one rank is refused](bugs/a-restarted-shell-enters-its-second-job.md) | A finished job of `join` is refused when it is run again with a new command line on only some ranks | crash | caused by a fix | **open**: Kept as the cost of K7's fix, with an upgrade step; no test |
+| [a drain between two jobs](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain between a script's two `Job`s fails the run | crash | caused by a fix | **open**: Its cause was changed with the export's fix, but this case was not run again; no test |
 | [K47](breaking-the-core.md) | A healthy, overloaded member can be evicted when a tenth of a large ring goes silent | promise | known | **open**: Not tried; xfail `an_overloaded_member_keeps_its_place_when_a_tenth_of_the_ring_goes_silent` |
 | [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **open**: Not tried; no test |
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **open**: Not tried; xfail `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`, which shows a part |
@@ -125,6 +131,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [skip at save](bugs/a-skip-in-the-saving-step-is-not-saved.md) | A resume from a step that the script had just skipped is not bit for bit | promise | new | **open**: Not tried; xfail `test_a_resume_is_exact_though_the_saving_step_was_skipped` |
 | [sigterm kills a capturing shell](bugs/sigterm-kills-tee-and-the-save.md) | SIGTERM kills a shell that captures the script's output, or a named pipe's reader, and the next `print` fails the save | promise | new | **open**: No fix was built; xfail `test_a_script_can_print_while_it_saves_though_its_shell_captures_the_output` |
 | a hung decoder outlives its job | A hung loader process, or its decoder, outlives the job | promise | caused by a fix | **open**: Not tried; no test |
+| a waiting agent is listed | `ringsum hosts` lists another launch's waiting agent as a spare | promise | caused by a fix | **open**: Not tried; no test |
+| [hosts with their own argument](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | Hosts can no longer have different commands: such an agent is refused, and the rest may train without it | promise | caused by a fix | **open**: Kept as the cost of telling launches apart, with an upgrade step; no test |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
 | [K60](waits-in-vain.md) | Four of five labs of `make faults` missed the bound on recovery on starved cores, and none was repeated | lead/test | known | **open**: Not tried; no test |
 | [K61](promise-checks.md) | In the last whole `make faults`, 12 of 654 recoveries took longer than their bound | lead/test | known | **open**: Not tried; no test |
@@ -316,7 +324,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a functions shards (refused)](bugs/a-save-keeps-one-shard.md) | A whole distributed save is refused for a scheduler's state beside it | crash | caused by a fix | **fixed**: `a_save_that_would_lack_a_shard_fails` |
 | [plain saves (gzip)](bugs/an-unclosed-file-is-confirmed-torn.md) | A save that copies an open gzip file is refused as torn | crash | caused by a fix | **fixed**: The check was undone, and the reproducer passes; no test |
 | [lightning resume crashes if a cycled stream is uneven](bugs/an-uneven-cycled-stream-crashed-lightnings-resume.md) | Lightning's resume raises `CallMismatch` if a cycled stream is longer on some ranks | crash | caused by a fix | **fixed**: `lightning_resumes_where_one_workers_cycle_of_a_stream_has_ended` |
-| [a host back during the export refuses the next launch](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A host that reboots during an export gets the next launch refused | crash | caused by a fix | **fixed**: `test_a_host_that_repeats_a_nameless_launch_alone_gives_way_to_the_next` |
+| [a host back](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A host that reboots during an export gets the next launch refused | crash | caused by a fix | **fixed**: `test_a_host_that_repeats_a_nameless_launch_alone_gives_way_to_the_next` |
 | [compare forms (stderr)](bugs/compare-reports-a-false-gap.md) | `ringsum compare` refuses a script that redirects `sys.stderr` | crash | caused by a fix | **fixed**: By its author's word; no test |
 | [lightning cannot predict on its train dataloader](bugs/lightning-could-not-predict-on-its-training-loader.md) | Lightning cannot predict on `trainer.train_dataloader` after a fit | crash | caused by a fix | **fixed**: `lightning_predicts_on_its_training_loader_and_keeps_its_place_after_a_fit` |
 | [a second job is deaf after a late sigterm](bugs/a-stop-at-a-jobs-end-misses-the-next-job.md) | After SIGTERM in a `Job`'s last step, the script's next `Job` ignores SIGTERM | promise | known | **fixed**: `test_sigterm_in_a_jobs_last_step_stops_the_scripts_next_job` |
@@ -346,3 +354,4 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [plain saves (kept)](bugs/a-fourth-launch-destroys-a-save.md) | A script that amends each save fills the disk with kept copies | promise | caused by a fix | **fixed**: `test_a_script_that_amends_each_save_does_not_fill_the_disk` |
 | [lightning test ignores sigterm](bugs/lightnings-test-ignored-sigterm.md) | Lightning's `test()` ignores SIGTERM | promise | caused by a fix | **fixed**: `lightning_ends_a_test_after_the_batch_in_which_sigterm_comes` |
 | [a lost finisher fails the job](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A host that is lost just after its `Job` has ended fails the job | promise | caused by a fix | **fixed**: `test_a_job_succeeds_only_once_its_export_is_whole` |
+| [a test of signals is flaky](bugs/a-test-of-signals-draws-too-few.md) | A test of signals sometimes draws too few | lead/test | new | **fixed**: The test was changed: `test_signals_and_forks_at_any_moment_break_no_promise` |

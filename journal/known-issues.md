@@ -18,7 +18,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **open**: Not tried; xfail `a_function_that_pickles_one_processs_shards_fails` |
 | [plain saves (quiet)](bugs/an-unclosed-file-is-confirmed-torn.md) | As K1, for a function that leaves its file unclosed with warnings silenced | loss | new | **open**: Not tried; no test |
 | [lightning script never sees received sigterm](bugs/lightnings-hooks-never-saw-sigterm.md) | A Lightning script that saves if `trainer.received_sigterm` never sees it, and saves nothing | loss | caused by a fix | **partly**: `lightning_shows_sigterm_to_every_workers_hooks`. Left, by reading: `training_step`, and hooks before the update's end; no test |
-| another hosts drain kills the export | A drain or SIGTERM of any host that is past its `Job` cuts off rank 0's export, and fails the job | loss | caused by a fix | **open**: Not tried; no test |
 | a signal to all processes (pool) | SIGTERM to every process kills a pool inside a loader process, and the pause saves nothing | loss | caused by a fix | **open**: Not tried; no test |
 | [K7](bugs/a-restarted-shell-enters-its-second-job.md) | Outside `ringsum run`, a restarted shell's first command enters the job of its second, and both get wrong sums | wrong | known | **partly**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job`. Left: commands that differ only in their environment or input; xfail `test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own` |
 | [K8](bugs/an-etcd-member-with-an-old-disk.md) | One etcd member with an old disk can let both sides of a cut commit, if each has `min_workers` | wrong | known | **open**: Not tried; xfail `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign` |
@@ -48,12 +47,11 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [an order cannot be drawn again](bugs/an-order-that-cannot-be-drawn-again.md) | A framework's resume repeats and misses samples if the order depends on unsaved state | wrong | new | **open**: It now warns. No fix was built; xfail `test_a_resume_finds_an_order_that_a_modules_own_generator_drew` |
 | [a kill skips an evaluation](bugs/a-kill-in-an-epochs-evaluation-skips-it.md) | As under DDP, a kill after a checkpoint by steps at an epoch's last skips that epoch's evaluation | wrong | new | **open**: No fix was built; xfail `test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation` |
 | [lightning 2 4 resumes otherwise](bugs/lightning-2-4-resumes-otherwise-than-an-unbroken-run.md) | After a resume inside an epoch, Lightning 2.4's scores differ from an unbroken run's | wrong | new | **open**: Not tried; xfail on 2.4 alone, and not strict, in `tests/integrations/test_signal_sweep.py` |
+| [a load that zeroes first](bugs/a-load-overwrote-a-scripts-constant.md) | A `load_state_dict` that first zeroes its tensors is handed those same tensors, and loses the saved values | wrong | new | **open**: It still is, for an object's first tensors; no test |
 | [tasks in turns of 25 steps](bugs/long-turns-are-not-widened.md) | Unequal tasks that take turns of 25 steps cost the smaller 1.5% of its loss | wrong | new | **open**: Not tried; xfail `test_tasks_that_take_long_turns_do_not_get_each_others_error` |
 | buckets sorted in pools | Length buckets that are sorted, up or down, in pools of 60 steps cost about 1% of the loss | wrong | new | **open**: Not tried; no test |
 | [report error when gradients cancel](bugs/the-reported-error-hides-a-runaway.md) | `report.error` is far off if the workers' gradients nearly cancel | wrong | caused by a fix | **open**: One attempt helped little; xfail `test_the_reported_error_is_true_if_each_worker_keeps_a_large_part_that_cancels` |
 | [a load cuts off an objects tensor](bugs/a-load-overwrote-a-scripts-constant.md) | A load cuts an object's tensor off from others that hold it | wrong | caused by a fix | **partly**: `test_a_tensor_that_an_object_shares_stays_shared`. Left: in the wrapper's first copy, a tensor that differs from rank 0's; no test |
-| compare forms (gan) | With several losses, `ringsum compare` still reads the progress bar | wrong | new | **open**: Not tried; no test |
-| a drill passes a dataclass | A drill misses a small difference in a tensor inside a logged dataclass | wrong | new | **open**: Not tried; no test |
 | [the report follows the wrong branch](bugs/the-report-miscounts-after-an-undone-rollback.md) | After two rollbacks, the report counts an abandoned run's steps as kept | wrong | new | **open**: Not tried; no test |
 | [lightning overrides the scripts set epoch](bugs/lightning-overrode-the-scripts-set-epoch.md) | Under Lightning, the number that the script gives its stream's `set_epoch` is overwritten | wrong | caused by a fix | **partly**: `lightning_keeps_the_number_that_the_script_gives_its_stream`. Left: a loader that is not reloaded, and is told before `on_train_epoch_start`; xfail `test_lightning_keeps_a_number_that_a_stream_is_given_as_the_epoch_before_ends` |
 | an evaluation without loaders is read in a fork | Sampling an evaluation in a fork moves its open file's offset, so it scores other items' bytes | wrong | caused by a fix | **open**: Not tried; no test |
@@ -172,7 +170,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K95](changed-tests-of-the-goodput-work.md) | The test of a whole draft changed its workload with its fix, and most test scripts freeze PyTorch's objects, which hides crashes at exit | lead/test | known | **open**: Not tried; no test |
 | lengths ignores drop last | By reading, the integrations' `lengths=` ignores `drop_last` | lead/test | new | **open**: Not tried; no test |
 | an overflow is missed | By reading, a scaler can miss an overflow: in a parameter of no optimizer, or after `nan_to_num` on a device's bucket views | lead/test | new | **open**: Not tried; no test |
-| [a load that zeroes first](bugs/a-load-overwrote-a-scripts-constant.md) | By reading, a `load_state_dict` that first zeroes its tensors is handed those same tensors | lead/test | new | **open**: It still is, for an object's first tensors; no test |
 | [a replicas first copy hangs](bugs/zero-hung-with-tied-weights.md) | By reading, a replica hangs if its first process fails inside the first copy | lead/test | new | **open**: Not tried; no test |
 | [K2](bugs/a-fourth-launch-destroys-a-save.md) | The fourth launch that does not resume destroys the first one's save | loss | known | **fixed**: `test_all_the_files_that_other_runs_wrote_are_kept` |
 | [K4](bugs/sigterm-in-anothers-long-score-saves-nothing.md) | SIGTERM during another worker's long score saves nothing | loss | known | **fixed**: `test_sigterm_saves_though_another_workers_score_outlasts_the_wait_for_a_silent_ring` |
@@ -191,6 +188,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [undoing a rollback (best)](bugs/an-undone-rollback-loses-the-best.md) | A rollback that is undone has cost the best checkpoint | loss | new | **fixed**: `test_a_rollback_that_is_undone_has_not_cost_the_first_line_its_best` |
 | [another hosts scratch](bugs/another-hosts-scratch-is-removed.md) | With a shared `TMPDIR`, a launch removes another host's live residuals | loss | new | **fixed**: `test_another_hosts_folder_stays_though_its_lock_looks_free` |
 | [a healthy table is written off](bugs/a-healthy-table-is-written-off.md) | A healthy sparse table's residual is written off | loss | new | **fixed**: `a_sparse_table_whose_gradient_falls_a_few_times_loses_no_residual` |
+| [another hosts drain kills the export](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain or SIGTERM of any host that is past its `Job` cuts off rank 0's export, and fails the job | loss | caused by a fix | **fixed**: `test_a_drain_while_all_scripts_are_past_their_job_leaves_the_export_whole` |
 | [K15](bugs/two-mpich-launches-sum-together.md) | Two launches by MPICH's `mpiexec` sum each other's gradients | wrong | known | **fixed**: `test_a_launch_by_mpich_needs_a_name` |
 | [K16](bugs/an-accepted-period-keeps-the-old-ones-place.md) | An accepted new `T_0` gives other rates than a new run's | wrong | known | **fixed**: `test_an_accepted_schedule_has_the_rates_of_a_new_run` |
 | [K17](bugs/a-resolved-url-of-any-scheme.md) | A resolved URL of an unlisted scheme becomes a local folder of checkpoints | wrong | known | **fixed**: `test_a_url_is_refused_and_the_job_goes_on` |
@@ -282,10 +280,12 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [lightning checkpoint of a resumed validation has no order](bugs/a-save-before-a-resumes-first-batch-had-no-order.md) | A checkpoint of Lightning's resumed validation lacks the epoch's order, so a second resume repeats samples | wrong | new | **fixed**: `lightning_keeps_the_order_in_a_save_before_a_resumes_first_batch` |
 | [a drained host sums its next stage into this one](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | With two stages under one `--launch`, a drained host's next command enters the running stage | wrong | new | **fixed**: `test_a_drained_hosts_next_command_takes_no_seat_in_the_launch_that_it_left` |
 | [a shell with a rank returns](bugs/a-restarted-shell-enters-its-second-job.md) | As K7, for commands that name their rank, if the shell is killed in the first job | wrong | new | **fixed**: `test_a_lost_worker_with_a_command_of_its_own_does_not_found_the_next_job` |
-| [a drain cuts the export and the job succeeds](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain cuts an export off while other scripts still run, and the job succeeds | wrong | new | **fixed**: `test_a_host_that_leaves_in_its_export_stops_the_generation_though_others_still_run` |
+| [a drain cuts the export and the job succeeds](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain cuts an export off while other scripts still run, and the job succeeds | wrong | new | **fixed**: `test_a_drain_while_all_scripts_are_past_their_job_leaves_the_export_whole` |
 | [a drain skips the next stage](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | After a drain, the next stage under that `--launch` exits with 0, and never runs | wrong | new | **fixed**: `test_a_drained_hosts_next_command_takes_no_seat_in_the_launch_that_it_left` |
 | [a launchs name used again runs nothing](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A loop that uses a `--launch` and its command again exits with 0, and runs nothing, where 0.2.0 ran it | wrong | caused by a fix | **no bug**: `--launch` has always promised that. The changelog has the upgrade step |
 | [compare forms (list)](bugs/compare-reads-the-progress-bar.md) | `ringsum compare` takes the first of a printed list of losses | wrong | caused by a fix | **fixed**: `test_it_reads_the_loss_that_the_script_printed_last` |
+| [compare forms (gan)](bugs/compare-reads-the-progress-bar.md) | With several losses, `ringsum compare` still reads the progress bar | wrong | new | **fixed**: `test_it_reads_the_loss_that_the_script_printed_last` |
+| [a drill passes a dataclass](bugs/a-drill-passes-a-tensor-that-differs.md) | A drill misses a small difference in a tensor inside a logged dataclass | wrong | new | **fixed**: `test_a_difference_in_the_middle_of_a_large_logged_tensor_is_found` |
 | [accelerate no grad generator loses the place](bugs/a-generator-without-gradients-lost-accelerates-place.md) | Accelerate's resume repeats the epoch if its batches pass through a generator under `no_grad` | wrong | caused by a fix | **fixed**: `accelerate_keeps_the_place_of_batches_that_are_read_without_gradients` |
 | [a loader is forked while the log holds a lock](bugs/a-loader-is-forked-inside-the-logs-lock.md) | A loader process is forked while the log holds a lock | hang | known | **fixed**: `test_no_loader_process_is_forked_while_the_log_holds_a_lock` |
 | [an epochs end kills a loader inside its read](bugs/a-loader-is-killed-inside-its-read.md) | An epoch's end kills a loader process that holds a lock | hang | known | **fixed**: `test_a_loader_process_finishes_the_read_that_it_has_begun` |
@@ -324,7 +324,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a functions shards (refused)](bugs/a-save-keeps-one-shard.md) | A whole distributed save is refused for a scheduler's state beside it | crash | caused by a fix | **fixed**: `a_save_that_would_lack_a_shard_fails` |
 | [plain saves (gzip)](bugs/an-unclosed-file-is-confirmed-torn.md) | A save that copies an open gzip file is refused as torn | crash | caused by a fix | **fixed**: The check was undone, and the reproducer passes; no test |
 | [lightning resume crashes if a cycled stream is uneven](bugs/an-uneven-cycled-stream-crashed-lightnings-resume.md) | Lightning's resume raises `CallMismatch` if a cycled stream is longer on some ranks | crash | caused by a fix | **fixed**: `lightning_resumes_where_one_workers_cycle_of_a_stream_has_ended` |
-| [a host back](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A host that reboots during an export gets the next launch refused | crash | caused by a fix | **fixed**: `test_a_host_that_repeats_a_nameless_launch_alone_gives_way_to_the_next` |
+| [a host back during the export refuses the next launch](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A host that reboots during an export gets the next launch refused | crash | caused by a fix | **fixed**: `test_a_host_that_repeats_a_nameless_launch_alone_gives_way_to_the_next` |
 | [compare forms (stderr)](bugs/compare-reports-a-false-gap.md) | `ringsum compare` refuses a script that redirects `sys.stderr` | crash | caused by a fix | **fixed**: By its author's word; no test |
 | [lightning cannot predict on its train dataloader](bugs/lightning-could-not-predict-on-its-training-loader.md) | Lightning cannot predict on `trainer.train_dataloader` after a fit | crash | caused by a fix | **fixed**: `lightning_predicts_on_its_training_loader_and_keeps_its_place_after_a_fit` |
 | [a second job is deaf after a late sigterm](bugs/a-stop-at-a-jobs-end-misses-the-next-job.md) | After SIGTERM in a `Job`'s last step, the script's next `Job` ignores SIGTERM | promise | known | **fixed**: `test_sigterm_in_a_jobs_last_step_stops_the_scripts_next_job` |

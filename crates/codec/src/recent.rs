@@ -3,6 +3,7 @@
 use crate::settings::Settings;
 use crate::spikes::{CHEAP_FLUSH_BITS, Energies, Seen};
 use crate::state::{StateError, take};
+use crate::swings::Swings;
 use crate::widening::Widening;
 
 /// How fast the peak may fall, so that a gradient which wavers has no outliers.
@@ -32,6 +33,8 @@ pub struct Recent {
     pub since_discard: u32,
     /// Saved where 0.2.0 had the upper half of a longer `since_discard`, which was zeros.
     pub widening: Widening,
+    /// Saved where 0.2.0 had the last digits of `peak`. A minus sign on the peak says so.
+    pub swings: Swings,
 }
 
 impl Recent {
@@ -41,6 +44,11 @@ impl Recent {
     /// Every step of it is therefore a cheap flush, which its zeros pay for.
     pub fn is_sparse(&self) -> bool {
         self.sparse_sums >= SPARSE_AFTER
+    }
+
+    /// Of the next step, if that is no flush.
+    pub fn extra_bits(&self) -> u8 {
+        self.widening.extra_bits().max(self.swings.extra_bits())
     }
 
     /// Takes in a committed step of a tensor of so many values, whose usual width is `bits`.
@@ -68,6 +76,12 @@ impl Recent {
             true => self.widening.follow(if are_many { 1.0 } else { fall }, marks.request, tensors),
             false => self.widening = Widening::default(),
         }
+        if may_widen
+            && !are_many
+            && let Some(energy) = seen.ordinary_energy()
+        {
+            self.swings.follow(energy, seen.load.share().into());
+        }
         let wide_bits = (quantized + outliers) * usize::from(CHEAP_FLUSH_BITS);
         let is_sparse = may_widen && 2 * wide_bits <= values * usize::from(bits);
         self.sparse_sums = if is_sparse { self.sparse_sums.saturating_add(1) } else { 0 };
@@ -82,11 +96,12 @@ impl Recent {
         };
         let peak = peak / f64::from(seen.load.weight).powi(2);
         let fallen = self.peak * if seen.is_partial { PARTIAL_FALL } else { PEAK_FALL };
-        self.peak = peak.max(fallen.min(FURTHEST_ABOVE * peak));
+        self.peak = shortened(peak.max(fallen.min(FURTHEST_ABOVE * peak)));
     }
 
     pub fn write(&self, write: &mut impl FnMut(&[u8])) {
-        write(&self.peak.to_le_bytes());
+        write(&self.swings.to_bytes());
+        write(&(-self.peak).to_le_bytes()[Swings::SAVED_LEN..]);
         write(&[self.strain, self.sparse_sums]);
         write(&self.since_discard.to_le_bytes());
         self.widening.write(write);
@@ -94,13 +109,21 @@ impl Recent {
 
     /// `bytes` must be long enough.
     pub fn read(bytes: &mut &[u8]) -> Result<Self, StateError> {
+        let swings = Swings::from_bytes(take(&mut &bytes[..]));
+        let peak: f64 = take(bytes);
         let recent = Self {
-            peak: take(bytes),
+            peak: shortened(peak.abs()),
             strain: take(bytes),
             sparse_sums: take(bytes),
             since_discard: take(bytes),
             widening: Widening::read(bytes)?,
+            swings: if peak.is_sign_negative() { swings } else { Swings::default() },
         };
         (0.0..f64::INFINITY).contains(&recent.peak).then_some(recent).ok_or(StateError::Damaged)
     }
+}
+
+/// The digits of a peak that are saved, which are good to one part in 4,096.
+fn shortened(peak: f64) -> f64 {
+    f64::from_bits(peak.to_bits() & u64::MAX << (8 * Swings::SAVED_LEN))
 }

@@ -52,6 +52,16 @@ Sums that fall 16-fold in energy and come back within 250 steps get the bits tha
 | Nine more bytes a tensor in the saved state | Built, and dropped. `Job` and `ringsum_state` tell whose a state is by its length, so a7a2fd91's would not have opened whole. |
 | **Five bytes in place of the last digits of the tensor's peak** | Chosen. The limit for outliers is now good to one part in 4,096. |
 
+These are the two clipped tasks again, 16-fold apart, for 800 steps. The figure is the smaller task's loss above float32's, on seeds 0 to 2. Tasks of equal size have 0.1 to 0.3%.
+
+| steps in a turn | before | now, by seed | mean | compression |
+|--:|---|---|--:|--:|
+| 10 | not run | 0.00, 0.57, 0.42 | 0.33% | 6.8x |
+| 25 | 1.2, 1.7, 1.5 | 0.25, 0.19, 0.50 | 0.31% | 7.4x |
+| 100 | not run | 0.38, 0.21, 0.21 | 0.27% | 7.8x |
+
+With this rule too, the steady AdamW models above get 17.06x on speech and 21.05x on text.
+
 ## What failed
 
 | tried | result |

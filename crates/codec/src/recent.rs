@@ -18,6 +18,11 @@ const FEW_OUTLIERS: usize = 1024;
 const STRAIN_OF_OUTLIERS: u8 = 4;
 /// Outliers that have come so often are usual, and must not travel as float32 for good.
 const MOST_STRAIN: u8 = 4 * STRAIN_OF_OUTLIERS;
+/// Where nothing is written off, so many flushes at 32 bits come first, and the strain counts them.
+/// A rise that ends by then has left no error to take back.
+const PLAIN_STEPS: u8 = 12;
+/// With fewer outliers than one value in so many, those flushes would cost far more than they do.
+const DENSE_OUTLIERS: usize = 4;
 /// A tensor is sparse once so many of its sums in a row have been mostly zeros.
 const SPARSE_AFTER: u8 = 4;
 
@@ -46,6 +51,11 @@ impl Recent {
         self.sparse_sums >= SPARSE_AFTER
     }
 
+    /// Whether the next step is a flush at 32 bits, since a large rise may yet end.
+    pub fn has_just_risen(&self) -> bool {
+        self.strain > MOST_STRAIN
+    }
+
     /// Of the next step, if that is no flush.
     pub fn extra_bits(&self) -> u8 {
         self.widening.extra_bits().max(self.swings.extra_bits())
@@ -65,6 +75,9 @@ impl Recent {
             0 => 0,
             steps => steps.saturating_add(1),
         };
+        if self.has_just_risen() {
+            return self.strain -= u8::from(!seen.has_waited);
+        }
         let Energies { peak, outlier_peak, outliers, quantized, marks, .. } = seen.energies;
         if seen.load.weight == 0.0 || peak + outlier_peak == 0.0 {
             return;
@@ -94,6 +107,10 @@ impl Recent {
             false if peak > 0.0 => peak,
             _ => return,
         };
+        let conserves = !settings.writes_off() && !settings.feedback_is_fixed();
+        if conserves && self.strain == MOST_STRAIN && outliers > values / DENSE_OUTLIERS {
+            self.strain += PLAIN_STEPS;
+        }
         let peak = peak / f64::from(seen.load.weight).powi(2);
         let fallen = self.peak * if seen.is_partial { PARTIAL_FALL } else { PEAK_FALL };
         self.peak = shortened(peak.max(fallen.min(FURTHEST_ABOVE * peak)));

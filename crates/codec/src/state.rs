@@ -92,6 +92,7 @@ impl SharedState {
     pub fn widths(&self) -> impl Iterator<Item = Width> + Clone {
         self.watches.iter().zip(&self.recent).map(|(watch, recent)| {
             match watch.flush_bits().or(recent.is_sparse().then_some(CHEAP_FLUSH_BITS)) {
+                _ if recent.has_just_risen() => Width::Flush { bits: PLAIN_BITS },
                 Some(bits) => Width::Flush { bits },
                 None => Width::Ordinary { extra_bits: recent.extra_bits() },
             }

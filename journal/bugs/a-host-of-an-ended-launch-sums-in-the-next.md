@@ -9,7 +9,7 @@
 **Fix.** `Roster.is_of` decides whose agent it is. A launch is known by its name and command, and the roster keeps those of the last 32, with their codes.
 
 The first version let the hosts of a named launch differ in their commands. An independent attack broke it three ways. A drained host's next command took its old seat, which also made the next stage count as done. A late spare with
-its own argument opened the launch again. And a host that came back during an export began the launch anew, alone, so that the others' next one was refused. Such a straggler now gives way.
+its own argument opened the launch again. And a host that came back during an export began the launch anew, alone, so that the others' next one was refused. Such a straggler now gives way, also as one of two hosts.
 
 **Cost.** All hosts must have the same command. A name and command that have ended run nothing until 32 other launches have, where one sufficed. The roster has a new key, so agents of 0.2.0 do not see it.
 

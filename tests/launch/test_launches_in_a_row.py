@@ -73,6 +73,15 @@ def test_a_host_that_repeats_a_nameless_launch_alone_gives_way_to_the_next(hosts
     assert finish(hosts, "tune", *"abd") == [0] * 3
 
 
+def test_one_of_two_hosts_that_repeats_a_launch_gives_way_to_the_other(hosts):
+    hosts.run("pretrain", "--hosts=2", "--wait=1", script=STAGED).start("a")
+    assert finish(hosts, "pretrain", "a") == [0]
+    hosts.start("b")
+    until(lambda: hosts.roster().phase == GATHERING and is_listed(hosts, "b"))
+    hosts.run("tune", "--hosts=2", "--wait=1", script=STAGED).start("a")
+    assert finish(hosts, "tune", "a") == [0]
+
+
 def test_a_launch_that_overlaps_another_runs_after_it(hosts):
     stage(hosts, "pretrain", "one").start(*"abc")
     hosts.await_steps(*"abc")
@@ -106,15 +115,16 @@ def test_the_same_command_resumes_a_job_as_soon_as_pause_has_returned(hosts):
 
 
 @pytest.mark.parametrize(
-    ("number", "struck", "code", "export"),
+    ("number", "struck", "least", "code", "export"),
     [
-        (signal.SIGTERM, "ab", 75, "half"),
-        (signal.SIGTERM, "a", 0, "whole"),
-        (signal.SIGKILL, "a", 0, "whole"),
+        (signal.SIGTERM, "ab", 1, 75, "half"),
+        (signal.SIGTERM, "a", 1, 0, "whole"),
+        (signal.SIGKILL, "a", 1, 0, "whole"),
+        (signal.SIGKILL, "a", 2, 75, "half"),
     ],
 )
-def test_a_job_succeeds_only_once_its_export_is_whole(hosts, number, struck, code, export):
-    hosts.run("", "--hosts=2", script=EXPORTING).start(*"ab")
+def test_a_job_succeeds_only_once_its_export_is_whole(hosts, number, struck, least, code, export):
+    hosts.run("", "--hosts=2", f"--min-hosts={least}", script=EXPORTING).start(*"ab")
     until(lambda: (hosts.folder / "export").exists() and hosts.roster().phase == CLOSING)
     roll = hosts.roster().roll
     until(lambda: hosts.roster().roll > roll + 1)  # Both agents have reported since.

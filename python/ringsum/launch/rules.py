@@ -156,7 +156,8 @@ class _Decision:
             not self.roster.is_of(terms)
             and self.roster.phase == GATHERING
             and self.sight.since_epoch > patience(terms, self.roster)
-            and len(self._fit(self.present)) < terms.min_hosts <= waiting
+            and len(self._fit(self.present)) < self._least_hosts(terms.hosts)
+            and terms.min_hosts <= waiting
         )
 
     def _report(self, seat: Seat) -> Report:
@@ -197,11 +198,14 @@ class _Decision:
         roster.tell("too few agents of the last launch are left, so this is a new one")
         return roster
 
+    def _least_hosts(self, wanted: int) -> int:
+        """Hosts that come after their job's end must not run it again."""
+        roster = self.roster
+        has_succeeded = any(it.shape == roster.shape and not it.code for it in roster.earlier[-1:])
+        return max(self.terms.min_hosts, (wanted // 2 + 1) * (has_succeeded and not roster.size))
+
     def _gather(self, is_answered: bool) -> None:
-        roster, fit, least = self.roster, self._fit(self.roster.present), self.terms.min_hosts
-        if roster.earlier and roster.earlier[-1].code == 0 and not roster.size:
-            # Hosts that come after their job's end must not run it again.
-            least = max(least, self.wanted // 2 + 1)
+        fit, least = self._fit(self.roster.present), self._least_hosts(self.wanted)
         has_waited = self.sight.since_epoch > self.terms.wait
         if is_answered and (len(fit) >= self.wanted or (len(fit) >= least and has_waited)):
             self._start(fit)
@@ -335,6 +339,8 @@ class _Decision:
             self._end(LOST, "it has saved and paused")
         elif any(report.heeds_a_warning for report in reports):
             self._end(LOST, "its workers have quit on a warning")
+        elif is_cut_short and not self._has_enough():
+            self._end(LOST, "a script was cut off after its Job, and too few hosts are left")
         else:
             self._start_again(reports, is_signalled)
 

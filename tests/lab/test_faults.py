@@ -123,12 +123,11 @@ def test_faults_among_spikes_and_their_flushes_break_no_promise(tmp_path: Path) 
 
 def test_signals_and_forks_at_any_moment_break_no_promise(tmp_path: Path) -> None:
     job = replace(LOOPBACK, signals=10, forks=1)
-    interrupts = 0
     for folder in tmp_path / "first", tmp_path / "second":  # A run draws about 70, and may draw 45.
         folder.mkdir()
         history = survive(job, ["kill", "leave", "pause", "slow-compute", "resume"], folder).history
         assert history.entries("forked")
-        if (interrupts := interrupts + len(history.entries("interrupted"))) > 50:
+        if (interrupts := len(history.entries("interrupted"))) > 50:
             break
     assert interrupts > 50
 

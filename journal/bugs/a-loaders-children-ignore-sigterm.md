@@ -1,6 +1,6 @@
-# A loader process's children ignored SIGTERM
+# A loader process's children ignore SIGTERM
 
-**Fixed.**
+**Open.** Two fixes were tried and undone, since they turned a hang that shows at once into silent wrong results.
 
 **Found by.** A model that tried `Job` as a user would.
 
@@ -8,9 +8,18 @@
 
 **Cause.** The loader ignored the signal, and that is inherited.
 
-**Fix.** It has a handler, and a session of its own. The first fix had only the handler, and a trial of it found that a signal to the job then killed
-decoders, whose half items and shards counted. So a loader that is signalled also reads again what it was reading.
+**Tried.** Trials of each fix with real signals found what it broke.
 
-**Cost.** After a signal to every process, a loader with a decoder reads past its open shards again.
+| attempt | what it broke |
+|---|---|
+| A handler in place of ignoring | A signal to the job killed decoders. A half item was trained on, and with a script's own handler the rest of a shard was lost. |
+| Also a session of the loader's own, and a second read after a signal | A signal to every process, as Slurm sends it, killed a `Pool`'s process, so the job hung and saved nothing. A decoder under `subprocess.run` was reaped before the handler looked for children, so its half item counted. The launcher's kill of a worker's group missed a hung decoder, and a loader that held the GIL. |
 
-**Test.** `test_a_program_that_a_loader_process_starts_is_ended_by_sigterm`.
+A program cannot tell its parent's SIGTERM from the scheduler's. Not tried: a signalled loader kills its children and exits, and a new one reads the batch.
+That races with a signal that reaches the decoder first.
+
+**Now.** As in 0.2.0, a loader ignores SIGTERM and stays in its worker's process group. `kill()` ends a decoder.
+
+**Test.** `test_a_program_that_a_loader_process_starts_is_ended_by_sigterm` is expected to fail. These fail under the second attempt:
+`test_a_signal_to_all_processes_spares_a_loaders_pool`, `test_a_signal_to_a_loader_and_its_decoder_cuts_no_item_short` and
+`test_killing_a_workers_group_ends_its_loader_and_a_hung_decoder`.

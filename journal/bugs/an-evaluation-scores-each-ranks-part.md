@@ -1,6 +1,6 @@
 # An evaluation scored each rank's own part
 
-**Fixed.**
+**Fixed**, but **open** for an evaluation with no loader processes in a job whose other data has some.
 
 **Found by.** A model that tried `Job` as a user would.
 
@@ -8,9 +8,15 @@
 
 **Cause.** A dataset of the script's class was compared only by its length.
 
-**Fix.** Its items are sampled too, and compared when a worker takes a copy. A later launch may still change them. If the job has loader processes,
-one of those reads the sample: a trial of the first fix found that a file which it had opened in the worker was then shared by all loaders.
+**Fix.** Its items are sampled too, and compared when a worker takes a copy. A later launch may still change them.
+
+**Tried** for the open case. Trials found that both ways gave a correct script other items' bytes, so that data is not sampled, as in 0.2.0.
+
+- In the worker: a file that the first read opened was then shared by all loaders.
+- In a fork: it moved the offset of a file that the worker had open, behind its buffer, and 1,841 of 2,000 items were wrong. Putting offsets back would not cover a connection.
 
 **Cost.** Reading that sample at each launch.
 
-**Test.** `test_an_evaluations_dataset_that_keeps_its_ranks_part_is_refused_before_any_step`.
+**Test.** `test_an_evaluations_dataset_that_keeps_its_ranks_part_is_refused_before_any_step`. One case of
+`test_a_ranks_part_of_an_evaluation_is_refused_where_training_has_loaders` is expected to fail. `test_an_evaluations_sample_opens_no_file_that_loader_processes_would_share`
+and `test_an_evaluation_without_loaders_keeps_its_open_file_to_itself` guard against the two attempts.

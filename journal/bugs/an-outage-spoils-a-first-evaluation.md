@@ -1,6 +1,6 @@
 # An outage cost batches of a launch's first evaluation, or of one source of a mix
 
-**Fixed.**
+**Fixed**, but **open** for [an evaluation that is not sampled](an-evaluation-scores-each-ranks-part.md).
 
 **Found by.** A model that tried `Job` as a user would.
 

@@ -11,7 +11,7 @@ it.
 
 **Fix.** A signalled worker reports neither.
 
-**Cost.** It sits out a round of the pause in which one of its shards ends. With `num_workers=0`, a script with its own handler is not protected, nor
+**Cost.** It sits out a round of the pause in which one of its shards ends. With `num_workers=0`, or a decoder that sets its own action for SIGTERM, a script with its own handler is not protected, nor
 is an item that a killed decoder has cut short.
 
 **Test.** `test_a_shard_does_not_end_where_sigterm_has_killed_its_decoder`.

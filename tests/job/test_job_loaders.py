@@ -6,17 +6,20 @@ import signal
 import subprocess
 import threading
 import time
-from contextlib import closing
+from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
+import psutil
 import pytest
 import torch
 from crews import launch  # noqa: F401
-from job_scripts import Script, check_each_item_once
+from job_scripts import ITEMS, Script, check_each_item_once
 from ringsum.core.errors import LOST
 from ringsum.job.data import BatchId, Catalogue
 from ringsum.job.loaders import Loaders
 from ringsum.torch import Batches, Stream
+from support import until
 from test_job_changes import Items
 
 FIRST = BatchId(0, 0, 0)
@@ -28,6 +31,7 @@ def loaders_of(item):
     return closing(loaders)
 
 
+@pytest.mark.xfail(strict=True, reason="it inherits that a loader process ignores SIGTERM")
 def test_a_program_that_a_loader_process_starts_is_ended_by_sigterm():
     def decode(_):
         with subprocess.Popen(["sleep", "10"]) as decoder:
@@ -88,7 +92,8 @@ def test_a_shard_does_not_end_where_sigterm_has_killed_its_decoder(launch, proce
             return Stream([0], self.read, key=list, num_workers=processes)
 
         def read(self, _):
-            with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as decoder:
+            heed = partial(signal.signal, signal.SIGTERM, signal.SIG_DFL)
+            with subprocess.Popen(["cat"], stdin=subprocess.PIPE, preexec_fn=heed) as decoder:
                 for batch in torch.arange(40).split(2):
                     if 10 in batch and self.once("signal"):
                         os.kill(self.worker, signal.SIGTERM)
@@ -99,18 +104,6 @@ def test_a_shard_does_not_end_where_sigterm_has_killed_its_decoder(launch, proce
 
     launch(Decoding, 1).ends(LOST)
     check_each_item_once(launch(Decoding, 1).ends(), 1, range(40))
-
-
-def test_a_loader_process_reads_again_what_a_signal_may_have_cut_short(tmp_path):
-    def decode(_):
-        if (mark := tmp_path / "signalled").exists():
-            return "whole"
-        mark.touch()
-        signal.raise_signal(signal.SIGTERM)
-        return "half"
-
-    with loaders_of(decode) as loaders:
-        assert loaders.get(FIRST).batch() == ["whole"]
 
 
 def test_a_loader_process_may_ask_the_job_to_stop(launch):
@@ -145,3 +138,89 @@ def test_an_evaluations_sample_opens_no_file_that_loader_processes_would_share(l
     crew = launch(Lazy, 1)
     crew.wait_for(lambda: "has failed" in crew.output() or crew.events("update"))
     assert "has failed" not in crew.output() and crew.ends()
+
+
+def test_an_evaluation_without_loaders_keeps_its_open_file_to_itself(launch, tmp_path):
+    class Keeping(Script):
+        steps = 2
+
+        def data(self):
+            return Batches(Items(), 4, num_workers=1)
+
+        def is_right(self, index):
+            self.records.seek(1 + 256 * index)
+            return self.records.read(256) == bytes([index]) * 256
+
+        def add_tasks(self):
+            self.records = Path("records").open("rb", buffering=4096)  # noqa: SIM115
+            assert self.records.read(1) == b"#"
+            valid = Batches(Items(self.is_right), 50)
+            self.job.evaluate("valid", lambda right: {"right": right.sum()}, valid, steps=2)
+
+    (tmp_path / "records").write_bytes(b"#" + b"".join(bytes([at]) * 256 for at in range(ITEMS)))
+    records = launch(Keeping, 1).ends().events("log")
+    assert [each["valid"]["right"] for each in records if "valid" in each] == [ITEMS]
+
+
+def signal_all_of(worker):
+    """As Slurm and systemd do. The caller comes last."""
+    processes = [psutil.Process(worker), *psutil.Process(worker).children(recursive=True)]
+    for each in sorted(processes, key=lambda each: each.pid == os.getpid()):
+        each.terminate()
+
+
+def test_a_signal_to_all_processes_spares_a_loaders_pool(launch):
+    class Pooling(Script):
+        epochs = 1
+
+        def data(self):
+            return Stream([0], self.read, key=list, num_workers=1)
+
+        def read(self, _):
+            for batch in torch.arange(40).split(2):
+                if 10 in batch and self.once("signal"):
+                    with closing(multiprocessing.get_context("fork").Pool(1)) as pool:
+                        pool.apply_async(signal_all_of, [os.getppid()]).get(20)
+                    Path("answered").touch()
+                yield batch
+
+    assert (launch(Pooling, 1).ends(LOST).folder / "answered").exists()
+    check_each_item_once(launch(Pooling, 1).ends(), 1, range(40))
+
+
+def test_a_signal_to_a_loader_and_its_decoder_cuts_no_item_short(tmp_path):
+    def read(_):
+        once = "mkdir signalled && kill $PPID $$"
+        subprocess.run(f"echo 1 > item; {once}; echo 2 >> item", shell=True, cwd=tmp_path)
+        yield (tmp_path / "item").read_text().split()
+
+    data = Stream([0], read, key=list, num_workers=1)
+    with closing(Loaders(Catalogue(data, 0, "", is_training=False))) as loaders:
+        loaders.renew("an epoch", keeps_shards=False)
+        assert loaders.get(FIRST).batch() == ["1", "2"]
+
+
+def test_killing_a_workers_group_ends_its_loader_and_a_hung_decoder(launch):
+    class Hanging(Script):
+        def data(self):
+            return Stream([0], self.read, key=list, num_workers=1)
+
+        def read(self, _):
+            yield from torch.arange(20).split(2)
+            with subprocess.Popen(["sleep", "600"]):
+                Path("hung").touch()
+
+    def runs(process):
+        with suppress(psutil.NoSuchProcess):
+            return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+
+    crew = launch(Hanging, 1)
+    crew.wait_for((crew.folder / "hung").exists)
+    processes = psutil.Process(crew.processes["w0"].pid).children(recursive=True)
+    try:
+        assert len(processes) >= 2
+        crew.signal("w0", signal.SIGKILL)
+        until(lambda: not any(map(runs, processes)))
+    finally:
+        for each in filter(runs, processes):
+            each.kill()

@@ -9,7 +9,7 @@ import torch
 from crews import launch  # noqa: F401
 from job_scripts import ITEMS, Script, variant
 from ringsum.core.errors import BROKEN
-from ringsum.job.sample import Sample
+from ringsum.job.sample import Sample, ScoredSamples
 from ringsum.torch import Batches, JobError
 from test_job_changes import Items
 
@@ -96,6 +96,20 @@ def test_an_evaluations_dataset_that_keeps_its_ranks_part_is_refused_before_any_
     crew = launch(scoring(lambda index, rank: 2 * index + rank), 2)
     crew.wait_for(lambda: "the data of valid gives other items" in crew.output())
     assert not crew.events("update")
+
+
+UNSAMPLED = pytest.mark.xfail(strict=True, reason="it is safe neither here nor in a fork")
+
+
+@pytest.mark.parametrize("processes", [1, pytest.param(0, marks=UNSAMPLED)])
+def test_a_ranks_part_of_an_evaluation_is_refused_where_training_has_loaders(processes):
+    def samples(rank):
+        valid = Batches(Items(lambda index: 2 * index + rank), 4, num_workers=processes)
+        return ScoredSamples({"valid": valid}, [], Batches(Items(), 4, num_workers=1))
+
+    (ours := samples(1)).load_state_dict(samples(0).state_dict())
+    with pytest.raises(JobError, match="no part for its rank"):
+        ours.adopt_copy()
 
 
 def test_a_later_launch_may_score_other_items(launch):

@@ -47,14 +47,6 @@ def catching_first_interrupt(handler: Callable[[], None]) -> Iterator[None]:
             signal.signal(signal.SIGINT, usual)
 
 
-def outlive(handler: Callable[..., None]) -> None:
-    """SIGTERM and Ctrl-C leave this process be. If it ignored them, so would its children."""
-    signal.signal(signal.SIGTERM, _Handler(handler))
-    signal.signal(signal.SIGINT, handler)
-    for each in signal.SIGTERM, signal.SIGINT:
-        signal.siginterrupt(each, False)
-
-
 def _mask(how: int, *, is_child: bool = False) -> None:
     """A child forgets any signal that comes before its first line of Python, unless it waits."""
     if isinstance(signal.getsignal(signal.SIGTERM), _Handler):

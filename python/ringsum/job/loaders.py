@@ -9,6 +9,7 @@ import multiprocessing
 import os
 import pickle
 import random
+import signal
 import threading
 import time
 import traceback
@@ -20,10 +21,8 @@ from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 from typing import Any, NamedTuple
 
-import psutil
 import torch
 
-from ringsum.core import sigterm
 from ringsum.job.data import BatchFailed, BatchId, Catalogue, alone, plain
 from ringsum.job.order import extended
 from ringsum.job.seeds import seed_everything
@@ -177,7 +176,7 @@ class _Reader:
 
     def __init__(self, catalogue: Catalogue) -> None:
         self._sources, self._key = catalogue.data.sources, (catalogue.seed, catalogue.name)
-        self.is_indexed = catalogue.data.is_indexed
+        self._is_indexed = catalogue.data.is_indexed
         self._open: dict[_Unit, tuple[int, Iterator[Read]]] = {}
 
     def read(self, batch: BatchId, unit: Any, held: Set[_Unit], looks_ahead: bool) -> Read:
@@ -198,7 +197,7 @@ class _Reader:
         source = self._sources[first.unit % len(self._sources)]
         ahead, error, checksum = None, None, 0
         try:
-            for position in range(1) if self.is_indexed else count():
+            for position in range(1) if self._is_indexed else count():
                 seed_everything(*self._key, first.epoch, first.unit, position, "read")
                 if not position:
                     batches = iter(source.read(unit))
@@ -283,8 +282,6 @@ class _Process:
 
 
 def _serve(reader: _Reader, pipe: Connection, dismissal: Connection, parent: int) -> None:
-    is_spoilt = False
-
     def end_when_needless() -> None:
         while os.getppid() == parent and not dismissal.poll(0.2):
             pass
@@ -293,14 +290,10 @@ def _serve(reader: _Reader, pipe: Connection, dismissal: Connection, parent: int
             reader.close()
             os._exit(0)
 
-    def on_signal(*_: object) -> None:
-        nonlocal is_spoilt
-        is_spoilt |= reader.is_indexed or bool(psutil.Process().children())
-
-    # The worker needs batches until it has paused. So a signal to its group must not reach our
-    # decoders, and after one to all processes we read again whatever those may have cut short.
-    sigterm.outlive(on_signal)
-    os.setsid()
+    # A signal to the whole job reaches us too, and the worker needs batches until it has paused.
+    # Decoders and pools inherit this. Under a handler they would die, and cut their items short.
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
     torch.set_num_threads(1)
     reading = threading.Lock()
     threading.Thread(target=end_when_needless, daemon=True).start()
@@ -308,10 +301,6 @@ def _serve(reader: _Reader, pipe: Connection, dismissal: Connection, parent: int
         request = pickle.loads(pipe.recv_bytes())
         with reading:
             read = reader.read(*request)
-            while is_spoilt:
-                is_spoilt = False
-                reader.close()
-                read = reader.read(*request)
         pipe.send(read[1:])
         pipe.send_bytes(read.pickled or b"")
 

@@ -12,7 +12,6 @@ import time
 from collections.abc import Mapping, Sequence
 from concurrent import futures
 from contextlib import closing, suppress
-from copy import copy
 from itertools import compress
 from typing import Any
 
@@ -109,12 +108,14 @@ class ScoredSamples:
     """The same for evaluations, among the workers of one run. A later launch may change those."""
 
     def __init__(self, data: Mapping[str, Data], accept: Sequence[str], training: Data) -> None:
-        self._data, self._is_accepted = {k: copy(v) for k, v in data.items()}, _is_accepted(accept)
-        # A file that a first read opened in this process would be shared by all later loaders.
-        has_loaders = any(each.num_workers for each in (training, *data.values()))
-        for each in self._data.values():
-            each.num_workers = int(has_loaders)
-        self._ours = {name: _read(each) for name, each in self._data.items()}
+        self._data, self._is_accepted = data, _is_accepted(accept)
+        # Among data with loaders, data with none has no safe place for its sample. A fork would
+        # move its open files, and a file that it opened here would be shared by all later loaders.
+        forks = any(each.num_workers for each in (training, *data.values()))
+        self._ours = {
+            name: _unread() if forks and not each.num_workers else _read(each)
+            for name, each in data.items()
+        }
         self._runs = self._loaded = self._ours
 
     def state_dict(self) -> dict[str, Any]:
@@ -165,6 +166,10 @@ def _differ(one: _Found, other: _Found) -> bool:
     differing = [a != b for a, b in zip(one["items"], other["items"], strict=False)]
     columns = (json.loads(each.get("columns") or "{}") for each in (one, other))
     return 2 * sum(differing) > len(differing) or differ(*columns)
+
+
+def _unread() -> dict[str, Any]:
+    return {"items": [], "columns": "", "readable": [int(Readable.NONE)], "is_blind": False}
 
 
 def _read(data: Data) -> dict[str, Any]:

@@ -18,13 +18,13 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a functions shards (missed)](bugs/a-save-keeps-one-shard.md) | A saving function that writes one process's shards by `pickle.dump`, or into an archive, is confirmed | loss | new | **open**: Not tried; xfail `a_function_that_pickles_one_processs_shards_fails` |
 | [plain saves (quiet)](bugs/an-unclosed-file-is-confirmed-torn.md) | As K1, for a function that leaves its file unclosed with warnings silenced | loss | new | **open**: Not tried; no test |
 | [lightning script never sees received sigterm](bugs/lightnings-hooks-never-saw-sigterm.md) | A Lightning script that saves if `trainer.received_sigterm` never sees it, and saves nothing | loss | caused by a fix | **partly**: `lightning_shows_sigterm_to_every_workers_hooks`. Left, by reading: `training_step`, and hooks before the update's end; no test |
-| a signal to all processes (pool) | SIGTERM to every process kills a pool inside a loader process, and the pause saves nothing | loss | caused by a fix | **open**: Not tried; no test |
+| [a late host runs both stages again](bugs/a-late-host-runs-both-stages-again.md) | After two unnamed launches have succeeded on two hosts, a late host runs both again alone, and can write over their results | loss | caused by a fix | **open**: Not tried; no test |
 | [K7](bugs/a-restarted-shell-enters-its-second-job.md) | Outside `ringsum run`, a restarted shell's first command enters the job of its second, and both get wrong sums | wrong | known | **partly**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job`. Left: commands that differ only in their environment or input; xfail `test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own` |
 | [K8](bugs/an-etcd-member-with-an-old-disk.md) | One etcd member with an old disk can let both sides of a cut commit, if each has `min_workers` | wrong | known | **open**: Not tried; xfail `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign` |
 | [K9](bugs/an-empty-store-hides-a-silent-run.md) | A first launch on other machines, on a store that has lost the job, runs beside a cut-off old run until that reaches the store or its lease ends | wrong | known | **open**: Its journal argues that it cannot be told from a first launch. An explicit step that initializes a store was not tried; xfail `test_no_launch_steps_beside_a_cut_off_run_that_the_store_has_forgotten` |
 | [K10](bugs/a-spikes-error-returns-under-join.md) | Under `join`, a later step takes a spike's error, which can be as large as the spike | wrong | known | **partly**: `a_large_rise_of_up_to_16_steps_leaves_no_error_to_take_back`. Left: a longer rise, of which its journal proves that some must stay, and a tensor's first step, where two attempts failed; xfail `test_under_join_a_spike_in_the_first_step_spoils_no_later_step` |
 | [K11](bugs/a-spikes-error-returns-under-join.md) | A worker that is killed just after a spike brings back a second bad step | wrong | known | **partly**: `test_a_worker_that_was_away_after_a_rise_brings_no_noisy_step`. Left: a rise of over 16 steps; xfail: that test's rise of 30 |
-| [K12](bugs/a-resume-trains-on-changed-files.md) | A resume trains on changed files, and an evaluation scores only each rank's part | wrong | known | **partly**: `test_files_of_which_a_sixth_have_changed_are_refused`, `test_an_evaluations_dataset_that_keeps_its_ranks_part_is_refused_before_any_step`. Left: files outside a sample of 32, and a stream's other shards; xfail `test_one_changed_file_is_refused` |
+| [K12](bugs/a-resume-trains-on-changed-files.md) | A resume trains on changed files, and an evaluation scores only each rank's part | wrong | known | **partly**: `test_files_of_which_a_sixth_have_changed_are_refused`, `test_an_evaluations_dataset_that_keeps_its_ranks_part_is_refused_before_any_step`. Left: files outside a sample of 32, and a stream's other shards; xfail `test_one_changed_file_is_refused`. Also an evaluation with no loader processes where other data has some; xfail `test_a_ranks_part_of_an_evaluation_is_refused_where_training_has_loaders` |
 | [K13](bugs/unseeded-augmentation-hides-a-ranks-part.md) | A `Job` trains on a fraction of a dataset that keeps only its rank's part | wrong | known | **partly**: `test_a_ranks_part_is_known_by_what_its_unseeded_augmentation_leaves`. Left: an endless stream. Not tried; no test |
 | [K14](../docs/drill.md) | A fault loses state that a `Job` has not declared, and `join` misses a change of state between `begin` and `finish` | wrong | known | **open**: Not tried; no test |
 | [K19](bugs/own-shards-resume-inexactly-on-other-workers.md) | A rank's own shards miss or repeat samples after a resume on another number of workers, with a warning | wrong | known | **open**: Not tried; xfail `test_a_ranks_own_sampler_resumes_exactly_on_fewer_workers` |
@@ -54,11 +54,11 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a load cuts off an objects tensor](bugs/a-load-overwrote-a-scripts-constant.md) | A load cuts an object's tensor off from others that hold it | wrong | caused by a fix | **partly**: `test_a_tensor_that_an_object_shares_stays_shared`. Left: in the wrapper's first copy, a tensor that differs from rank 0's; no test |
 | [the report follows the wrong branch](bugs/the-report-miscounts-after-an-undone-rollback.md) | After two rollbacks, the report counts an abandoned run's steps as kept | wrong | new | **open**: Not tried; no test |
 | [lightning overrides the scripts set epoch](bugs/lightning-overrode-the-scripts-set-epoch.md) | Under Lightning, the number that the script gives its stream's `set_epoch` is overwritten | wrong | caused by a fix | **partly**: `lightning_keeps_the_number_that_the_script_gives_its_stream`. Left: a loader that is not reloaded, and is told before `on_train_epoch_start`; xfail `test_lightning_keeps_a_number_that_a_stream_is_given_as_the_epoch_before_ends` |
-| an evaluation without loaders is read in a fork | Sampling an evaluation in a fork moves its open file's offset, so it scores other items' bytes | wrong | caused by a fix | **open**: Not tried; no test |
-| a signal to all processes (file) | SIGTERM to every process kills a loader's decoder that writes a file, and half an item is trained on | wrong | caused by a fix | **open**: Not tried; no test |
 | a kill cuts the export | If the exporter's host is killed just as its `Job` ends, the job succeeds with half a file | wrong | new | **open**: Not tried; no test |
-| [shared tensors (detached)](bugs/a-load-overwrote-a-scripts-constant.md) | A resume cuts an object's tensor off from other holders, if `state_dict` gives it detached or bare | wrong | caused by a fix | **open**: Not tried; no test |
 | shared tensors (aliased) | A resume unties one tensor that an object's state has under two keys | wrong | new | **open**: Not tried; no test |
+| [an outage spoils a launchs first evaluation](bugs/an-outage-spoils-a-first-evaluation.md) | An outage drops batches of a launch's first evaluation | wrong | known | **partly**: `test_an_outage_in_a_launchs_first_evaluation_costs_none_of_its_batches`. Left, by reading: one with no loader processes where other data has some; no test |
+| [an export is cut after an earlier loss](bugs/an-export-is-cut-after-an-earlier-loss.md) | Once a host was lost and its seat is empty, SIGTERM cuts off an export, and the job succeeds | wrong | new | **open**: Not tried; no test |
+| [bursts of a few large steps](bugs/bursts-of-a-few-large-steps.md) | Under `join`, recurring bursts of a few large steps give later steps a large error | wrong | caused by a fix | **open**: Not tried; no test |
 | [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **open**: Not tried; no test |
 | [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **open**: Not tried; no test |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
@@ -77,14 +77,13 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K36](bugs/a-frozen-worker-keeps-its-seat.md) | A `Job`'s worker that hangs or is frozen keeps its place while its agent lives, though a spare is idle | hang | known | **open**: Not tried; xfail `test_a_spare_replaces_a_host_whose_worker_stays_frozen`, which shows a part |
 | [K37](bugs/a-death-between-two-jobs-gets-no-restart.md) | `ringsum run` does not restart a worker that dies between a script's two jobs | hang | known | **open**: Not tried; xfail `test_a_worker_that_dies_between_a_scripts_two_jobs_is_restarted` |
 | [K38](bugs/one-job-gets-two-names.md) | Without `RINGSUM_JOB`, two spellings of `MASTER_ADDR`, or a torchrun that a second `srun` replaces, give one job two names, and its joins time out | hang | known | **open**: Not tried; xfail `test_the_workers_of_one_job_get_one_default_name` |
-| [K41](bugs/a-loaders-children-ignore-sigterm.md) | A program that a loader process starts ignores SIGTERM, so a read that waits for its end hangs | hang | known | **partly**: `test_a_program_that_a_loader_process_starts_is_ended_by_sigterm`, for `Job`. Left: under Trainer. Not tried; no test |
+| [K41](bugs/a-loaders-children-ignore-sigterm.md) | A program that a loader process starts ignores SIGTERM, so a read that waits for its end hangs | hang | known | **open**: Two fixes each caused wrong results, and were undone; xfail `test_a_program_that_a_loader_process_starts_is_ended_by_sigterm` |
 | [K42](bugs/a-terminated-pool-hangs-a-save.md) | A lone worker's save waits for ever for a terminated pool | hang | known | **partly**: `test_a_save_whose_pool_has_been_terminated_fails_and_does_not_hang`. Left: the iterator of `imap`; no test |
 | [K44](bugs/each-hang-costs-a-timeout.md) | A ring that may not skip waits `step_timeout` for each hung script in turn, and any ring may wait for a returning worker that cannot gain on it | hang | known | **open**: Not tried; xfail `a_ring_that_may_not_skip_pays_one_timeout_for_scripts_that_hang_a_step_apart`, which shows a part |
 | [K46](known-issues-of-0.1.0.md) | A worker that is away when the job ends raises, and its restart waits in `join` | hang | known | **open**: Not tried; no test |
 | [a restart makes the job wait for a hung worker](bugs/a-restart-makes-the-job-wait-for-a-hung-worker.md) | A small ring that is going on without a hung worker stands still once another worker restarts | hang | known | **open**: Not tried; xfail `test_a_ring_that_skips_a_hung_worker_goes_on_while_another_restarts` |
 | [a late host with its own command undoes the result](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A late host with a command of its own reopens a launch that has succeeded | hang | caused by a fix | **open**: Hosts may no longer differ in their commands, with an upgrade step; no test |
-| [a host back during the export blocks the next](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | On two hosts, one that reboots during an export holds up the next launch | hang | caused by a fix | **open**: Not tried; no test |
-| [a finished job waits for a lost host](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A finished job that needs all its hosts waits for one that was lost just after its `Job` | hang | caused by a fix | **open**: Not tried; no test |
+| [a host back during the export blocks the next](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | On two hosts, one that reboots during an export holds up the next launch | hang | caused by a fix | **partly**: `test_one_of_two_hosts_that_repeats_a_launch_gives_way_to_the_other`. Left: a launch whose `--min-hosts` is all its hosts; no test |
 | [K30](bugs/a-cut-off-leaver-ends-the-job.md) | With `min_workers=1`, a worker that leaves while the others are cut off evicts them all and exits, which ends the job | crash | known | **open**: Not tried; xfail `a_job_outlives_a_leaver_that_was_cut_off_from_all_the_rest` |
 | [K39](waits-in-vain.md) | In lockstep, two pauses under 0.1 s apart count as one, and can end the job | crash | known | **open**: Not tried; no test |
 | [K40](../docs/pytorch.md) | Ctrl-C cannot be survived in a `Loader`'s short step, a replica's `backward()` or a collective | crash | known | **open**: Not tried; no test |
@@ -98,7 +97,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | by hand | A worker's own addition to `.grad` between summed passes raises `Diverged`, where DDP averages it | crash | caused by a fix | **open**: Kept, since the guide has always forbidden it, with an upgrade step; no test |
 | [a restart in an outage fails at once](bugs/a-slowdown-ends-a-resume.md) | A launch fails at once if its object store drops connections from the first request | crash | new | **open**: Not tried; xfail `test_a_resume_outlasts_dropped_connections_from_its_first_request` |
 | [a rerun with a flag on one rank is refused](bugs/a-restarted-shell-enters-its-second-job.md) | A finished job of `join` is refused when it is run again with a new command line on only some ranks | crash | caused by a fix | **open**: Kept as the cost of K7's fix, with an upgrade step; no test |
-| [a drain between two jobs](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain between a script's two `Job`s fails the run | crash | caused by a fix | **open**: Its cause was changed with the export's fix, but this case was not run again; no test |
+| a late worker fails its final load | A worker that is late for the last save raises `OSError` if its mount fails (the promises' `job`, seed 567707873) | crash | caused by a fix | **open**: Not tried; no test |
 | [K47](breaking-the-core.md) | A healthy, overloaded member can be evicted when a tenth of a large ring goes silent | promise | known | **open**: Not tried; xfail `an_overloaded_member_keeps_its_place_when_a_tenth_of_the_ring_goes_silent` |
 | [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **open**: Not tried; no test |
 | [K49](bugs/a-cut-that-heals-in-stages-evicts-a-bystander.md) | A cut that heals in stages, near `heartbeat_timeout`, can evict a healthy member for a few steps | promise | known | **open**: Not tried; xfail `a_cut_that_heals_in_stages_evicts_nobody_on_the_larger_side`, which shows a part |
@@ -128,7 +127,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [ordinary data is refused](bugs/unseeded-augmentation-hides-a-ranks-part.md) | Whole data with unseeded augmentation, and no labels or rare ones, is refused at a new job's launch | promise | caused by a fix | **open**: Kept as the cost of K13's fix, with an upgrade step; no test |
 | [skip at save](bugs/a-skip-in-the-saving-step-is-not-saved.md) | A resume from a step that the script had just skipped is not bit for bit | promise | new | **open**: Not tried; xfail `test_a_resume_is_exact_though_the_saving_step_was_skipped` |
 | [sigterm kills a capturing shell](bugs/sigterm-kills-tee-and-the-save.md) | SIGTERM kills a shell that captures the script's output, or a named pipe's reader, and the next `print` fails the save | promise | new | **open**: No fix was built; xfail `test_a_script_can_print_while_it_saves_though_its_shell_captures_the_output` |
-| a hung decoder outlives its job | A hung loader process, or its decoder, outlives the job | promise | caused by a fix | **open**: Not tried; no test |
 | a waiting agent is listed | `ringsum hosts` lists another launch's waiting agent as a spare | promise | caused by a fix | **open**: Not tried; no test |
 | [hosts with their own argument](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | Hosts can no longer have different commands: such an agent is refused, and the rest may train without it | promise | caused by a fix | **open**: Kept as the cost of telling launches apart, with an upgrade step; no test |
 | [K59](promise-checks.md) | The long campaigns have not run whole on this release, and the reference job, NCCL, `Job` on a GPU, real NFS, `gs://` and `az://` have never run | lead/test | known | **open**: Not tried; no test |
@@ -171,6 +169,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | lengths ignores drop last | By reading, the integrations' `lengths=` ignores `drop_last` | lead/test | new | **open**: Not tried; no test |
 | an overflow is missed | By reading, a scaler can miss an overflow: in a parameter of no optimizer, or after `nan_to_num` on a device's bucket views | lead/test | new | **open**: Not tried; no test |
 | [a replicas first copy hangs](bugs/zero-hung-with-tied-weights.md) | By reading, a replica hangs if its first process fails inside the first copy | lead/test | new | **open**: Not tried; no test |
+| a signal to all processes (pool) | SIGTERM to every process kills a pool inside a loader process, and the pause saves nothing | loss | caused by a fix | **fixed**: `test_a_signal_to_all_processes_spares_a_loaders_pool` |
 | [K2](bugs/a-fourth-launch-destroys-a-save.md) | The fourth launch that does not resume destroys the first one's save | loss | known | **fixed**: `test_all_the_files_that_other_runs_wrote_are_kept` |
 | [K4](bugs/sigterm-in-anothers-long-score-saves-nothing.md) | SIGTERM during another worker's long score saves nothing | loss | known | **fixed**: `test_sigterm_saves_though_another_workers_score_outlasts_the_wait_for_a_silent_ring` |
 | [K5](bugs/ctrl-c-saves-no-job.md) | Ctrl-C of a `Job` saves nothing, and killing all workers leaves a gap in its log | loss | known | **fixed**: `test_ctrl_c_saves_and_the_same_command_resumes`, `test_a_checkpoint_is_confirmed_only_once_the_log_has_its_steps` |
@@ -189,6 +188,9 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [another hosts scratch](bugs/another-hosts-scratch-is-removed.md) | With a shared `TMPDIR`, a launch removes another host's live residuals | loss | new | **fixed**: `test_another_hosts_folder_stays_though_its_lock_looks_free` |
 | [a healthy table is written off](bugs/a-healthy-table-is-written-off.md) | A healthy sparse table's residual is written off | loss | new | **fixed**: `a_sparse_table_whose_gradient_falls_a_few_times_loses_no_residual` |
 | [another hosts drain kills the export](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain or SIGTERM of any host that is past its `Job` cuts off rank 0's export, and fails the job | loss | caused by a fix | **fixed**: `test_a_drain_while_all_scripts_are_past_their_job_leaves_the_export_whole` |
+| an evaluation without loaders is read in a fork | Sampling an evaluation in a fork moves its open file's offset, so it scores other items' bytes | wrong | caused by a fix | **fixed**: `test_an_evaluation_without_loaders_keeps_its_open_file_to_itself` |
+| a signal to all processes (file) | SIGTERM to every process kills a loader's decoder that writes a file, and half an item is trained on | wrong | caused by a fix | **fixed**: `test_a_signal_to_a_loader_and_its_decoder_cuts_no_item_short` |
+| [shared tensors (detached)](bugs/a-load-overwrote-a-scripts-constant.md) | A resume cuts an object's tensor off from other holders, if `state_dict` gives it detached or bare | wrong | caused by a fix | **fixed**: `test_a_shared_tensor_is_filled_however_its_object_gives_it` |
 | [K15](bugs/two-mpich-launches-sum-together.md) | Two launches by MPICH's `mpiexec` sum each other's gradients | wrong | known | **fixed**: `test_a_launch_by_mpich_needs_a_name` |
 | [K16](bugs/an-accepted-period-keeps-the-old-ones-place.md) | An accepted new `T_0` gives other rates than a new run's | wrong | known | **fixed**: `test_an_accepted_schedule_has_the_rates_of_a_new_run` |
 | [K17](bugs/a-resolved-url-of-any-scheme.md) | A resolved URL of an unlisted scheme becomes a local folder of checkpoints | wrong | known | **fixed**: `test_a_url_is_refused_and_the_job_goes_on` |
@@ -221,7 +223,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a stream skips epoch tasks](bugs/a-stream-skips-its-epochs-tasks.md) | A stream with few shards skips some epochs' tasks | wrong | known | **fixed**: `test_each_epoch_has_its_tasks_though_a_stream_ends_several_in_one_step` |
 | [an accepted freeze undoes an unfreezing](bugs/an-accepted-freeze-undoes-an-unfreezing.md) | An accepted freeze undoes a task's unfreezing | wrong | known | **fixed**: `test_an_accepted_freeze_leaves_thawed_what_a_task_has_thawed` |
 | [an optimizer in the state trains nothing](bugs/an-optimizer-in-the-state-trains-nothing.md) | An optimizer in `state=` trains nothing | wrong | known | **fixed**: It is refused: `test_a_loss_that_uses_what_only_an_optimizer_in_the_state_has_is_refused` |
-| [an outage spoils a launchs first evaluation](bugs/an-outage-spoils-a-first-evaluation.md) | An outage drops batches of a launch's first evaluation | wrong | known | **fixed**: `test_an_outage_in_a_launchs_first_evaluation_costs_none_of_its_batches` |
 | [a task after a forward pass misses sharded weights](bugs/a-task-changes-gathered-copies.md) | Under `fully_shard`, a task after a forward pass changes only gathered copies | wrong | known | **fixed**: `test_a_task_changes_the_sharded_weights_after_a_forward_pass` |
 | [a weight holds for only the first micro batch](bugs/a-weight-held-for-one-pass.md) | `weigh()` holds only for the first of a step's summed passes | wrong | known | **fixed**: `test_a_weight_holds_for_all_the_passes_of_its_step_and_no_longer` |
 | [named workers start from another ranks weights](bugs/named-workers-start-from-another-ranks-weights.md) | Named workers start from another rank's weights | wrong | known | **fixed**: `tests/core/test_rank_zero.py` |
@@ -268,8 +269,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [accelerate break then save drops the epochs rest](bugs/accelerates-resume-reopened-a-finished-epoch.md) | A script that breaks, saves and stops loses the rest of Accelerate's epoch | wrong | caused by a fix | **fixed**: `accelerate_keeps_its_batch_if_the_script_breaks_saves_and_stops` |
 | [lightning skips twice in a stream that keeps its place](a-place-in-an-epoch.md) | Lightning skips twice in a stream that keeps its own place | wrong | caused by a fix | **fixed**: `lightning_leaves_a_stream_that_resumes_itself_alone` |
 | [a step of weight zero now reaches update](bugs/a-step-of-no-weight-is-left-out.md) | A step with only ignored labels reaches `update` with weight 0 | wrong | caused by a fix | **fixed**: `test_batches_with_neither_loss_nor_weight_make_no_step` |
-| [own handler and a decoder lose a shards rest](bugs/a-loaders-children-ignore-sigterm.md) | Under the script's own handler, SIGTERM kills a loader's decoder, and the rest of its shard is lost | wrong | caused by a fix | **fixed**: `test_a_loader_process_reads_again_what_a_signal_may_have_cut_short` |
-| [sigterm trains on a half decoded item](bugs/a-loaders-children-ignore-sigterm.md) | SIGTERM kills a loader's decoder, and half an item is trained on | wrong | caused by a fix | **fixed**: `test_a_loader_process_reads_again_what_a_signal_may_have_cut_short` |
+| [own handler and a decoder lose a shards rest](bugs/a-loaders-children-ignore-sigterm.md) | Under the script's own handler, SIGTERM kills a loader's decoder, and the rest of its shard is lost | wrong | caused by a fix | **fixed**: The fix was undone, and the reproducer passes; no test |
+| [sigterm trains on a half decoded item](bugs/a-loaders-children-ignore-sigterm.md) | SIGTERM kills a loader's decoder, and half an item is trained on | wrong | caused by a fix | **fixed**: `test_a_signal_to_a_loader_and_its_decoder_cuts_no_item_short` |
 | [an evaluations sample opens the file before the fork](bugs/an-evaluation-scores-each-ranks-part.md) | Sampling an evaluation opens a file that all loader processes then share | wrong | caused by a fix | **fixed**: `test_an_evaluations_sample_opens_no_file_that_loader_processes_would_share` |
 | [a penalty under checkpointing adds twice](bugs/a-recomputed-block-adds-twice.md) | `job.add` in a checkpointed block adds twice if `loss` calls `autograd.grad` | wrong | new | **fixed**: `test_what_a_checkpointed_block_adds_counts_once` |
 | [dataclass output](bugs/summed-passes-were-compressed-again.md) | Under `fully_shard`, `weigh()` holds for one pass if the model returns a dataclass | wrong | new | **fixed**: `a_step_goes_on_through_a_dataclass_and_a_shard_of_zeros` |
@@ -287,11 +288,13 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [compare forms (gan)](bugs/compare-reads-the-progress-bar.md) | With several losses, `ringsum compare` still reads the progress bar | wrong | new | **fixed**: `test_it_reads_the_loss_that_the_script_printed_last` |
 | [a drill passes a dataclass](bugs/a-drill-passes-a-tensor-that-differs.md) | A drill misses a small difference in a tensor inside a logged dataclass | wrong | new | **fixed**: `test_a_difference_in_the_middle_of_a_large_logged_tensor_is_found` |
 | [accelerate no grad generator loses the place](bugs/a-generator-without-gradients-lost-accelerates-place.md) | Accelerate's resume repeats the epoch if its batches pass through a generator under `no_grad` | wrong | caused by a fix | **fixed**: `accelerate_keeps_the_place_of_batches_that_are_read_without_gradients` |
+| [a finished job waits for a lost host](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A finished job that needs all its hosts waits for one that was lost just after its `Job` | hang | caused by a fix | **fixed**: `test_a_job_succeeds_only_once_its_export_is_whole` |
 | [a loader is forked while the log holds a lock](bugs/a-loader-is-forked-inside-the-logs-lock.md) | A loader process is forked while the log holds a lock | hang | known | **fixed**: `test_no_loader_process_is_forked_while_the_log_holds_a_lock` |
 | [an epochs end kills a loader inside its read](bugs/a-loader-is-killed-inside-its-read.md) | An epoch's end kills a loader process that holds a lock | hang | known | **fixed**: `test_a_loader_process_finishes_the_read_that_it_has_begun` |
 | [zero with tied weights hangs at the start](bugs/zero-hung-with-tied-weights.md) | ZeRO with tied weights hangs at the start | hang | known | **fixed**: `test_in_a_replica[zero_starts_alike_with_tied_weights]` |
 | [an s3 folder hangs loaders that use obstore](bugs/an-s3-folder-hangs-loaders.md) | An S3 folder hangs loader processes that use obstore | hang | known | **fixed**: `test_a_process_that_is_forked_after_a_save_can_use_obstore` |
 | [lightning loaders decoder ignores terminate](bugs/lightnings-sigterm-saved-half-an-update.md) | A decoder that Lightning's loader process starts ignores SIGTERM | hang | caused by a fix | **fixed**: The fix was undone, and the reproducer passes; no test |
+| [a drain between two jobs](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain between a script's two `Job`s fails the run | crash | caused by a fix | **fixed**: The reproducer passes; no test |
 | [lhotses loader crashes after the upgrade](bugs/a-loader-of-lhotses-crashed-after-the-upgrade.md) | A loader of lhotse's crashes Accelerate, and Trainer's resume | crash | known | **fixed**: `test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order`, case `0.1.0-transformers-lhotse` |
 | [accelerate copy beside checkpoints stops every save](bugs/a-copy-beside-accelerates-checkpoints-ended-the-run.md) | A copy beside Accelerate's checkpoints fails the next save | crash | known | **fixed**: `test_a_script_with_a_rarer_use_passes_its_own_checks`, case `accelerate_saves_and_loads_beside_a_copy_of_a_checkpoint` |
 | [lightning last link fails the resumed run](bugs/lightnings-own-link-failed-a-resumed-run.md) | Lightning's `save_last="link"` fails a resumed run at its end | crash | known | **fixed**: `test_a_job_that_signals_have_stopped_ends_as_an_unbroken_one_on_ddp`, case `lightning plain link` |
@@ -327,6 +330,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a host back during the export refuses the next launch](bugs/a-host-of-an-ended-launch-sums-in-the-next.md) | A host that reboots during an export gets the next launch refused | crash | caused by a fix | **fixed**: `test_a_host_that_repeats_a_nameless_launch_alone_gives_way_to_the_next` |
 | [compare forms (stderr)](bugs/compare-reports-a-false-gap.md) | `ringsum compare` refuses a script that redirects `sys.stderr` | crash | caused by a fix | **fixed**: By its author's word; no test |
 | [lightning cannot predict on its train dataloader](bugs/lightning-could-not-predict-on-its-training-loader.md) | Lightning cannot predict on `trainer.train_dataloader` after a fit | crash | caused by a fix | **fixed**: `lightning_predicts_on_its_training_loader_and_keeps_its_place_after_a_fit` |
+| a hung decoder outlives its job | A hung loader process, or its decoder, outlives the job | promise | caused by a fix | **fixed**: `test_killing_a_workers_group_ends_its_loader_and_a_hung_decoder` |
 | [a second job is deaf after a late sigterm](bugs/a-stop-at-a-jobs-end-misses-the-next-job.md) | After SIGTERM in a `Job`'s last step, the script's next `Job` ignores SIGTERM | promise | known | **fixed**: `test_sigterm_in_a_jobs_last_step_stops_the_scripts_next_job` |
 | [a job with another secret ends a live one](bugs/a-job-with-another-secret-ends-a-live-one.md) | A job with the same name and another secret ends a live one | promise | known | **fixed**: `test_a_later_generation_with_another_secret_leaves_a_live_run_alone` |
 | [a resume straight after a pause does not run](bugs/a-resume-straight-after-a-pause-does-not-run.md) | A resume straight after `ringsum pause` exits without running | promise | known | **fixed**: `test_the_same_command_resumes_a_job_as_soon_as_pause_has_returned` |

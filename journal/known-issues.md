@@ -55,6 +55,9 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [the report follows the wrong branch](bugs/the-report-miscounts-after-an-undone-rollback.md) | After two rollbacks, the report counts an abandoned run's steps as kept | wrong | new | **open**: Not tried; no test |
 | [lightning overrides the scripts set epoch](bugs/lightning-overrode-the-scripts-set-epoch.md) | Under Lightning, the number that the script gives its stream's `set_epoch` is overwritten | wrong | caused by a fix | **partly**: `lightning_keeps_the_number_that_the_script_gives_its_stream`. Left: a loader that is not reloaded, and is told before `on_train_epoch_start`; xfail `test_lightning_keeps_a_number_that_a_stream_is_given_as_the_epoch_before_ends` |
 | a kill cuts the export | If the exporter's host is killed just as its `Job` ends, the job succeeds with half a file | wrong | new | **open**: Not tried; no test |
+| [shared tensors (detached)](bugs/a-load-overwrote-a-scripts-constant.md) | A resume cuts an object's tensor off from other holders, if `state_dict` gives it detached, bare or as an array | wrong | caused by a fix | **open**: Knowing a tensor by its memory broke objects that move or swap modules, and was undone; no test |
+| [swapped tensors](bugs/a-load-overwrote-a-scripts-constant.md) | An object that swaps two tensors, and loads by copying, resumes with both alike | wrong | caused by a fix | **open**: Not tried; no test |
+| [a sample before a reads own loader](bugs/an-evaluation-scores-each-ranks-part.md) | An evaluation's sample opens a file whose offset the forks of a `read`'s own `DataLoader` then share | wrong | caused by a fix | **open**: Not tried; no test |
 | shared tensors (aliased) | A resume unties one tensor that an object's state has under two keys | wrong | new | **open**: Not tried; no test |
 | [an outage spoils a launchs first evaluation](bugs/an-outage-spoils-a-first-evaluation.md) | An outage drops batches of a launch's first evaluation | wrong | known | **partly**: `test_an_outage_in_a_launchs_first_evaluation_costs_none_of_its_batches`. Left, by reading: one with no loader processes where other data has some; no test |
 | [an export is cut after an earlier loss](bugs/an-export-is-cut-after-an-earlier-loss.md) | Once a host was lost and its seat is empty, SIGTERM cuts off an export, and the job succeeds | wrong | new | **open**: Not tried; no test |
@@ -97,6 +100,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | by hand | A worker's own addition to `.grad` between summed passes raises `Diverged`, where DDP averages it | crash | caused by a fix | **open**: Kept, since the guide has always forbidden it, with an upgrade step; no test |
 | [a restart in an outage fails at once](bugs/a-slowdown-ends-a-resume.md) | A launch fails at once if its object store drops connections from the first request | crash | new | **open**: Not tried; xfail `test_a_resume_outlasts_dropped_connections_from_its_first_request` |
 | [a rerun with a flag on one rank is refused](bugs/a-restarted-shell-enters-its-second-job.md) | A finished job of `join` is refused when it is run again with a new command line on only some ranks | crash | caused by a fix | **open**: Kept as the cost of K7's fix, with an upgrade step; no test |
+| a quantized state | A quantized tensor in an object's state ends the worker with a segmentation fault | crash | new | **open**: Not tried; no test |
 | a late worker fails its final load | A worker that is late for the last save raises `OSError` if its mount fails (the promises' `job`, seed 567707873) | crash | caused by a fix | **open**: Not tried; no test |
 | [K47](breaking-the-core.md) | A healthy, overloaded member can be evicted when a tenth of a large ring goes silent | promise | known | **open**: Not tried; xfail `an_overloaded_member_keeps_its_place_when_a_tenth_of_the_ring_goes_silent` |
 | [K48](what-a-fault-costs.md) | A healthy worker can be evicted as a slow link: beside one that is slow, under `schedule="flat"`, or behind a narrow uplink | promise | known | **open**: Not tried; no test |
@@ -152,6 +156,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K79](flaky-tests.md) | A test of etcd's elections and restarts failed 3 of 60 times under load, and has not been counted since its fix | lead/test | known | **open**: Not tried; no test |
 | [K80](flaky-tests.md) | Three tests of silent runs each failed once, for no proven cause | lead/test | known | **open**: Not tried; no test |
 | [K81](flaky-tests.md) | Two tests of slow links and one of a joiner were mended only by inference | lead/test | known | **open**: Not tried; no test |
+| three tests of full links | Two tests of workers behind a slow link saw one evicted, and a crowd did not return within 120 s, in one full run | lead/test | new | **open**: The cause is not proven; no test |
 | [K82](bugs/reported-and-not-yet-reproduced.md) | Under load, a test once saw its late worker evicted as silent | lead/test | known | **open**: Not tried; no test |
 | [K83](bugs/reported-and-not-yet-reproduced.md) | Under load, a test once found a dead worker's residual still locked | lead/test | known | **open**: Not tried; no test |
 | [K84](bugs/a-scalar-misses-parity-on-a-gpu.md) | On a GPU, one test of parity misses its tolerance, though no sum is wrong | lead/test | known | **open**: Not tried; xfail on a GPU, in `tests/pytorch/test_parity.py` |
@@ -190,7 +195,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [another hosts drain kills the export](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain or SIGTERM of any host that is past its `Job` cuts off rank 0's export, and fails the job | loss | caused by a fix | **fixed**: `test_a_drain_while_all_scripts_are_past_their_job_leaves_the_export_whole` |
 | an evaluation without loaders is read in a fork | Sampling an evaluation in a fork moves its open file's offset, so it scores other items' bytes | wrong | caused by a fix | **fixed**: `test_an_evaluation_without_loaders_keeps_its_open_file_to_itself` |
 | a signal to all processes (file) | SIGTERM to every process kills a loader's decoder that writes a file, and half an item is trained on | wrong | caused by a fix | **fixed**: `test_a_signal_to_a_loader_and_its_decoder_cuts_no_item_short` |
-| [shared tensors (detached)](bugs/a-load-overwrote-a-scripts-constant.md) | A resume cuts an object's tensor off from other holders, if `state_dict` gives it detached or bare | wrong | caused by a fix | **fixed**: `test_a_shared_tensor_is_filled_however_its_object_gives_it` |
 | [K15](bugs/two-mpich-launches-sum-together.md) | Two launches by MPICH's `mpiexec` sum each other's gradients | wrong | known | **fixed**: `test_a_launch_by_mpich_needs_a_name` |
 | [K16](bugs/an-accepted-period-keeps-the-old-ones-place.md) | An accepted new `T_0` gives other rates than a new run's | wrong | known | **fixed**: `test_an_accepted_schedule_has_the_rates_of_a_new_run` |
 | [K17](bugs/a-resolved-url-of-any-scheme.md) | A resolved URL of an unlisted scheme becomes a local folder of checkpoints | wrong | known | **fixed**: `test_a_url_is_refused_and_the_job_goes_on` |

@@ -11,8 +11,10 @@
 **That fix caused a bug**, which an attempt to break it found. An object changed its tensor in place, a loss held it too, and the resume cut the loss off.
 So a job's state now says which of an object's tensors are still its first, as it does for dicts, and those are filled. A checkpoint of 0.2.0 does not say, and fills them all as before.
 The wrapper's first copy has no such history: it keeps a tensor that is equal, and replaces one that differs.
-A second trial found that this missed a state that is one bare tensor, and a tensor given by `detach()`. The latter is now known by its memory, which takes one more call of `state_dict`.
 
-**Test.** `test_a_shared_tensor_is_filled_however_its_object_gives_it`, `test_a_tensor_that_an_object_shares_stays_shared`, `test_a_constant_that_an_objects_state_names_is_not_overwritten`, `test_a_constant_in_a_layers_extra_state_is_not_overwritten`, `test_the_first_copy_keeps_the_types_of_tracked_containers`.
+**Test.** `test_a_tensor_that_an_object_shares_stays_shared`, `test_a_constant_that_an_objects_state_names_is_not_overwritten`, `test_a_constant_in_a_layers_extra_state_is_not_overwritten`, `test_the_first_copy_keeps_the_types_of_tracked_containers`.
 
 **Cost.** During a load, the tensors that an object has replaced are held twice, on the model's device if they lie there. An average that is an `nn.Module` is still held once.
+
+**Still open.** A tensor that `state_dict` gives detached, bare or as an array is cut off from its other holders. Knowing it by its memory was tried and undone: workers then disagreed about a module that a score had moved.
+An object that swaps two tensors and loads by copying gets both alike, since each saved tensor is put in the other's home. A first tensor should be no home for one key while the object gives it only under another.

@@ -86,27 +86,6 @@ def test_a_tensor_that_an_object_shares_stays_shared(load, request):
     assert ours.held["weights"] is shared and shared.equal(theirs.held["weights"])
 
 
-@pytest.mark.parametrize("is_bare", [False, True])
-@pytest.mark.parametrize("given", [lambda each: each, torch.Tensor.detach], ids=["as is", "detach"])
-def test_a_shared_tensor_is_filled_however_its_object_gives_it(given, is_bare):
-    class Giving(Holder):
-        def state_dict(self):
-            return given(self.held) if is_bare else {"weights": given(self.held)}
-
-        def load_state_dict(self, state):
-            self.held = state if is_bare else state["weights"]
-
-    theirs, ours = Giving(torch.ones(2)), Giving(shared := torch.ones(2))
-    states = State(objects(part=theirs)), State(objects(part=ours))
-    for expected in 3, 5:
-        theirs.held += 1
-        copy_state(*states)
-        theirs.held += 1
-        ours.held += 1
-        assert shared.tolist() == [expected] * 2
-        assert states[0].tensors()[0] == states[1].tensors()[0]
-
-
 def test_workers_save_the_same_header_though_an_object_swaps_its_tensors():
     holders = [Holder([torch.zeros(2), torch.ones(2)]) for _ in range(2)]
     theirs, ours = (State(objects(part=each)) for each in holders)

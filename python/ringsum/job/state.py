@@ -3,8 +3,8 @@
 import json
 import os
 import weakref
-from collections.abc import Callable, Mapping, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Mapping, Sequence
+from typing import Any
 
 import numpy as np
 import torch
@@ -73,12 +73,12 @@ class FirstTensors:
 
     def __init__(self, owner: Any) -> None:
         self._owner = owner
-        self._known: dict[object, tuple[Callable[[], Any], Keys]] = {}
+        self._known: dict[int, tuple[weakref.ref[Any], Keys]] = {}
         self.adopt({at: at for at in self._present()})
 
     def now(self) -> dict[Keys, Keys]:
-        found = ((at, self._known.get(_mark(part))) for at, part in self._present().items())
-        return {at: known[1] for at, known in found if known and known[0]() is not None}
+        found = ((at, part, self._known.get(id(part))) for at, part in self._present().items())
+        return {at: known[1] for at, part, known in found if known and known[0]() is part}
 
     def homes(self, origins: Mapping[Keys, Keys]) -> dict[Keys, Any]:
         alive = {first: part for ref, first in self._known.values() if (part := ref()) is not None}
@@ -86,47 +86,13 @@ class FirstTensors:
 
     def adopt(self, origins: Mapping[Keys, Keys]) -> None:
         for at, part in self._present().items():
-            self._known.pop(_mark(part), None)
+            self._known.pop(id(part), None)
             if at in origins:
-                ref: Any = part if isinstance(part, _Memory) else weakref.ref(part)
-                self._known[_mark(part)] = ref, origins[at]
+                self._known[id(part)] = weakref.ref(part), origins[at]
 
     def _present(self) -> dict[Keys, Any]:
-        """A tensor that is new at each call, as from `detach`, is given as its memory."""
-        once, again = self._tensors(), self._tensors()
-        for at, part in once.items():
-            other = again.get(at)
-            is_new = type(part) is type(other) is Tensor and part is not other
-            if is_new and part.layout == torch.strided and _Memory.of(part) == _Memory.of(other):
-                once[at] = _Memory.of(part)
-        return once
-
-    def _tensors(self) -> dict[Keys, Any]:
-        own, parts = rooms_of(self._owner) or {}, mutable_parts([state_of(self._owner)])
-        found = ((at[1:], x) for at, x in parts if isinstance(x, Tensor | np.ndarray))
-        return {at: x for at, x in found if not at or at[0] not in own}
-
-
-class _Memory(NamedTuple):
-    """A weak reference to where a tensor lies, which outlasts that tensor."""
-
-    storage: "weakref.ref[Any]"
-    dtype: torch.dtype
-    place: tuple[Any, ...]
-
-    @classmethod
-    def of(cls, tensor: Any) -> "_Memory":
-        place = tensor.storage_offset(), tensor.shape, tensor.stride()
-        return cls(weakref.ref(tensor.untyped_storage()), tensor.dtype, place)
-
-    def __call__(self) -> Any:
-        if (storage := self.storage()) is None:
-            return None
-        return torch.empty(0, dtype=self.dtype, device=storage.device).set_(storage, *self.place)
-
-
-def _mark(part: Any) -> object:
-    return part if isinstance(part, _Memory) else id(part)
+        own, parts = rooms_of(self._owner) or {}, mutable_parts(state_of(self._owner))
+        return {at: x for at, x in parts if isinstance(x, Tensor | np.ndarray) and at[0] not in own}
 
 
 class State:
@@ -185,7 +151,6 @@ class State:
             rooms = (item for item in homes.items() if isinstance(item[1], Tensor | np.ndarray))
             own = (ours[name] or {}) if name in self._firsts else {}
             ours[name] = own | {"/".join(map(str, keys)): room for keys, room in rooms}
-            ours[name] = homes.get((), ours[name])  # A whole state may be one tensor.
         return ours
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:

@@ -22,8 +22,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K7](bugs/a-restarted-shell-enters-its-second-job.md) | Outside `ringsum run`, a restarted shell's first command enters the job of its second, and both get wrong sums | wrong | known | **partly**: `test_a_shells_finished_command_does_not_enter_a_later_ones_job`. Left: commands that differ only in their environment or input; xfail `test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own` |
 | [K8](bugs/an-etcd-member-with-an-old-disk.md) | One etcd member with an old disk can let both sides of a cut commit, if each has `min_workers` | wrong | known | **open**: Not tried; xfail `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign` |
 | [K9](bugs/an-empty-store-hides-a-silent-run.md) | A first launch on other machines, on a store that has lost the job, runs beside a cut-off old run until that reaches the store or its lease ends | wrong | known | **open**: Its journal argues that it cannot be told from a first launch. An explicit step that initializes a store was not tried; xfail `test_no_launch_steps_beside_a_cut_off_run_that_the_store_has_forgotten` |
-| [K10](bugs/a-spikes-error-returns-under-join.md) | Under `join`, a later step takes a spike's error, which can be as large as the spike | wrong | known | **partly**: `a_large_rise_of_up_to_16_steps_leaves_no_error_to_take_back`. Left: a longer rise, of which its journal proves that some must stay, and a tensor's first step, where two attempts failed; xfail `test_under_join_a_spike_in_the_first_step_spoils_no_later_step` |
-| [K11](bugs/a-spikes-error-returns-under-join.md) | A worker that is killed just after a spike brings back a second bad step | wrong | known | **partly**: `test_a_worker_that_was_away_after_a_rise_brings_no_noisy_step`. Left: a rise of over 16 steps; xfail: that test's rise of 30 |
+| [K10](bugs/a-spikes-error-returns-under-join.md) | Under `join`, a later step takes a spike's error, which can be as large as the spike | wrong | known | **open**: Letting the error wait spoilt the saved model, and was undone; xfail `test_under_join_a_spike_in_the_first_step_spoils_no_later_step` |
+| [K11](bugs/a-spikes-error-returns-under-join.md) | A worker that is killed just after a spike brings back a second bad step | wrong | known | **open**: The same attempt as for K10; no test |
 | [K12](bugs/a-resume-trains-on-changed-files.md) | A resume trains on changed files, and an evaluation scores only each rank's part | wrong | known | **partly**: `test_files_of_which_a_sixth_have_changed_are_refused`, `test_an_evaluations_dataset_that_keeps_its_ranks_part_is_refused_before_any_step`. Left: files outside a sample of 32, and a stream's other shards; xfail `test_one_changed_file_is_refused`. Also an evaluation with no loader processes where other data has some; xfail `test_a_ranks_part_of_an_evaluation_is_refused_where_training_has_loaders` |
 | [K13](bugs/unseeded-augmentation-hides-a-ranks-part.md) | A `Job` trains on a fraction of a dataset that keeps only its rank's part | wrong | known | **partly**: `test_a_ranks_part_is_known_by_what_its_unseeded_augmentation_leaves`. Left: an endless stream. Not tried; no test |
 | [K14](../docs/drill.md) | A fault loses state that a `Job` has not declared, and `join` misses a change of state between `begin` and `finish` | wrong | known | **open**: Not tried; no test |
@@ -48,8 +48,8 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [a kill skips an evaluation](bugs/a-kill-in-an-epochs-evaluation-skips-it.md) | As under DDP, a kill after a checkpoint by steps at an epoch's last skips that epoch's evaluation | wrong | new | **open**: No fix was built; xfail `test_a_checkpoint_by_steps_at_an_epochs_last_is_followed_by_its_evaluation` |
 | [lightning 2 4 resumes otherwise](bugs/lightning-2-4-resumes-otherwise-than-an-unbroken-run.md) | After a resume inside an epoch, Lightning 2.4's scores differ from an unbroken run's | wrong | new | **open**: Not tried; xfail on 2.4 alone, and not strict, in `tests/integrations/test_signal_sweep.py` |
 | [a load that zeroes first](bugs/a-load-overwrote-a-scripts-constant.md) | A `load_state_dict` that first zeroes its tensors is handed those same tensors, and loses the saved values | wrong | new | **open**: It still is, for an object's first tensors; no test |
-| [tasks in turns of 25 steps](bugs/long-turns-are-not-widened.md) | Unequal tasks that take turns of 25 steps cost the smaller 1.5% of its loss | wrong | new | **partly**: `test_tasks_that_take_long_turns_do_not_get_each_others_error`. Left: one noisy step for each fall up to the first after step 100, and for each turn of over 250 steps; no test |
-| [buckets sorted in pools](bugs/long-turns-are-not-widened.md) | Length buckets that are sorted, up or down, in pools of 60 steps cost about 1% of the loss | wrong | new | **partly**: `after_one_swing_no_step_of_long_turns_or_sorted_batches_gets_much_old_error`. Left: a range under 4-fold is not widened, and the loss was not measured again; no test |
+| [tasks in turns of 25 steps](bugs/long-turns-are-not-widened.md) | Unequal tasks that take turns of 25 steps cost the smaller 1.5% of its loss | wrong | new | **open**: Not tried; xfail `test_tasks_that_take_long_turns_do_not_get_each_others_error` |
+| buckets sorted in pools | Length buckets that are sorted, up or down, in pools of 60 steps cost about 1% of the loss | wrong | new | **open**: Not tried; no test |
 | [report error when gradients cancel](bugs/the-reported-error-hides-a-runaway.md) | `report.error` is far off if the workers' gradients nearly cancel | wrong | caused by a fix | **open**: One attempt helped little; xfail `test_the_reported_error_is_true_if_each_worker_keeps_a_large_part_that_cancels` |
 | [a load cuts off an objects tensor](bugs/a-load-overwrote-a-scripts-constant.md) | A load cuts an object's tensor off from others that hold it | wrong | caused by a fix | **partly**: `test_a_tensor_that_an_object_shares_stays_shared`. Left: in the wrapper's first copy, a tensor that differs from rank 0's; no test |
 | [the report follows the wrong branch](bugs/the-report-miscounts-after-an-undone-rollback.md) | After two rollbacks, the report counts an abandoned run's steps as kept | wrong | new | **open**: Not tried; no test |
@@ -61,7 +61,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | shared tensors (aliased) | A resume unties one tensor that an object's state has under two keys | wrong | new | **open**: Not tried; no test |
 | [an outage spoils a launchs first evaluation](bugs/an-outage-spoils-a-first-evaluation.md) | An outage drops batches of a launch's first evaluation | wrong | known | **partly**: `test_an_outage_in_a_launchs_first_evaluation_costs_none_of_its_batches`. Left, by reading: one with no loader processes where other data has some; no test |
 | [an export is cut after an earlier loss](bugs/an-export-is-cut-after-an-earlier-loss.md) | Once a host was lost and its seat is empty, SIGTERM cuts off an export, and the job succeeds | wrong | new | **open**: Not tried; no test |
-| [bursts of a few large steps](bugs/bursts-of-a-few-large-steps.md) | Under `join`, recurring bursts of a few large steps give later steps a large error | wrong | caused by a fix | **open**: Not tried; no test |
 | [K23](authenticated-connections.md) | Whoever has the secret can read sums, fetch the model and run code in workers, and it cannot be changed during a run | security | known | **open**: Not tried; no test |
 | [K24](bugs/a-secret-can-be-guessed-offline.md) | Whoever reaches a listener can test guesses at the secret offline, so it must be random | security | known | **open**: Not tried; no test |
 | [K25](bugs/etcds-values-are-readable.md) | Whoever can read etcd sees the workers' names and addresses, and whoever can write there can stop the job | security | known | **open**: Not tried; xfail `test_etcd_names_no_worker_to_one_who_lacks_the_secret`, which shows a part |
@@ -156,7 +155,6 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [K79](flaky-tests.md) | A test of etcd's elections and restarts failed 3 of 60 times under load, and has not been counted since its fix | lead/test | known | **open**: Not tried; no test |
 | [K80](flaky-tests.md) | Three tests of silent runs each failed once, for no proven cause | lead/test | known | **open**: Not tried; no test |
 | [K81](flaky-tests.md) | Two tests of slow links and one of a joiner were mended only by inference | lead/test | known | **open**: Not tried; no test |
-| three tests of full links | Two tests of workers behind a slow link saw one evicted, and a crowd did not return within 120 s, in one full run | lead/test | new | **open**: The cause is not proven; no test |
 | [K82](bugs/reported-and-not-yet-reproduced.md) | Under load, a test once saw its late worker evicted as silent | lead/test | known | **open**: Not tried; no test |
 | [K83](bugs/reported-and-not-yet-reproduced.md) | Under load, a test once found a dead worker's residual still locked | lead/test | known | **open**: Not tried; no test |
 | [K84](bugs/a-scalar-misses-parity-on-a-gpu.md) | On a GPU, one test of parity misses its tolerance, though no sum is wrong | lead/test | known | **open**: Not tried; xfail on a GPU, in `tests/pytorch/test_parity.py` |
@@ -278,6 +276,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [an evaluations sample opens the file before the fork](bugs/an-evaluation-scores-each-ranks-part.md) | Sampling an evaluation opens a file that all loader processes then share | wrong | caused by a fix | **fixed**: `test_an_evaluations_sample_opens_no_file_that_loader_processes_would_share` |
 | [a penalty under checkpointing adds twice](bugs/a-recomputed-block-adds-twice.md) | `job.add` in a checkpointed block adds twice if `loss` calls `autograd.grad` | wrong | new | **fixed**: `test_what_a_checkpointed_block_adds_counts_once` |
 | [dataclass output](bugs/summed-passes-were-compressed-again.md) | Under `fully_shard`, `weigh()` holds for one pass if the model returns a dataclass | wrong | new | **fixed**: `a_step_goes_on_through_a_dataclass_and_a_shard_of_zeros` |
+| [bursts of a few large steps](bugs/bursts-of-a-few-large-steps.md) | Under `join`, recurring bursts of a few large steps give later steps a large error | wrong | caused by a fix | **fixed**: The fix was undone; no test |
 | [stages and a missing mount](bugs/a-drain-fails-the-next-stage.md) | A later stage whose mount is missing starts from nothing | wrong | caused by a fix | **fixed**: `test_a_stage_needs_no_folder_only_if_the_restart_was_in_an_earlier_one` |
 | [a fused optimizer passes the guard](bugs/an-overflow-blocked-a-save.md) | A fused optimizer passes the guard against overflows, though its scaler found none | wrong | new | **fixed**: `test_no_update_is_made_of_the_gradients_that_stand_for_an_overflow` |
 | [a later pass of no weight](bugs/a-weight-held-for-one-pass.md) | A later summed pass with weight 0 on all workers clears the earlier passes | wrong | new | **fixed**: It is refused: `test_a_later_pass_that_has_no_weight_anywhere_is_refused` |
@@ -297,6 +296,7 @@ What is still open comes first, by class. Each named test exists, but none was r
 | [an epochs end kills a loader inside its read](bugs/a-loader-is-killed-inside-its-read.md) | An epoch's end kills a loader process that holds a lock | hang | known | **fixed**: `test_a_loader_process_finishes_the_read_that_it_has_begun` |
 | [zero with tied weights hangs at the start](bugs/zero-hung-with-tied-weights.md) | ZeRO with tied weights hangs at the start | hang | known | **fixed**: `test_in_a_replica[zero_starts_alike_with_tied_weights]` |
 | [an s3 folder hangs loaders that use obstore](bugs/an-s3-folder-hangs-loaders.md) | An S3 folder hangs loader processes that use obstore | hang | known | **fixed**: `test_a_process_that_is_forked_after_a_save_can_use_obstore` |
+| [full links](bugs/long-turns-are-not-widened.md) | On full links, a healthy worker is evicted, and a crowd does not return | hang | caused by a fix | **fixed**: Two fixes were undone: `test_workers_return_to_a_ring_that_fills_its_links_and_cost_no_member_its_seat` |
 | [lightning loaders decoder ignores terminate](bugs/lightnings-sigterm-saved-half-an-update.md) | A decoder that Lightning's loader process starts ignores SIGTERM | hang | caused by a fix | **fixed**: The fix was undone, and the reproducer passes; no test |
 | [a drain between two jobs](bugs/a-time-limit-cuts-the-export-and-the-job-succeeds.md) | A drain between a script's two `Job`s fails the run | crash | caused by a fix | **fixed**: The reproducer passes; no test |
 | [lhotses loader crashes after the upgrade](bugs/a-loader-of-lhotses-crashed-after-the-upgrade.md) | A loader of lhotse's crashes Accelerate, and Trainer's resume | crash | known | **fixed**: `test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order`, case `0.1.0-transformers-lhotse` |

@@ -164,7 +164,7 @@ impl Codec {
     pub fn widened(&self) -> Vec<(usize, u8)> {
         let widened = |tensor| {
             let usual = self.layout.usual_bits(tensor);
-            let bits = (usual + self.state.recent(tensor).extra_bits()).min(MOST_BITS);
+            let bits = (usual + self.state.recent(tensor).widening.extra_bits()).min(MOST_BITS);
             let is_sparse = self.state.recent(tensor).is_sparse();
             (bits > usual && !is_sparse).then_some((tensor, bits))
         };

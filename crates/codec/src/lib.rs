@@ -73,7 +73,6 @@ mod sparse;
 mod spikes;
 mod stage;
 mod state;
-mod swings;
 mod tally;
 mod vectors;
 mod waiting;

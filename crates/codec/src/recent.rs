@@ -3,7 +3,6 @@
 use crate::settings::Settings;
 use crate::spikes::{CHEAP_FLUSH_BITS, Energies, Seen};
 use crate::state::{StateError, take};
-use crate::swings::Swings;
 use crate::widening::Widening;
 
 /// How fast the peak may fall, so that a gradient which wavers has no outliers.
@@ -18,11 +17,6 @@ const FEW_OUTLIERS: usize = 1024;
 const STRAIN_OF_OUTLIERS: u8 = 4;
 /// Outliers that have come so often are usual, and must not travel as float32 for good.
 const MOST_STRAIN: u8 = 4 * STRAIN_OF_OUTLIERS;
-/// Where nothing is written off, so many flushes at 32 bits come first, and the strain counts them.
-/// A rise that ends by then has left no error to take back.
-const PLAIN_STEPS: u8 = 12;
-/// With fewer outliers than one value in so many, those flushes would cost far more than they do.
-const DENSE_OUTLIERS: usize = 4;
 /// A tensor is sparse once so many of its sums in a row have been mostly zeros.
 const SPARSE_AFTER: u8 = 4;
 
@@ -38,8 +32,6 @@ pub struct Recent {
     pub since_discard: u32,
     /// Saved where 0.2.0 had the upper half of a longer `since_discard`, which was zeros.
     pub widening: Widening,
-    /// Saved where 0.2.0 had the last digits of `peak`. A minus sign on the peak says so.
-    pub swings: Swings,
 }
 
 impl Recent {
@@ -49,16 +41,6 @@ impl Recent {
     /// Every step of it is therefore a cheap flush, which its zeros pay for.
     pub fn is_sparse(&self) -> bool {
         self.sparse_sums >= SPARSE_AFTER
-    }
-
-    /// Whether the next step is a flush at 32 bits, since a large rise may yet end.
-    pub fn has_just_risen(&self) -> bool {
-        self.strain > MOST_STRAIN
-    }
-
-    /// Of the next step, if that is no flush.
-    pub fn extra_bits(&self) -> u8 {
-        self.widening.extra_bits().max(self.swings.extra_bits())
     }
 
     /// Takes in a committed step of a tensor of so many values, whose usual width is `bits`.
@@ -75,9 +57,6 @@ impl Recent {
             0 => 0,
             steps => steps.saturating_add(1),
         };
-        if self.has_just_risen() {
-            return self.strain -= u8::from(!seen.has_waited);
-        }
         let Energies { peak, outlier_peak, outliers, quantized, marks, .. } = seen.energies;
         if seen.load.weight == 0.0 || peak + outlier_peak == 0.0 {
             return;
@@ -88,12 +67,6 @@ impl Recent {
             // What outliers leave of a sum is no fall.
             true => self.widening.follow(if are_many { 1.0 } else { fall }, marks.request, tensors),
             false => self.widening = Widening::default(),
-        }
-        if may_widen
-            && !are_many
-            && let Some(energy) = seen.ordinary_energy()
-        {
-            self.swings.follow(energy, seen.load.share().into());
         }
         let wide_bits = (quantized + outliers) * usize::from(CHEAP_FLUSH_BITS);
         let is_sparse = may_widen && 2 * wide_bits <= values * usize::from(bits);
@@ -107,18 +80,13 @@ impl Recent {
             false if peak > 0.0 => peak,
             _ => return,
         };
-        let conserves = !settings.writes_off() && !settings.feedback_is_fixed();
-        if conserves && self.strain == MOST_STRAIN && outliers > values / DENSE_OUTLIERS {
-            self.strain += PLAIN_STEPS;
-        }
         let peak = peak / f64::from(seen.load.weight).powi(2);
         let fallen = self.peak * if seen.is_partial { PARTIAL_FALL } else { PEAK_FALL };
-        self.peak = shortened(peak.max(fallen.min(FURTHEST_ABOVE * peak)));
+        self.peak = peak.max(fallen.min(FURTHEST_ABOVE * peak));
     }
 
     pub fn write(&self, write: &mut impl FnMut(&[u8])) {
-        write(&self.swings.to_bytes());
-        write(&(-self.peak).to_le_bytes()[Swings::SAVED_LEN..]);
+        write(&self.peak.to_le_bytes());
         write(&[self.strain, self.sparse_sums]);
         write(&self.since_discard.to_le_bytes());
         self.widening.write(write);
@@ -126,21 +94,13 @@ impl Recent {
 
     /// `bytes` must be long enough.
     pub fn read(bytes: &mut &[u8]) -> Result<Self, StateError> {
-        let swings = Swings::from_bytes(take(&mut &bytes[..]));
-        let peak: f64 = take(bytes);
         let recent = Self {
-            peak: shortened(peak.abs()),
+            peak: take(bytes),
             strain: take(bytes),
             sparse_sums: take(bytes),
             since_discard: take(bytes),
             widening: Widening::read(bytes)?,
-            swings: if peak.is_sign_negative() { swings } else { Swings::default() },
         };
         (0.0..f64::INFINITY).contains(&recent.peak).then_some(recent).ok_or(StateError::Damaged)
     }
-}
-
-/// The digits of a peak that are saved, which are good to one part in 4,096.
-fn shortened(peak: f64) -> f64 {
-    f64::from_bits(peak.to_bits() & u64::MAX << (8 * Swings::SAVED_LEN))
 }

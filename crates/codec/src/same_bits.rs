@@ -171,12 +171,12 @@ const WHOLE: usize = 1000;
 #[test]
 fn every_build_gives_the_same_bits() {
     let expected = [
-        (1, 0x52c0_90ca_c24f_5f51),
-        (2, 0x5dab_65f2_fb6a_e1bc),
-        (3, 0x0b17_1048_cd7e_9ca7),
-        (4, 0xb00f_2165_2c97_7d07),
-        (8, 0xae17_f726_751f_6056),
-        (32, 0x3809_ec37_8e72_a796),
+        (1, 0x619b_c882_e3ee_2650),
+        (2, 0x51e2_425a_3691_999e),
+        (3, 0x8144_9992_5829_1d74),
+        (4, 0x562f_dc30_0eaf_bcc2),
+        (8, 0x126d_dc32_39d9_6c78),
+        (32, 0x8718_063c_192e_842f),
     ];
     let found =
         expected.map(|(bits, _)| (bits, xxh3_64(&transcript(Level::chosen(), bits, WHOLE).rest)));
@@ -188,7 +188,7 @@ fn every_build_gives_the_same_sparse_messages() {
     let messages =
         [1, 2, 3, 4, 8, 32].map(|bits| transcript(Level::chosen(), bits, WHOLE).sparse_messages);
     let found = xxh3_64(&messages.concat());
-    assert!(found == 0x4f05_2fd2_8a88_2bbe, "{found:x}");
+    assert!(found == 0x02d5_1953_67e1_da42, "{found:x}");
 }
 
 #[test]

@@ -107,11 +107,6 @@ impl Energies {
         }
     }
 
-    /// Without what is known to be old error.
-    fn of_gradients(&self) -> f64 {
-        self.fresh.total() + self.drowned.total() / DROWNED_ABOVE
-    }
-
     pub fn absorb(&mut self, other: &Self) {
         self.fresh.absorb(&other.fresh);
         self.drowned.absorb(&other.drowned);
@@ -141,14 +136,6 @@ pub struct Seen {
     pub is_sparse: bool,
 }
 
-impl Seen {
-    /// Of the average, unless it has none or is a flush, whose old error may hide its size.
-    pub fn ordinary_energy(&self) -> Option<f64> {
-        let energy = self.energies.of_gradients() / square(self.load.weight.into());
-        (self.flush_bits.is_none() && energy.is_normal()).then_some(energy)
-    }
-}
-
 /// What all members know of one tensor's residuals.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct SpikeWatch {
@@ -171,7 +158,7 @@ impl SpikeWatch {
 
     /// The energy of the latest sum over that of the one just `seen`, as their errors would compare.
     pub fn fall(&self, Seen { energies, flush_bits, load, .. }: &Seen) -> f64 {
-        let energy = energies.of_gradients();
+        let energy = energies.fresh.total() + energies.drowned.total() / DROWNED_ABOVE;
         let fall = self.latest * square(load.weight.min(load.residual_weight).into()) / energy;
         match flush_bits {
             _ if energy == 0.0 => 1.0,

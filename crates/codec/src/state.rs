@@ -92,9 +92,8 @@ impl SharedState {
     pub fn widths(&self) -> impl Iterator<Item = Width> + Clone {
         self.watches.iter().zip(&self.recent).map(|(watch, recent)| {
             match watch.flush_bits().or(recent.is_sparse().then_some(CHEAP_FLUSH_BITS)) {
-                _ if recent.has_just_risen() => Width::Flush { bits: PLAIN_BITS },
                 Some(bits) => Width::Flush { bits },
-                None => Width::Ordinary { extra_bits: recent.extra_bits() },
+                None => Width::Ordinary { extra_bits: recent.widening.extra_bits() },
             }
         })
     }
@@ -135,9 +134,6 @@ impl SharedState {
                 (fall, layout.tensors().len()),
                 settings,
             );
-            if self.steps < settings.early_steps {
-                recent.swings.forget_fall();
-            }
 
             is_left |= flush_bits != Some(PLAIN_BITS) || has_waited;
             if !energies.marks.is_absent && !spec.exact && spec.value_count() > 0 {

@@ -12,7 +12,7 @@
 //!   learn of that from the votes, and *ask* for bits in their next messages.
 //!
 //! Each adds to a pressure that leaks away, so that one spike widens nothing.
-//! For falls that are rare or gradual, see [`swings`](crate::swings). See journal/widening.md.
+//! See journal/widening.md.
 
 use crate::grid;
 use crate::state::{StateError, take};

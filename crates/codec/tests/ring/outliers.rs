@@ -59,21 +59,6 @@ fn a_spike_that_comes_first_or_lasts_is_taken_back_in_one_step() {
 }
 
 #[test]
-fn a_large_rise_of_up_to_16_steps_leaves_no_error_to_take_back() {
-    for size in [100.0, 300.0, 1e4, 1e6] {
-        for (before, steps) in [20, 120].into_iter().flat_map(|it| [5, 6, 10, 16].map(|n| (it, n)))
-        {
-            let mut ring = Ring::new(Tree::flat(4, 2), vec![tensor(&[8, 128])], tuned(2, &[]));
-            let usual = (0..before).map(|_| ring.gaussian_step(1.0)).fold(0.0, f64::max);
-            (0..steps).for_each(|_| _ = ring.gaussian_step(size));
-            let worst = (0..40).map(|_| ring.gaussian_step(1.0)).fold(0.0, f64::max);
-            assert!(worst < 2.0 * usual, "{size} for {steps} steps after {before}: {worst}");
-            assert!(ring.codec.layout().is_usual());
-        }
-    }
-}
-
-#[test]
 fn so_is_a_large_residual_that_one_of_256_workers_brings() {
     for (mut ring, usual_error) in settled(Tree::both_ways(&[2, 3, 4, 6]), 2) {
         for size in [1e3, 1e6, 1e19] {

@@ -176,7 +176,7 @@ class Rounds:
                 note.details["new"] = True
             is_held = self._is_held or self._is_new or only_reports
             may_carry = self._recipe.carry and not (is_held or self._course.agenda)
-            with self._watchdog.working():
+            with self._watchdog.working(), self._machine.state.being_read():
                 if not (is_held or self._course.agenda):
                     self._requests.sleep(self._machine.seconds_to_wait(exchange.ring.name))
                 began = time.monotonic()
@@ -197,7 +197,7 @@ class Rounds:
         self._note = self._format.write(note, self._checkpoints.note())
         if may_carry:
             exchange.submit(lambda: exact, lambda: self._note)
-            with self._watchdog.working():
+            with self._watchdog.working(), self._machine.state.being_read():
                 self._machine.work_ahead(self._loaders)
         elif note.flags & Flag.PLAYED and not self._replica:
             exchange.submit(lambda: exact, lambda: self._note)

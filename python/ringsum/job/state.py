@@ -2,8 +2,8 @@
 
 import json
 import os
-import weakref
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
@@ -14,85 +14,15 @@ from torch.optim import Optimizer
 from ringsum import checkpoints
 from ringsum.core.buffers import Buffer
 from ringsum.job.errors import JobError, blaming
+from ringsum.job.origins import FirstTensors, Origins
 from ringsum.torch.packing import Packer, Unpacking, dtype_name
-from ringsum.torch.states import (
-    Keys,
-    form_of,
-    former_types,
-    in_order,
-    load_into,
-    mutable_parts,
-    rooms_of,
-    state_of,
-)
+from ringsum.torch.states import former_types, in_order, load_into, rooms_of, state_of
 from ringsum.torch.tensor_bytes import buffer_of
+from ringsum.torch.trees import Keys
 
 _ORIGINS = "(origins)"
 _IS_ORDERED = "(is ordered)"
 """A checkpoint without it has the keys of each object's state sorted, as 0.2.0 saved them."""
-
-
-class Origins:
-    """The lists, dicts and tensors that the script has declared within a dict or a list.
-
-    A variable may name one, so a load must fill it. But one that a task has since replaced may be a
-    constant, as in `{"stage": STAGES[0]}`, so a load must leave it alone. The state says which.
-    """
-
-    def __init__(self, declared: Any) -> None:
-        self._declared = declared
-        self._parts: dict[Keys, Any] = {}
-        self._keys: dict[object, Keys] = {}
-        self._know(dict(mutable_parts(declared)))
-
-    def now(self) -> dict[Keys, Keys]:
-        """Where each of them is, and where it was at first."""
-        found = ((at, (id(part), form_of(part))) for at, part in mutable_parts(self._declared))
-        return {at: self._keys[mark] for at, mark in found if mark in self._keys}
-
-    def homes(self, origins: Mapping[Keys, Keys]) -> dict[Keys, Any]:
-        return {at: self._parts[first] for at, first in origins.items() if first in self._parts}
-
-    def adopt(self, origins: Mapping[Keys, Keys]) -> None:
-        """After a load. This script may have declared only a placeholder for a part, or none."""
-        loaded = dict(mutable_parts(self._declared))
-        self._know(self._parts | {first: loaded[at] for at, first in origins.items()})
-
-    def _know(self, parts: Mapping[Keys, Any]) -> None:
-        """An object under several keys keeps one, so that no load puts two parts into it."""
-        self._keys = {(id(part), form_of(part)): keys for keys, part in parts.items()}
-        self._parts = {keys: parts[keys] for keys in self._keys.values()}
-
-
-class FirstTensors:
-    """As `Origins`, for the tensors in an object's `state_dict`, or in a layer's extra state.
-
-    One that the object has had from the start may be another's too, and so is filled. They are held
-    weakly, since an object may replace them all in each step.
-    """
-
-    def __init__(self, owner: Any) -> None:
-        self._owner = owner
-        self._known: dict[int, tuple[weakref.ref[Any], Keys]] = {}
-        self.adopt({at: at for at in self._present()})
-
-    def now(self) -> dict[Keys, Keys]:
-        found = ((at, part, self._known.get(id(part))) for at, part in self._present().items())
-        return {at: known[1] for at, part, known in found if known and known[0]() is part}
-
-    def homes(self, origins: Mapping[Keys, Keys]) -> dict[Keys, Any]:
-        alive = {first: part for ref, first in self._known.values() if (part := ref()) is not None}
-        return {at: alive[first] for at, first in origins.items() if first in alive}
-
-    def adopt(self, origins: Mapping[Keys, Keys]) -> None:
-        for at, part in self._present().items():
-            self._known.pop(id(part), None)
-            if at in origins:
-                self._known[id(part)] = weakref.ref(part), origins[at]
-
-    def _present(self) -> dict[Keys, Any]:
-        own, parts = rooms_of(self._owner) or {}, mutable_parts(state_of(self._owner))
-        return {at: x for at, x in parts if isinstance(x, Tensor | np.ndarray) and at[0] not in own}
 
 
 class State:
@@ -111,6 +41,7 @@ class State:
             if hasattr(each, "state_dict") and not (isinstance(each, Optimizer) or name[0] == "(")
         }
         self._origins |= self._firsts
+        self._before_work: dict[str, dict[Keys, Keys]] = {}
         self.loads = 0
         self._theirs: dict[str, dict[Keys, Keys]] = {}
         self._homes: dict[str, dict[Keys, Any]] = {}
@@ -119,7 +50,22 @@ class State:
         does that gives its attributes. All workers must save the same bytes."""
         self._incoming: Unpacking | None = None
 
+    @contextmanager
+    def being_read(self) -> Iterator[None]:
+        """Around work. A score may move a tensor and bring it back, and not every worker scores."""
+        self._before_work = {name: each.now() for name, each in self._firsts.items()}
+        try:
+            yield
+        finally:
+            self._overlook_work()
+            self._before_work = {}
+
+    def _overlook_work(self) -> None:
+        for name, origins in self._before_work.items():
+            self._firsts[name].adopt(origins)
+
     def tensors(self) -> tuple[bytes, Sequence[checkpoints.Tensor]]:
+        self._overlook_work()
         codes, listed = {}, []
         for name, each in self._objects.items():
             codes[name], packer = encoded(name, each, self.packer, self._orders.get(name, ()))
@@ -140,6 +86,7 @@ class State:
 
     def rooms(self, header: bytes) -> dict[str, Any]:
         """The tensors of the script's that the state with this header may be written into."""
+        self._overlook_work()
         codes = json.loads(header)
         origins = Unpacking(json.dumps(codes[_ORIGINS]).encode()).state()
         # 0.2.0 did not say which of an object's tensors were its first, and filled them all.
@@ -149,8 +96,9 @@ class State:
         ours = {k: rooms_of(each) for k, each in self._objects.items()}
         for name, homes in self._homes.items():
             rooms = (item for item in homes.items() if isinstance(item[1], Tensor | np.ndarray))
-            own = (ours[name] or {}) if name in self._firsts else {}
-            ours[name] = own | {"/".join(map(str, keys)): room for keys, room in rooms}
+            if name not in self._firsts:
+                del ours[name]
+            ours |= {"/".join(map(str, (name, *keys))): room for keys, room in rooms}
         return ours
 
     def prepare(self, header: bytes, /) -> Sequence[Buffer]:
@@ -172,6 +120,8 @@ class State:
                 self._orders[name] = [] if _keys_of(each) in ([], keys) else keys
         for name, each in self._origins.items():
             each.adopt(self._theirs.get(name, {}))
+        self._before_work = {name: self._theirs[name] for name in self._before_work}
+        self._homes = {}
 
 
 def load_checkpoint(

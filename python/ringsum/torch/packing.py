@@ -23,6 +23,7 @@ _PLAIN = {type(None), bool, int, float, str}
 _MAPPINGS = {kind.__name__: kind for kind in (dict, OrderedDict, Counter)}
 _SEQUENCES = {kind.__name__: kind for kind in (list, tuple, set, frozenset, torch.Size)}
 _SPARSE = {str(each): each for each in (torch.sparse_coo, torch.sparse_csr, torch.sparse_csc)}
+_QUANTIZED = torch.qint8, torch.quint8, torch.qint32
 _BASES: dict[type, Any] = {Mapping: dict, list: list, tuple: tuple}
 
 
@@ -76,14 +77,21 @@ class Packer:
             return ["tied", first]
         if (shard := private.local(value)) is not value:
             return ["shard", self.encode(shard, path), *private.sharding_of(value)]
+        layout: list[Any] = []
         if isinstance(value, np.ndarray):
             kind, tensor = "array", torch.from_numpy(np.require(value, requirements=["C", "W"]))
+        elif value.dtype in _QUANTIZED:
+            kind, tensor, layout = "quantized", value.int_repr(), _scales_of(value)
+        elif value.is_quantized or value.is_nested:
+            raise Unsupported(
+                f"the state's {path} is nested or has under 8 bits, and cannot be sent"
+            )
         elif value.layout in _SPARSE.values():
             kind, tensor = "sparse", value.detach().to_dense()
+            layout = [str(value.layout), value.dense_dim()]
         else:
             kind, tensor = "tensor", value.to_dense()
         self.tensors[path] = tensor
-        layout = [str(value.layout), value.dense_dim()] if kind == "sparse" else []
         return [kind, dtype_name(tensor), tensor.shape, tensor.is_cpu, *layout]
 
 
@@ -141,6 +149,8 @@ class Unpacking:
             self._rooms[path] = self._room(path, getattr(torch, content), *rest[:2])
         if kind == "sparse":
             return _as_sparse(self._rooms[path], *rest[2:])
+        if kind == "quantized":
+            return private.as_quantized(self._rooms[path], *rest[2:])
         return self._rooms[path].numpy() if kind == "array" else self._rooms[path]
 
     def _room(self, path: str, dtype: torch.dtype, shape: list[int], is_cpu: bool) -> Tensor:
@@ -169,6 +179,13 @@ def _as_sparse(dense: Tensor, layout: str | None = None, dense_dim: int = 0) -> 
     if layout is None:
         return dense.to_sparse(1)
     return dense.to_sparse(layout=_SPARSE[layout], dense_dim=dense_dim)
+
+
+def _scales_of(tensor: Tensor) -> list[Any]:
+    if tensor.qscheme() == torch.per_tensor_affine:
+        return [tensor.q_scale(), tensor.q_zero_point()]
+    scales, zeros = tensor.q_per_channel_scales(), tensor.q_per_channel_zero_points()
+    return [scales.tolist(), zeros.tolist(), tensor.q_per_channel_axis()]
 
 
 def _in(path: str, key: object) -> str:

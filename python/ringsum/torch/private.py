@@ -186,6 +186,20 @@ def is_plain(tensor: Tensor) -> bool:
     return is_dense and not (tensor.is_quantized or tensor.is_meta)
 
 
+def as_quantized(integers: Tensor, scales: Any, zeros: Any, axis: int | None = None) -> Tensor:
+    if axis is None:
+        return torch._make_per_tensor_quantized_tensor(integers, scales, zeros)
+    zeros = torch.tensor(zeros, device=integers.device)
+    dtype = torch.float32 if zeros.is_floating_point() else torch.float64
+    scales = torch.tensor(scales, dtype=dtype, device=integers.device)
+    return torch._make_per_channel_quantized_tensor(integers, scales, zeros, axis)
+
+
+def loader_of(layer: torch.nn.Module) -> Any:
+    """The method by which a layer takes its own part of a `state_dict`."""
+    return layer._load_from_state_dict
+
+
 class Intercepting(TorchDispatchMode):
     """Inside it, `run` is given each operator that this thread calls, with its arguments."""
 

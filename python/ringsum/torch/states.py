@@ -6,10 +6,11 @@ A resume, a joiner's copy, `start_from` and the wrapper's first copy all load by
 - The lists and dicts that a script can name stay the same objects, `param_groups` among them.
 - Only the tensors of a module or an optimizer, and those that were declared, are written in place.
   A job also knows which tensors another object has had from the start, and fills those.
+- An object's own load may thus be handed its own tensors. If it changes one, it is loaded again.
 """
 
 from collections import OrderedDict, deque
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack
 from copy import copy
 from functools import partial
@@ -23,9 +24,7 @@ from torch.optim import Optimizer
 
 from ringsum.torch import private
 from ringsum.torch.optimizers import parameters_of, with_inner
-
-Keys = tuple[Any, ...]
-"""The way to a part of a dict or a list."""
+from ringsum.torch.trees import Keys, are_equal, dense_parts, memory_of, with_parts
 
 
 def state_of(each: Any) -> Any:
@@ -79,19 +78,74 @@ def load_into(
 
     An optimizer needs the `former_types` of its parameters.
     """
+    if not hasattr(each, "load_state_dict"):
+        homes = _present_homes(each, value) if homes is None else homes
+        _fill(each, _with_parts_at_home(value, (), homes))
+        return
+    if homes:
+        fit = ((at, x) for at, x in dense_parts(value) if form_of(homes.get(at)) == form_of(x))
+        value = with_parts(value, {at: _at_home(homes[at], part) for at, part in fit})
+    _load_unspoilt(partial(_load, each, former or {}), value, _at_risk(each, value))
+
+
+def _at_home(home: Any, part: Any) -> Any:
+    """Contiguous memory has been written already, under the first of the keys that share it."""
+    is_contiguous = home.is_contiguous() if isinstance(home, Tensor) else home.flags.c_contiguous
+    if not is_contiguous and _is_writable(home):
+        _fill(home.data if isinstance(home, Tensor) else home, part)
+    return home if are_equal(home, part) else part
+
+
+def _load(each: Any, former: Mapping[Tensor, torch.dtype], value: Any) -> None:
     if isinstance(each, nn.Module):
         # Without the versions that its own state_dict carries, a layer takes this for an old one.
         versioned = OrderedDict(value)
         vars(versioned).update(getattr(each.state_dict(), "__dict__", {}))
         each.load_state_dict(versioned)
-    elif isinstance(each, Optimizer):
-        _load_keeping_groups(each, value)
-        _undo_casts(each, value.get("state", {}), former or {})
-    elif hasattr(each, "load_state_dict"):
-        _load_keeping_groups(each, value)
     else:
-        homes = _present_homes(each, value) if homes is None else homes
-        _fill(each, _with_parts_at_home(value, (), homes))
+        _load_keeping_groups(each, value)
+    if isinstance(each, Optimizer):
+        _undo_casts(each, value.get("state", {}), former)
+
+
+def _at_risk(each: Any, value: Any) -> dict[Keys, Any]:
+    """The saved tensors that lie in the object's own memory, and that a script's code will load."""
+    parts = dict(dense_parts(value))
+    if _is_pytorchs(each.load_state_dict):
+        layers = each.named_modules() if isinstance(each, nn.Module) else ()
+        own = tuple(name for name, it in layers if not _is_pytorchs(private.loader_of(it)))
+        paths = {at: str(at[0]) for at in parts}
+        parts = {
+            at: parts[at]
+            for at, path in paths.items()
+            if path.startswith(own) or path.endswith(private.EXTRA_STATE)
+        }
+    ours = {memory_of(part)[0] for _, part in dense_parts(state_of(each))} if parts else ()
+    return {at: part for at, part in parts.items() if memory_of(part)[0] in ours}
+
+
+def _is_pytorchs(method: Any) -> bool:
+    return str(getattr(method, "__module__", "")).startswith("torch.")
+
+
+def _load_unspoilt(load: Callable[[Any], None], value: Any, at_risk: Mapping[Keys, Any]) -> None:
+    """A load may zero a tensor before it reads the saved one, or copy two into each other."""
+    spares = {at: _spare(part) for at, part in at_risk.items()}
+    apart: dict[Keys, Any] = {}
+    while True:
+        load(with_parts(value, apart) if at_risk else value)
+        if not (spoilt := [at for at in spares if not are_equal(at_risk[at], spares[at])]):
+            return
+        for at in spoilt:
+            spare = spares.pop(at)
+            apart[at] = spare.to(at_risk[at].device) if isinstance(spare, Tensor) else spare
+
+
+def _spare(part: Any) -> Any:
+    """On the host, since a device may have no room for it."""
+    if isinstance(part, np.ndarray):
+        return part.copy()
+    return part.to("cpu", copy=True) if private.local(part) is part else part.clone()
 
 
 def mutable_parts(value: Any, keys: Keys = ()) -> Iterator[tuple[Keys, Any]]:

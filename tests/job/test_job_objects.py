@@ -1,0 +1,215 @@
+"""A script's own object is, after a resume or a copy, as if nothing had happened."""
+
+import numpy as np
+import pytest
+import torch
+from open_bugs import is_open
+from ringsum.job.state import State
+from torch import nn
+
+
+def state_with(part):
+    model = nn.Linear(2, 2)
+    return State({"model": model, "optimizer": torch.optim.SGD(model.parameters()), "part": part})
+
+
+def copy(theirs, ours):
+    header, tensors = theirs.tensors()
+    for room, tensor in zip(ours.prepare(header), tensors, strict=True):
+        room[:] = tensor.buffer
+    ours.loaded()
+
+
+def check(make):
+    """One worker never stops. Another takes a copy after each number of steps, and scores."""
+    for steps in range(5):
+        unbroken, late = make(), make()
+        theirs, ours = state_with(unbroken), state_with(late)
+        for step in range(steps + 4):
+            if step == steps:
+                copy(theirs, ours)
+            with theirs.being_read():
+                pass
+            unbroken.step(step)
+            if step >= steps:
+                with ours.being_read():
+                    late.score()
+                late.step(step)
+                assert late.shown() == unbroken.shown()
+                assert ours.tensors()[0] == theirs.tensors()[0]
+
+
+class Shared:
+    """Something else, such as a criterion, holds its tensor too."""
+
+    def __init__(self):
+        super().__init__()
+        self.one = self.held = torch.ones(2)
+        self.other = torch.zeros(2)
+
+    def step(self, _):
+        self.one += self.other + 1
+
+    def score(self):
+        pass
+
+    def shown(self):
+        return [each.tolist() for each in (self.one, self.other, self.held)]
+
+    def state_dict(self):
+        return {"one": self.one, "other": self.other}
+
+    def load_state_dict(self, state):
+        vars(self).update(state)
+
+
+def same(value):
+    return value
+
+
+FORMS = {
+    "as it is": (torch.ones, same, same),
+    "detached": (torch.ones, torch.detach, same),
+    "flat": (torch.ones, torch.flatten, lambda flat: flat.view(2, 2)),
+    "transposed": (lambda shape: torch.ones(shape).T, same, same),
+    "as an array": (torch.ones, torch.Tensor.numpy, torch.from_numpy),
+    "from an array": (np.ones, torch.from_numpy, torch.Tensor.numpy),
+    "an array's view": (np.ones, np.ravel, lambda flat: flat.reshape(2, 2)),
+}
+
+
+@pytest.mark.parametrize("is_bare", [False, True])
+@pytest.mark.parametrize("form", FORMS)
+def test_a_shared_tensor_is_filled_however_its_object_gives_it(form, is_bare):
+    make, give, take = FORMS[form]
+
+    class Giving(Shared):
+        def __init__(self):
+            self.one = self.held = make((2, 2))
+            self.other = make((2, 2))
+
+        def state_dict(self):
+            return give(self.one) if is_bare else {"one": give(self.one)}
+
+        def load_state_dict(self, state):
+            self.one = take(state if is_bare else state.pop("one"))
+
+    check(Giving)
+
+
+class Copying(Shared):
+    def load_state_dict(self, state):
+        self.one.copy_(state.pop("one"))
+        self.other.copy_(state.pop("other"))
+
+
+class Swapping(Shared):
+    def step(self, step):
+        super().step(step)
+        self.one, self.other = self.other, self.one
+
+
+class SwappingAndCopying(Swapping, Copying):
+    def shown(self):
+        return super().shown()[:2]  # Under torch.load too, the other holder gets the other one.
+
+
+class Zeroing(Shared):
+    def load_state_dict(self, state):
+        self.one.zero_().add_(state["one"])
+
+
+class ZeroingLayer(Shared, nn.Module):
+    state_dict, load_state_dict = nn.Module.state_dict, nn.Module.load_state_dict
+
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("total", self.one)
+
+    def _load_from_state_dict(self, *arguments):
+        self.total.zero_()
+        super()._load_from_state_dict(*arguments)
+
+
+class ExtraState(Shared, nn.Module):
+    state_dict, load_state_dict = nn.Module.state_dict, nn.Module.load_state_dict
+    get_extra_state, set_extra_state = Shared.state_dict, Shared.load_state_dict
+
+
+class Tied(Shared):
+    def __init__(self):
+        self.one = self.other = self.held = torch.ones(2)
+
+    def step(self, step):
+        self.one += 1
+        self.other = self.other.clone() if step == 3 else self.other
+
+
+class TiedLater(Shared):
+    def step(self, step):
+        if not step:
+            self.one = self.other = torch.ones(2)
+        self.one += 1
+
+
+class Overlapping(Shared):
+    def __init__(self):
+        self.one = self.held = torch.ones(2)
+        self.other = self.one[1:]
+
+
+class Staged(Shared):
+    def __init__(self):
+        self.held = torch.arange(6.0).view(3, 2)
+        self.one, self.other = self.held[0], self.held[0]
+
+    def step(self, step):
+        self.other, self.one = self.one, self.held[step // 2 % 3]
+
+
+class StagedAndCloning(Staged):
+    def load_state_dict(self, state):
+        self.one, self.other = state["one"].clone(), state["other"].clone()
+
+
+class MovedByAScore(Shared):
+    def score(self):
+        self.other = self.other.double().float()
+
+
+KINDS = [Copying, Swapping, SwappingAndCopying, Zeroing, ZeroingLayer, ExtraState, Tied]
+KINDS += [Overlapping, Staged, StagedAndCloning, MovedByAScore]
+
+
+@pytest.mark.parametrize(
+    "kind", [*KINDS, pytest.param(TiedLater, marks=is_open("a-load-unties-an-objects-tensors"))]
+)
+def test_an_object_goes_on_after_a_load_as_if_unbroken(kind):
+    check(kind)
+
+
+def test_a_load_that_spoils_nothing_is_called_once():
+    class Counting(Copying):
+        loads = 0
+
+        def load_state_dict(self, state):
+            self.loads += 1
+            super().load_state_dict(state)
+
+    copy(state_with(Counting()), state_with(ours := Counting()))
+    assert ours.loads == 1
+
+
+@pytest.mark.filterwarnings("ignore:.*quantiz")
+@pytest.mark.parametrize("by_channel", [False, True])
+def test_a_quantized_tensor_comes_back_with_its_scales(by_channel):
+    def quantized(scale):
+        values, zeros = torch.randn(2, 3), torch.tensor([1, 2])
+        if by_channel:
+            return torch.quantize_per_channel(values, scale * zeros, zeros, 0, torch.qint8)
+        return torch.quantize_per_tensor(values, scale, 100, torch.quint8)
+
+    theirs, ours = ({"codes": quantized(scale)} for scale in (0.1, 0.3))
+    copy(state_with(theirs), state_with(ours))
+    assert ours["codes"].dtype == theirs["codes"].dtype
+    assert ours["codes"].dequantize().equal(theirs["codes"].dequantize())

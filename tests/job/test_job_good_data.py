@@ -227,3 +227,16 @@ def test_an_outage_costs_no_shard_though_a_cache_has_those_that_were_last_read(l
         return Stream(shards, functools.cache(lambda shard: stored(in_pairs(shard))), key=list)
 
     assert not dropped(through_an_outage(launch(variant(Unmounting, data=data, epochs=1), 1)))
+
+
+def test_an_outage_from_the_launch_to_the_first_evaluation_costs_none_of_its_batches(
+    launch, tmp_path
+):
+    def add_tasks(self):
+        self.job.evaluate("valid", lambda x: {"items": len(x)}, Batches(Items(stored), 4), steps=2)
+
+    (tmp_path / "away").touch()
+    records = through_an_outage(launch(variant(Script, add_tasks=add_tasks, steps=2), 1)).events(
+        "log"
+    )
+    assert [each["valid"]["items"] for each in records if "valid" in each] == [ITEMS]

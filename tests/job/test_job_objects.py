@@ -31,6 +31,10 @@ def check(make):
             with theirs.being_read():
                 pass
             unbroken.step(step)
+            theirs.tensors()
+            freed = theirs.newly_freed()
+            for each in theirs, ours:
+                each.note_freed(freed)
             if step >= steps:
                 with ours.being_read():
                     late.score()
@@ -152,6 +156,12 @@ class TiedLater(Shared):
         self.one += 1
 
 
+class ReplacedForAll(Shared):
+    def step(self, step):
+        if step % 3 == 1:
+            self.one = self.held = self.one + 1
+
+
 class Overlapping(Shared):
     def __init__(self):
         self.one = self.held = torch.ones(2)
@@ -178,7 +188,7 @@ class MovedByAScore(Shared):
 
 
 KINDS = [Copying, Swapping, SwappingAndCopying, Zeroing, ZeroingLayer, ExtraState, Tied]
-KINDS += [Overlapping, Staged, StagedAndCloning, MovedByAScore]
+KINDS += [ReplacedForAll, Overlapping, Staged, StagedAndCloning, MovedByAScore]
 
 
 @pytest.mark.parametrize(

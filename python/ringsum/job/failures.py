@@ -82,19 +82,23 @@ class Failures:
         if self._dropped.get(key := (data, *batch)):
             return Read(None)
         if key in self._suspects:
+            known = self._readable(data, batch.unit % loaders.sources)
+            good, repeat = self._repeat_a_good_one.get(data, (None, None))
+            is_untried = known is Readable.NONE and not repeat and loaders.sources == 1
             try:
-                good, repeat = self._repeat_a_good_one.get(data, (None, None))
                 if good and repeat:
                     repeat(loaders.catalogue.as_control(good))
-                known = self._readable(data, batch.unit % loaders.sources)
                 if known is Readable.ALL_ITEMS:
                     loaders.check_items(
                         batch, {each[2] for each in self._dropped if each[:2] == key[:2]}
                     )
-                elif known is Readable.SOME and (not repeat or loaders.sources > 1):
+                elif is_untried or (known is Readable.SOME and (not repeat or loaders.sources > 1)):
                     loaders.check_source(batch)
             except BatchFailed as failed:
                 failed.batch, failed.is_blameless = batch, True
+                failed.is_unreadable &= (
+                    not is_untried
+                )  # It may be the script's fault, so it counts.
                 raise
         read = loaders.get(batch)
         return read._replace(pickled=None) if key in self._dropped else read

@@ -135,6 +135,8 @@ class Machine:
         )
         self.log.report(note)
         self.absences.report(note)
+        if freed := self.state.newly_freed():
+            note.details["freed"] = freed
         if self._changed_ahead:
             note.details["changed"] = self._changed_ahead
         if is_held or course.agenda:
@@ -185,6 +187,8 @@ class Machine:
         """A committed round. Unless its work `counts`, it only tells who is in the ring."""
         course, ledger = self.course, self.ledger
         course.carries, ledger.fewer = False, notes.by_seat("draws")
+        if freed := notes.details("freed"):
+            self.state.note_freed(freed[min(freed)])
         restarted = ledger.names_of(name for name in notes.details("new") if name in ledger.seats)
         lost = ledger.names_of(ledger.lacking_in(crew)) + restarted
         vacated = int(ledger.seats_of(lost)[0]) if counts and lost else None
@@ -268,12 +272,9 @@ class Machine:
             self.tasks.schedule(course.step, ledger.epoch - 1, ledger.epoch)
             self.tasks.run_those_ready()
 
-    def start(self, start: Start, ring: Ring, workers: int) -> None:
+    def start(self, start: Start, ring: Ring) -> None:
         """The state has been loaded from a checkpoint, if there was one."""
         if not start.checkpoint:
-            if workers * self.recipe.processes > 1:
-                self._sample.begin()
-                self._scored_samples.begin()
             if self.recipe.start_from:
                 place = start_from.load(self.recipe)
                 self._hyperparameters.note_loaded_rates()

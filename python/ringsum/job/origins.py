@@ -8,6 +8,7 @@ from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
+from torch import UntypedStorage
 
 from ringsum.torch import private
 from ringsum.torch.states import form_of, mutable_parts, rooms_of, state_of
@@ -60,7 +61,26 @@ class FirstTensors:
             memory_of(part): (weakref.ref(_storage(part)), at) for at, part in self._seen.items()
         }
         """A constant may come back. They are held weakly, since an object may replace them all."""
+        self._lent = [*filter(_is_lent, self._seen.values())]
         self._origins = {at: self._firsts[memory_of(part)][1] for at, part in self._seen.items()}
+        self._watched = [
+            (at, self._firsts[memory_of(self._seen[at])][0]) for at in sorted(self._seen, key=repr)
+        ]
+        self.freed: list[Keys] = []
+        """Those that the script has since let go everywhere. So they were no constants."""
+
+    def newly_freed(self) -> int:
+        """A bit for each. When memory is freed differs among workers, so a round must carry it."""
+        known = {*self.freed}
+        return sum(
+            1 << bit
+            for bit, (at, ref) in enumerate(self._watched)
+            if ref() is None and at not in known
+        )
+
+    def note_freed(self, bits: int) -> None:
+        new = [at for bit, (at, _) in enumerate(self._watched) if bits >> bit & 1]
+        self.freed = [*dict.fromkeys(self.freed + new)]
 
     def now(self) -> dict[Keys, Keys]:
         if self._firsts:
@@ -82,7 +102,9 @@ class FirstTensors:
     def homes(self, origins: Mapping[Keys, Keys]) -> dict[Keys, Any]:
         ours = self.now()
         parts = {first: self._seen[at] for at, first in ours.items()}
-        return {
+        kept = {*origins.values()}
+        unused = {at: self._seen[at] for at in self.freed if at in ours and ours[at] not in kept}
+        return unused | {
             at: self._seen[at] if ours.get(at) == first else parts[first]
             for at, first in origins.items()
             if first in parts
@@ -95,6 +117,11 @@ class FirstTensors:
 
     def _present(self) -> dict[Keys, Any]:
         return {at: part for at, part in dense_parts(state_of(self._owner)) if at not in self._own}
+
+
+def _is_lent(part: Any) -> bool:
+    """As by `torch.from_numpy`. Its memory outlives its storage, which we must therefore keep."""
+    return isinstance(storage := _storage(part), UntypedStorage) and not storage.resizable()
 
 
 def _storage(part: Any) -> object:

@@ -6,6 +6,7 @@ differ from read to read. The others still tell one dataset from another.
 
 import math
 import os
+import re
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import islice
 from typing import Any
@@ -19,8 +20,12 @@ from ringsum.torch.contents import tensors_in
 Parts = dict[str, str | float]
 Columns = Mapping[str, Sequence[str | float | None]]
 """None stands for an item that could not be read."""
+Ranges = Mapping[str, Sequence[Sequence[float] | None]]
 
+READS_OF_A_RANGE = 5
+_MOST_RANGES, _MOST_CHANCE = 8, 1e-9
 _VALUES, _SHAPE = " values", " shape"
+_TOTAL = re.compile(rf"/\d+{_VALUES}$")
 _MOST_PARTS, _MOST_DEPTH = 128, 6
 _MOST_EXACT = 256
 """More integers may be pixels or samples, which two decoders round differently."""
@@ -39,6 +44,36 @@ def steady_columns(items: Sequence[Sequence[Parts]]) -> Columns:
         for path in paths
         if all(each.get(path) == reads[0].get(path) for reads in items for each in reads)
     }
+
+
+def ranges_of(items: Sequence[Sequence[Parts]]) -> Ranges:
+    """Of each tensor's total, over the reads of each item."""
+
+    def range_of(reads: Sequence[Parts], path: str) -> list[float] | None:
+        totals = [float(each.get(path, math.nan)) for each in reads]
+        is_whole = len(totals) == READS_OF_A_RANGE and all(map(math.isfinite, totals))
+        return [min(totals), max(totals)] if is_whole else None
+
+    paths = {path for reads in items for parts in reads for path in parts if _TOTAL.search(path)}
+    return {
+        path: [range_of(reads, path) for reads in items] for path in sorted(paths)[:_MOST_RANGES]
+    }
+
+
+def lie_apart(ours: Ranges, theirs: Ranges) -> bool:
+    """Whether more items' ranges fail to meet than chance allows, whatever the augmentation.
+
+    Some must lie above and some below, or one worker may merely augment more strongly.
+    """
+    by_chance = 2 / math.comb(2 * READS_OF_A_RANGE, READS_OF_A_RANGE)
+    for path in ours.keys() & theirs.keys():
+        pairs = [(a, b) for a, b in zip(ours[path], theirs[path], strict=False) if a and b]
+        below = sum(a[1] < b[0] and not _is_same(a[1], b[0]) for a, b in pairs)
+        above = sum(b[1] < a[0] and not _is_same(b[1], a[0]) for a, b in pairs)
+        chance = math.comb(len(pairs), below + above) * by_chance ** (below + above)
+        if below and above and chance < _MOST_CHANCE:
+            return True
+    return False
 
 
 def varies(column: Sequence[object]) -> bool:

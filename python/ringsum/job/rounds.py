@@ -249,7 +249,7 @@ class Rounds:
         self.is_applying = True
         try:
             if news.started:
-                machine.start(news.started, ring, len(crew))
+                machine.start(news.started, ring)
             step = course.step
             with self._watchdog.working():
                 machine.apply(exchange, outcome, notes, crew, counts=not is_held and not is_spoilt)

@@ -24,7 +24,17 @@ from ringsum.job.data import BatchId, Catalogue, Data, digest_of
 from ringsum.job.errors import JobError
 from ringsum.job.loaders import Loaders, Read
 from ringsum.job.order import SHARD_ORDER
-from ringsum.job.parts import Parts, differ, parts_of, steady_columns, total_of, varies
+from ringsum.job.parts import (
+    READS_OF_A_RANGE,
+    Parts,
+    differ,
+    lie_apart,
+    parts_of,
+    ranges_of,
+    steady_columns,
+    total_of,
+    varies,
+)
 from ringsum.torch.contents import tensors_in
 
 logger = logging.getLogger("ringsum")
@@ -80,11 +90,6 @@ class Sample:
             )
         self._launch, self._jobs = self._jobs, state
 
-    def begin(self) -> None:
-        """When a new job starts on several workers."""
-        if not self._is_accepted:
-            _check_comparable("train", self._jobs)
-
     def readable(self, source: int) -> Readable:
         return Readable(max(each["readable"][source] for each in (self._jobs, self._ours)))
 
@@ -109,13 +114,12 @@ class ScoredSamples:
 
     def __init__(self, data: Mapping[str, Data], accept: Sequence[str], training: Data) -> None:
         self._data, self._is_accepted = data, _is_accepted(accept)
-        # Among data with loaders, data with none has no safe place for its sample. A fork would
-        # move its open files, and a file that it opened here would be shared by all later loaders.
-        forks = any(each.num_workers for each in (training, *data.values()))
-        self._ours = {
-            name: _unread() if forks and not each.num_workers else _read(each)
-            for name, each in data.items()
-        }
+        # A file that a read opened here would be shared by all that is forked later: our loaders,
+        # or those of a stream's own DataLoader.
+        self._forks = any(
+            each.num_workers or not each.is_indexed for each in (training, *data.values())
+        )
+        self._ours = {name: _read(each, self._forks) for name, each in data.items()}
         self._runs = self._loaded = self._ours
 
     def state_dict(self) -> dict[str, Any]:
@@ -124,17 +128,13 @@ class ScoredSamples:
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._loaded = state
 
-    def begin(self) -> None:
-        for name, found in () if self._is_accepted else self._runs.items():
-            _check_comparable(name, found)
-
     def readable(self, name: str) -> Readable:
         return Readable(max(each[name]["readable"][0] for each in (self._runs, self._ours)))
 
     def adopt_copy(self) -> None:
         """What was last loaded came from another worker, and not from a checkpoint."""
         for name in () if self._is_accepted else self._data:
-            if _is_other(self._data[name], self._ours[name], self._loaded[name]):
+            if _is_other(self._data[name], self._ours[name], self._loaded[name], self._forks):
                 raise JobError(
                     f"on this worker the data of {name} gives other items than on the others, at "
                     "the same places. Give every worker all of it, and no part for its rank. If "
@@ -147,33 +147,25 @@ def _is_accepted(accept: Sequence[str]) -> bool:
     return any(name.partition(".")[0] in ("data", SHARD_ORDER) for name in accept)
 
 
-def _check_comparable(name: str, found: _Found) -> None:
-    if found["is_blind"]:
-        raise JobError(
-            f"the items of {name} differ from read to read in all that tells them apart, so the "
-            "job cannot see whether each worker has all of them, or only a part for its rank. "
-            "Augment with the global generators, which the job seeds, or give each item its "
-            f'index. If every worker does have all, give Job accept=["{_NAME}"]'
-        )
-
-
-def _is_other(data: Data, ours: _Found, theirs: _Found) -> bool:
+def _is_other(data: Data, ours: _Found, theirs: _Found, forks: bool = False) -> bool:
     """The script's objects have been loaded. Items that follow those cannot be compared."""
-    return _differ(ours, theirs) and _differ(now := _read(data), theirs) and not _differ(now, ours)
+    return (
+        _differ(ours, theirs)
+        and _differ(now := _read(data, forks), theirs)
+        and not _differ(now, ours)
+    )
 
 
 def _differ(one: _Found, other: _Found) -> bool:
     differing = [a != b for a, b in zip(one["items"], other["items"], strict=False)]
     columns = (json.loads(each.get("columns") or "{}") for each in (one, other))
-    return 2 * sum(differing) > len(differing) or differ(*columns)
+    ranges = (json.loads(each.get("ranges") or "{}") for each in (one, other))
+    return 2 * sum(differing) > len(differing) or differ(*columns) or lie_apart(*ranges)
 
 
-def _unread() -> dict[str, Any]:
-    return {"items": [], "columns": "", "readable": [int(Readable.NONE)], "is_blind": False}
-
-
-def _read(data: Data) -> dict[str, Any]:
+def _read(data: Data, forks: bool = False) -> dict[str, Any]:
     """Its `items` are digests of the first, if all of those can be read again and again alike."""
+    is_sealed = forks and not data.num_workers
     catalogue = Catalogue(data, 0, "train", is_training=True)
     places = [(BatchId(0, 0, 0), unit) for unit in data.sources[0].sample]
     # A shard's first batch may take many seconds, to fill a shuffle's buffer. So our launcher's
@@ -184,7 +176,10 @@ def _read(data: Data) -> dict[str, Any]:
     first = _FIRST_ITEMS if data.is_indexed else len(places)
     digests, items = list[set[str]](), list[list[Parts]]()
     deadline = time.monotonic() + _SECONDS_FOR_MORE
-    with closing(Loaders(catalogue)) as loaders, suppress(futures.TimeoutError):
+    with (
+        closing(Loaders(catalogue, is_sealed=is_sealed)) as loaders,
+        suppress(futures.TimeoutError),
+    ):
         loaders.renew(_NAME, keeps_shards=False)
         for place in places:
             if time.monotonic() > deadline and (len(items) >= first or not all(items)):
@@ -192,7 +187,7 @@ def _read(data: Data) -> dict[str, Any]:
             reads = _read_again(loaders, *place)
             digests.append({_digest(each) for each in reads})
             items.append([parts_of(each.checksums or each.batch()) for each in reads])
-    columns, contents = steady_columns(items), data.sources[0].contents
+    columns = steady_columns(items)
     is_steady = all(len(each) == 1 for each in digests[:first])
     is_blind = any(len(each) > 1 for each in digests) and not any(map(varies, columns.values()))
     sources = {batch.unit for batch, _ in compress(places, items)}
@@ -201,14 +196,18 @@ def _read(data: Data) -> dict[str, Any]:
         "items": [min(each) for each in digests[:first]] if is_steady else [],
         "columns": json.dumps(columns) if columns else "",
         "readable": [(at in sources) + is_sound for at in range(len(data.sources))],
-        "is_blind": is_blind and data.is_indexed and not (contents and contents.is_whole),
+        "ranges": json.dumps(ranges_of(items)) if is_blind and data.is_indexed else "",
     }
 
 
 def _read_again(loaders: Loaders, batch: BatchId, unit: Any) -> list[Read]:
-    reads = []
-    for _ in range(_READS):
-        reads.append(read := loaders.read(batch, unit).result(_SECONDS_FOR_A_READ))
+    reads: list[Read] = []
+    # Data with no loaders may hang in a fork, as on a pool of threads.
+    seconds = _SECONDS_FOR_MORE if loaders.is_sealed else _SECONDS_FOR_A_READ
+    for count in range(READS_OF_A_RANGE if loaders.catalogue.data.is_indexed else _READS):
+        if count == _READS and len({each.pickled for each in reads}) == 1:
+            break
+        reads.append(read := loaders.read(batch, unit).result(seconds))
         if read.pickled is None:
             return []
     return reads

@@ -21,6 +21,7 @@ from ringsum.torch.tensor_bytes import buffer_of
 from ringsum.torch.trees import Keys
 
 _ORIGINS = "(origins)"
+_FREED = "(freed)"
 _IS_ORDERED = "(is ordered)"
 """A checkpoint without it has the keys of each object's state sorted, as 0.2.0 saved them."""
 
@@ -60,6 +61,14 @@ class State:
             self._overlook_work()
             self._before_work = {}
 
+    def newly_freed(self) -> dict[str, str]:
+        """For this worker's note."""
+        return {k: hex(bits) for k, each in self._firsts.items() if (bits := each.newly_freed())}
+
+    def note_freed(self, said: Mapping[str, str]) -> None:
+        for name, bits in said.items():
+            self._firsts[name].note_freed(int(bits, 16))
+
     def _overlook_work(self) -> None:
         for name, origins in self._before_work.items():
             self._firsts[name].adopt(origins)
@@ -73,6 +82,8 @@ class State:
             listed += [self.listed(path, packer, is_moment=is_moment) for path in packer.tensors]
         origins = {name: each.now() for name, each in self._origins.items()}
         codes |= {_ORIGINS: Packer().encode(origins), _IS_ORDERED: True}
+        if freed := {name: each.freed for name, each in self._firsts.items() if each.freed}:
+            codes[_FREED] = Packer().encode(freed)
         return json.dumps(codes).encode(), listed
 
     def listed(self, path: str, packer: Packer, *, is_moment: bool) -> checkpoints.Tensor:
@@ -88,7 +99,11 @@ class State:
         """The tensors of the script's that the state with this header may be written into."""
         self._overlook_work()
         codes = json.loads(header)
-        origins = Unpacking(json.dumps(codes[_ORIGINS]).encode()).state()
+        origins, freed = (
+            Unpacking(json.dumps(codes.get(key, {})).encode()).state() for key in (_ORIGINS, _FREED)
+        )
+        for name, firsts in self._firsts.items():
+            firsts.freed = freed.get(name, [])
         # 0.2.0 did not say which of an object's tensors were its first, and filled them all.
         origins |= {k: each.now() for k, each in self._firsts.items() if k not in origins}
         self._theirs = origins

@@ -1,6 +1,7 @@
 """A few items tell changed data, or a rank's part of it, from the job's own."""
 
 import os
+import socket
 from pathlib import Path
 
 import numpy as np
@@ -8,9 +9,8 @@ import pytest
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import ITEMS, Script, variant
-from ringsum.core.errors import BROKEN
 from ringsum.job.sample import Sample, ScoredSamples
-from ringsum.torch import Batches, JobError
+from ringsum.torch import Batches, JobError, Stream
 from test_job_changes import Items
 
 
@@ -73,15 +73,25 @@ def test_a_checkpoint_that_has_only_digests_of_its_items_is_still_compared():
         Sample(Batches(Items(lambda index: index + 1), 4), []).load_state_dict(saved)
 
 
-def test_items_with_no_steady_part_need_the_scripts_word_at_the_first_launch_only(launch):
+def test_items_with_no_steady_part_are_trained_on_and_resumed(launch):
     def data(_):
         return Batches(Items(lambda _: int.from_bytes(os.urandom(4), "big") % ITEMS), 4)
 
     script = variant(Script, data=data, steps=2)
-    crew = launch(script, 2).ends(BROKEN, BROKEN)
-    assert 'accept=["data.sample"]' in crew.output() and not crew.events("update")
-    launch(script, 2, RINGSUM_ACCEPT="data.sample").ends()
-    launch(variant(script, steps=4), 2).ends()
+    launch(script, 2).ends()
+    assert launch(variant(script, steps=4), 2).ends().result()["step"] == 4
+
+
+def test_a_ranks_part_is_known_through_unseeded_noise_in_all_of_its_parts():
+    clean = np.random.default_rng(0).random((2 * ITEMS, 5))
+
+    def part(rank, level=0.02):
+        return lambda index: clean[2 * index + rank] + level * noise()
+
+    check(part(0), part(0))
+    check(part(0), part(0, level=20))
+    with pytest.raises(JobError, match="no part for its rank"):
+        check(part(0), part(1))
 
 
 def scoring(item, **attributes):
@@ -98,10 +108,7 @@ def test_an_evaluations_dataset_that_keeps_its_ranks_part_is_refused_before_any_
     assert not crew.events("update")
 
 
-UNSAMPLED = pytest.mark.xfail(strict=True, reason="it is safe neither here nor in a fork")
-
-
-@pytest.mark.parametrize("processes", [1, pytest.param(0, marks=UNSAMPLED)])
+@pytest.mark.parametrize("processes", [1, 0])
 def test_a_ranks_part_of_an_evaluation_is_refused_where_training_has_loaders(processes):
     def samples(rank):
         valid = Batches(Items(lambda index: 2 * index + rank), 4, num_workers=processes)
@@ -122,3 +129,18 @@ def test_a_later_launch_may_score_other_items(launch):
 def test_one_changed_file_is_refused():
     with pytest.raises(JobError, match="other items"):
         check(lambda index: index, lambda index: index + (index == 3))
+
+
+def test_an_evaluations_sample_opens_nothing_that_a_streams_own_loader_would_inherit():
+    opened = []
+    ScoredSamples({"valid": Batches(Items(opened.append), 4, len)}, [], Stream([0], range, key=int))
+    assert not opened
+
+
+def test_an_evaluations_sample_sends_nothing_on_the_workers_connection():
+    ours, server = socket.socketpair()
+    with ours, server:
+        valid = Batches(Items(lambda _: ours.send(b"?")), 4)
+        ScoredSamples({"valid": valid}, [], Batches(Items(), 4, num_workers=1))
+        ours.send(b"!")
+        assert server.recv(100) == b"!"

@@ -5,7 +5,7 @@ therefore refuses such a change, and once it has been accepted, this puts the ne
 """
 
 import json
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 from torch import nn
@@ -60,16 +60,28 @@ class Hyperparameters:
 
     def note_loaded_rates(self) -> None:
         """After `start_from`, whose file has its own."""
-        bases = {}
-        for name, each in self._objects.items():
-            if isinstance(each, Optimizer):
-                pairs = zip(
-                    self._ours["first"][name].values(), settings_of(each).values(), strict=True
-                )
-                bases[name] = [
-                    base_rate(now) if "initial_lr" in first else now.get("lr")
-                    for first, now in pairs
-                ]
+        optimizers = {k: v for k, v in self._objects.items() if isinstance(v, Optimizer)}
+        self._note_rates({name: settings_of(each).values() for name, each in optimizers.items()})
+
+    def recall_loaded_rates(self, read: Callable[[], Mapping[str, Any]]) -> None:
+        """0.2.0 did not save them, so `start_from` is read again if a new rate needs them."""
+        old, new = self._saved["first"], self._ours["first"]
+        names = [k for k, v in self._objects.items() if isinstance(v, Optimizer) and k in old]
+        groups = (
+            pair for k in names for pair in zip(old[k].values(), new[k].values(), strict=True)
+        )
+        is_needed = any("initial_lr" not in a and base_rate(a) != base_rate(b) for a, b in groups)
+        if is_needed and not self._saved.get("bases"):
+            saved = read()
+            self._note_rates({name: saved[name]["param_groups"] for name in names if name in saved})
+
+    def _note_rates(self, loaded: Mapping[str, Iterable[Mapping[str, Any]]]) -> None:
+        def base(first: Mapping[str, Any], now: Mapping[str, Any]) -> float | None:
+            rate = base_rate(now) if "initial_lr" in first else now.get("lr")
+            return None if rate is None else float(rate)
+
+        first = self._saved["first"]
+        bases = {name: [*map(base, first[name].values(), now)] for name, now in loaded.items()}
         self._saved = self._saved | {"bases": bases}
 
     def put_in_changes(self, *, is_accepted: bool) -> None:

@@ -29,7 +29,7 @@ class Place(NamedTuple):
 
 def load(recipe: Recipe) -> Place:
     """Puts the script's checkpoint into the job's objects."""
-    saved = _read(recipe.start_from)
+    saved = read(recipe.start_from)
     if unknown := sorted(map(str, saved.keys() - {*recipe.objects, *_PLACES})):
         raise JobError(
             f"start_from has {', '.join(unknown[:8])}, and this job has places only for "
@@ -61,7 +61,7 @@ def load(recipe: Recipe) -> Place:
     return place
 
 
-def _read(source: Any) -> Mapping[str, Any]:
+def read(source: Any) -> Mapping[str, Any]:
     with blaming("reading start_from"):
         is_path = isinstance(source, str | os.PathLike)
         path = os.path.expanduser(source) if is_path else ""

@@ -7,6 +7,7 @@ import torch
 from crews import launch  # noqa: F401
 from job_scripts import Script, variant
 from ringsum.core.errors import BROKEN
+from ringsum.job.hyperparameters import Hyperparameters
 from torch import nn
 from torch.optim.lr_scheduler import (
     CosineAnnealingLR,
@@ -169,7 +170,12 @@ def test_an_accepted_freeze_leaves_thawed_what_a_task_has_thawed(launch, has_noi
     assert flags == [[[False, False], [True, True], [True, True]]] * (STEPS - RESUMED)
 
 
-def test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded(launch):
+@pytest.mark.parametrize("is_old_folder", [False, True])
+def test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded(launch, is_old_folder):
+    def saving_no_rates(self):
+        Hyperparameters.note_loaded_rates = lambda _: None
+        NONE.main(self)
+
     def saved():
         script = variant(NONE, rate=0.002)()
         return {
@@ -179,7 +185,7 @@ def test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded(launch):
         }
 
     old = variant(NONE, options={"start_from": saved})
-    launch(variant(old, steps=2), 1).ends()
+    launch(variant(old, steps=2, main=saving_no_rates if is_old_folder else old.main), 1).ends()
     crew = resumed(launch, old, variant(old, rate=0.05)).ends()
     rates = [event["values"][0] for event in crew.events("settings")]
     assert rates == pytest.approx([0.002] * RESUMED + [0.05] * (STEPS - RESUMED))

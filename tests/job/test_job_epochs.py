@@ -1,11 +1,13 @@
 """An epoch is one event: its tasks run, and then the next epoch is listed."""
 
+import random
 from pathlib import Path
 
 import pytest
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import Script, counts, variant
+from open_bugs import given, is_open
 from ringsum.core.errors import BROKEN
 from ringsum.torch import Batches, Stream
 
@@ -96,13 +98,27 @@ def test_each_epoch_has_its_tasks_though_a_stream_ends_several_in_one_step(launc
     assert launch(FewShards).ends().result()["ends"] == [*range(1, 8)]
 
 
-@pytest.mark.xfail(strict=True, reason="a stream's next epoch begins before the last one's tasks")
-def test_a_streams_epoch_has_the_shards_that_the_last_ones_tasks_left(launch):
+@pytest.mark.parametrize("add_tasks", [growing_in_a_task, growing_after_a_score])
+@pytest.mark.parametrize("pauses", [(), (5, 11)])
+def test_a_streams_epoch_has_the_shards_that_the_last_ones_tasks_left(launch, add_tasks, pauses):
     def data(self):
-        return Stream(lambda *_: range(0, len(self), 8), in_pairs, key=list)
+        order = (lambda shards: random.sample(shards, len(shards))) if pauses else (lambda x: x)
+        return Stream(lambda *_: order(range(0, len(self), 8)), in_pairs, key=list)
 
-    crew = launch(variant(Growing, add_tasks=growing_in_a_task, data=data), 2)
-    assert counts(crew.ends()) == once_each(32, 48, 64)
+    script = variant(Growing, add_tasks=add_tasks, data=data)
+    for steps in pauses:
+        launch(variant(script, steps=steps), 2).ends()
+    assert counts(launch(script, 2).ends()) == once_each(32, 48, 64)
+
+
+@is_open("a-growing-dataset-is-an-epoch-late")
+def test_a_streams_epoch_lacks_the_shards_that_the_last_ones_tasks_removed(launch):
+    def data(self):
+        return Stream(lambda *_: range(len(self), 80, 8), in_pairs, key=list)
+
+    crew = launch(variant(Growing, add_tasks=growing_in_a_task, data=data), 1)
+    given(crew.codes() == [0], crew.output())
+    assert (1, 32) not in counts(crew)
 
 
 @pytest.mark.parametrize(("most", "code"), [(8, 0), (2, BROKEN)])

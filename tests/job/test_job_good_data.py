@@ -220,7 +220,22 @@ def test_a_rollback_passes_over_the_very_batches_that_had_followed_its_step(laun
     assert not suspects & batches(crew)
 
 
-@pytest.mark.xfail(strict=True, reason="a stream's control is the shard that it last read")
+@pytest.mark.parametrize(("workers", "steps"), [(1, 1), (2, 3), (4, 9)])
+def test_a_rollback_passes_over_the_same_batches_on_another_number_of_workers(
+    launch, workers, steps
+):
+    def batches(events):
+        return {batch for event in events for batch, _ in event["batches"]}
+
+    script = variant(Script, options={"straggler_wait": float("inf")})
+    before = history(crew := launch(script).ends())
+    suspects = batches(before[10 : 10 + steps])
+    ringsum("rollback", 10, crew.folder / "exp", "--skip-batches", len(suspects))
+    for path in crew.folder.glob("update-*"):
+        path.unlink()
+    assert batches(history(launch(script, workers).ends())) == batches(before[10:]) - suspects
+
+
 def test_an_outage_costs_no_shard_though_a_cache_has_those_that_were_last_read(launch):
     def data(_):
         shards = [(first, first + 4) for first in range(0, 40, 4)]

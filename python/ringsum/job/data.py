@@ -2,9 +2,11 @@
 
 import math
 import os
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
 from contextlib import contextmanager
 from dataclasses import dataclass
+from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -102,6 +104,8 @@ class Catalogue:
         self._is_training = is_training
         self.items: int | None = None
         """See `Listing`."""
+        self.places: dict[tuple[int, int], list[int]] = {}
+        """Of epochs that began with another list: where each of their units is in the new one."""
         self._listed: dict[tuple[int, int], Any] = {}
         self._digests: dict[tuple[int, int], str] = {}
 
@@ -148,17 +152,41 @@ class Catalogue:
             del self._listed[key]
             self._digests.pop(key, None)
 
+    def extend(self, source: int, epoch: int) -> bool:
+        """Lists an epoch again, unless a unit has gone. New units follow those that it had."""
+        old, new = self._units(source, epoch), self._list(source, epoch)
+        if isinstance(new, Computed) or self.data.sources[source].is_endless:
+            return True
+        if (source, epoch) not in self.places and digest_of([*new]) == digest_of([*old]):
+            return True
+        places = defaultdict[str, deque[int]](deque)
+        for place, unit in enumerate(new):
+            places[digest_of(unit)].append(place)
+        try:
+            kept = [places[digest_of(unit)].popleft() for unit in old]
+        except IndexError:
+            return False
+        self.places[source, epoch] = kept = kept + sorted(chain(*places.values()))
+        self._listed[source, epoch] = [new[place] for place in kept]
+        self._digests.pop((source, epoch), None)
+        return True
+
     def _units(self, source: int, epoch: int) -> Any:
         if (source, epoch) not in self._listed:
-            seed_everything(self.seed, self.name, epoch)
-            listing = Listing(self.seed, epoch, self._is_training, self.items)
-            with alone(), blaming(f"the function that lists the data of {self.name}"):
-                units = self.data.sources[source].units(listing)
-                listed = units if isinstance(units, Sequence | np.ndarray) else [*map(_own, units)]
-            if not len(listed):
-                raise JobError(f"epoch {epoch} of {self.name} is empty. Is the data's path right?")
-            self._listed[source, epoch] = listed
+            listed, places = self._list(source, epoch), self.places.get((source, epoch), ())
+            fits = len(places) == len(listed)  # If not, its digest will be refused.
+            self._listed[source, epoch] = [listed[place] for place in places] if fits else listed
         return self._listed[source, epoch]
+
+    def _list(self, source: int, epoch: int) -> Any:
+        seed_everything(self.seed, self.name, epoch)
+        listing = Listing(self.seed, epoch, self._is_training, self.items)
+        with alone(), blaming(f"the function that lists the data of {self.name}"):
+            units = self.data.sources[source].units(listing)
+            listed = units if isinstance(units, Sequence | np.ndarray) else [*map(_own, units)]
+        if not len(listed):
+            raise JobError(f"epoch {epoch} of {self.name} is empty. Is the data's path right?")
+        return _own(listed) if type(listed) is list else listed  # The script may change its list.
 
 
 @contextmanager

@@ -67,6 +67,7 @@ class Failures:
         # This worker's own, and no part of the state.
         self._repeat_a_good_one: dict[str, tuple[BatchId, Callable[[BatchId], object]]] = {}
         self._failing_since: float | None = None
+        self._doubted_since: dict[_Key, float] = {}
         self._failed_alone, self._worker = 0, ""
 
     def state_dict(self) -> dict[str, Any]:
@@ -94,6 +95,8 @@ class Failures:
                     )
                 elif is_untried or (known is Readable.SOME and (not repeat or loaders.sources > 1)):
                     loaders.check_source(batch)
+                if known and not loaders.catalogue.data.is_indexed and self._is_patient(key):
+                    loaders.check_unread_shards(batch)
             except BatchFailed as failed:
                 failed.batch, failed.is_blameless = batch, True
                 failed.is_unreadable &= (
@@ -102,6 +105,12 @@ class Failures:
                 raise
         read = loaders.get(batch)
         return read._replace(pickled=None) if key in self._dropped else read
+
+    def _is_patient(self, key: _Key) -> bool:
+        """Shards that were never read may all be bad, and must not hold up the job for ever."""
+        since = {k: v for k, v in self._doubted_since.items() if k in self._suspects}
+        self._doubted_since, now = since, time.monotonic()
+        return now - since.setdefault(key, now) < _SECONDS_OF_OUTAGE / 2
 
     def repeats(self, data: str, batches: Callable[[], Iterable[BatchId]]) -> bool:
         """Whether reading them will take the time of one more, since a good one comes first."""

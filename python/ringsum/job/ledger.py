@@ -7,7 +7,9 @@ its last batch has counted, which is why each batch counts once. All hands are o
 round's loops over workers are native. Each process of a replica has its own *seat*, and so a hand.
 """
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+import logging
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
@@ -19,6 +21,8 @@ from ringsum.job.data import BatchId, Catalogue, alone
 from ringsum.job.errors import JobError, blaming
 from ringsum.job.order import Checksums
 from ringsum.job.seeds import Integers, Permutation, number_of
+
+logger = logging.getLogger("ringsum")
 
 Flags = NDArray[np.bool_]
 
@@ -89,11 +93,11 @@ class Ledger:
         own = {
             key: getattr(self, key) for key in (*_SAVED, "_seats_each", "_unread", "_steps_skipped")
         }
-        return own | {"items": self._catalogue.items}
+        return own | {"items": self._catalogue.items, "places": self._catalogue.places}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        vars(self).update({key: each for key, each in state.items() if key != "items"})
-        self._catalogue.items = state.get("items")
+        vars(self).update({k: v for k, v in state.items() if k not in ("items", "places")})
+        self._catalogue.items, self._catalogue.places = state.get("items"), state.get("places", {})
         self.hands = np.require(self.hands, np.int64, ["C", "ALIGNED", "WRITEABLE"])
         self._set_seats(self.seats)
 
@@ -116,6 +120,7 @@ class Ledger:
         if has_new_data:
             self.hands = np.full((len(self.seats), *self._shape), _NONE)
             self.pool, self.orders = np.full((0, self._shape[-1]), _NONE), {}
+            self._catalogue.places = {}
             self.cursors = np.array([[self.epoch, 0]] * self._shape[0])
         elif self.hands.shape[1:] != self._shape:
             self._give_back(self.hands)
@@ -125,6 +130,16 @@ class Ledger:
         beyond = self.hands[..., _EPOCH] > self._last_epoch
         self._give_back(self.hands[beyond])
         self.hands[beyond] = _NONE
+
+    def skip_indexed(self) -> None:
+        """Passes over the epoch's next batches, as the seats that now hold them would play them."""
+        if not (self._is_indexed and self.to_skip):
+            return
+        slots, seats = np.nonzero(self.hands[:, 0, :, _EPOCH].transpose() <= self.epoch)
+        self.hands[seats[: self.to_skip], 0, slots[: self.to_skip]] = _NONE
+        if rest := max(0, self.to_skip - len(seats)):
+            rest -= len(self._take(0, rest, may_list=False))
+        self.to_skip = rest
 
     def rewind_shards(self) -> int:
         """Has the half-read shards start again. Returns how many batches will so count twice."""
@@ -242,11 +257,26 @@ class Ledger:
         self.epoch += has_ended
         return has_ended
 
-    def list_afresh(self) -> list[str]:
-        """The digests that the epochs which have begun would have if they were listed now."""
-        kept = self._catalogue
-        fresh = Catalogue(kept.data, kept.seed, kept.name, is_training=True)
-        return [] if self._is_indexed else [fresh.digest(*key) for key in self._begun()]
+    @contextmanager
+    def following_lists(self) -> Iterator[None]:
+        """Around an epoch's task. The shards that it adds join the epochs that have begun."""
+        begun = [] if self._is_indexed else self._begun()
+        for key in begun:
+            self._check_order(*key)
+        yield
+        for source, epoch in begun:
+            had = self._catalogue.count(source, epoch)
+            if not self._catalogue.extend(source, epoch):
+                logger.warning(
+                    "shards have gone from the list of epoch %d, which has begun and keeps them. "
+                    "Until it ends, a restart or a resume is refused",
+                    epoch,
+                )
+            elif (digest := self._catalogue.digest(source, epoch)) != self.orders[source, epoch]:
+                self.orders[source, epoch], self.lineage = digest, number_of(self.lineage, digest)
+                if epoch < self.cursors[source, _EPOCH]:
+                    has = self._catalogue.count(source, epoch)
+                    self._give_back(self._cards(source, epoch, had, has))
 
     def forget_lists(self) -> None:
         """Of the sources with no epoch under way, whose next list is to show the present data."""
@@ -254,7 +284,12 @@ class Ledger:
             self._catalogue.forget(source)
 
     def _begun(self) -> list[tuple[int, int]]:
-        return sorted(key for key in self.orders if key[1] >= self._oldest_epoch(key[0]))
+        return sorted(key for key in self.orders if key[1] >= self._first_open(key[0]))
+
+    def _first_open(self, source: int) -> int:
+        """A stream's epoch may have counted in full before the last one's tasks have run."""
+        is_one_stream = self._shape[0] == 1 and not self._is_indexed
+        return self.epoch if is_one_stream else self._oldest_epoch(source)
 
     def is_due(self, batch: BatchId) -> bool:
         """It has been dealt, and has yet to count."""
@@ -401,7 +436,7 @@ class Ledger:
     def _take(self, source: int, most: int, *, may_list: bool) -> Integers:
         """Cards that came back, and then new ones."""
         last_epoch = min(self._last_epoch, self._playable_epoch)
-        taken, sources = [self._from_pool(source, most, last_epoch)], self._shape[0]
+        taken = [self._from_pool(source, most, last_epoch)]
         epoch, place = self.cursors[source].tolist()
         while (most := most - len(taken[-1])) and epoch <= last_epoch and (place or may_list):
             if not place:
@@ -409,16 +444,18 @@ class Ledger:
             self._check_order(source, epoch)
             count = self._catalogue.count(source, epoch)
             stop = min(count, place + most)
-            cards = np.zeros((stop - place, self._shape[-1]), np.int64)
-            cards[:, _EPOCH] = epoch
-            cards[:, _UNIT] = np.arange(place * sources + source, stop * sources, sources)
-            taken.append(cards)
+            taken.append(self._cards(source, epoch, place, stop))
             self.epochs_dealt = epoch + stop / count if self._is_indexed else self.epoch
             epoch, place = (epoch + 1, 0) if stop == count else (epoch, stop)
         cards = np.concatenate(taken)
         if epoch > self.cursors[source, _EPOCH]:
-            self._close(source, int(cards[:, _EPOCH].min(initial=self._oldest_epoch(source))))
+            self._close(source, int(cards[:, _EPOCH].min(initial=self._first_open(source))))
         self.cursors[source] = epoch, place
+        return cards
+
+    def _cards(self, source: int, epoch: int, start: int, stop: int) -> Integers:
+        cards = np.zeros((stop - start, self._shape[-1]), np.int64)
+        cards[:, _EPOCH], cards[:, _UNIT] = epoch, np.arange(start, stop) * self._shape[0] + source
         return cards
 
     def _open(self, source: int, epoch: int) -> None:
@@ -431,6 +468,9 @@ class Ledger:
     def _close(self, source: int, before: int) -> None:
         self.orders = {k: v for k, v in self.orders.items() if k[0] != source or k[1] >= before}
         self._catalogue.forget(source, before)
+        self._catalogue.places = {
+            k: v for k, v in self._catalogue.places.items() if k in self.orders
+        }
 
     def _check_order(self, source: int, epoch: int) -> None:
         if self.orders[source, epoch] == self._catalogue.digest(source, epoch):

@@ -9,6 +9,7 @@ import multiprocessing
 import os
 import pickle
 import random
+import resource
 import signal
 import threading
 import time
@@ -16,6 +17,7 @@ import traceback
 from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, nullcontext, suppress
+from functools import partial
 from itertools import count, repeat
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
@@ -23,6 +25,7 @@ from typing import Any, NamedTuple
 
 import torch
 
+from ringsum.core import sigterm
 from ringsum.job.data import BatchFailed, BatchId, Catalogue, alone, plain
 from ringsum.job.order import extended
 from ringsum.job.sealing import seal
@@ -71,6 +74,8 @@ class Loaders:
         self._retired: list[_Process] = []
         """Each serves the shards that it had begun, and then ends."""
         self._dismissed: list[_Process] = []
+        self.is_cut_short = False
+        """A signal may have killed a decoder. To read its shard again could outlast the grace."""
         self._occasion: object = None
         self._process_of: dict[_Unit, _Process] = {}
         self._reads: dict[BatchId, Future[Read]] = {}
@@ -142,9 +147,26 @@ class Loaders:
         catalogue, source = self.catalogue, batch.unit % self.sources
         count = catalogue.count(source, batch.epoch)
         places = sorted({at * count // _UNITS_TRIED for at in range(_UNITS_TRIED)})
-        others = (batch._replace(unit=place * self.sources + source) for place in places)
-        for unit in *catalogue.data.sources[source].sample, *map(catalogue.unit, others):
-            if (read := self.read(BatchId(-1, source, 0), unit).result()).error is None:
+        others = map(partial(self._unit_at, batch), places)
+        self._check_any(batch, [*catalogue.data.sources[source].sample, *others])
+
+    def check_unread_shards(self, batch: BatchId) -> None:
+        """Raises if the epoch's last shards all fail too. No cache is likely to have those."""
+        place, source = divmod(batch.unit, self.sources)
+        later = range(place + 1, self.catalogue.count(source, batch.epoch))[-_UNITS_TRIED:]
+        if len(later) > _MOST_BAD_ITEMS:
+            self._check_any(batch, [*map(partial(self._unit_at, batch), reversed(later))])
+
+    def _unit_at(self, batch: BatchId, place: int) -> Any:
+        """In the same epoch and source."""
+        return self.catalogue.unit(
+            batch._replace(unit=place * self.sources + batch.unit % self.sources)
+        )
+
+    def _check_any(self, batch: BatchId, units: Sequence[Any]) -> None:
+        for unit in units:
+            read = self.read(BatchId(-1, batch.unit % self.sources, 0), unit).result()
+            if read.error is None:
                 return
         time.sleep(_SECONDS_BEFORE_REREADING)
         raise BatchFailed(batch, read.error or "", is_unreadable=True)
@@ -155,7 +177,15 @@ class Loaders:
         if self._processes:
             return self._process_for(batch[:2]).submit(request)
         future: Future[Read] = Future()
-        future.set_result(self._reader.read(*request))
+        was_signalled, reaped = self.is_signalled(), resource.getrusage(resource.RUSAGE_CHILDREN)
+        read = self._reader.read(*request)
+        is_hit = not was_signalled and self.is_signalled()
+        if is_hit and resource.getrusage(resource.RUSAGE_CHILDREN) != reaped:
+            if self.catalogue.data.is_indexed:
+                read = self._reader.read(*request)
+            else:
+                self.is_cut_short = True
+        future.set_result(read)
         return future
 
     def close(self) -> None:
@@ -301,7 +331,7 @@ def _serve(
 
     # A signal to the whole job reaches us too, and the worker needs batches until it has paused.
     # Decoders and pools inherit this. Under a handler they would die, and cut their items short.
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    sigterm.ignore_with_children()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     torch.set_num_threads(1)
     if is_sealed:

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
 from itertools import compress
 from typing import Any, NamedTuple
 
@@ -87,8 +88,6 @@ class Machine:
         self._changed_ahead: str | None = None
         self._listed_in: int | None = None
         """The epoch in which this worker last listed the data afresh."""
-        self._lists_before: list[str] = []
-        """The tasks of an epoch's end."""
         self._optimized = self._count_optimized()
         summed = set(recipe.parameters.values())
         self._named = dict(recipe.objects["model"].named_parameters())
@@ -172,7 +171,6 @@ class Machine:
     def adopt_copy(self) -> None:
         """A copy has replaced the state."""
         self.training.carried = self._changed_ahead = None
-        self._lists_before = []
         self._scored_samples.adopt_copy()
 
     def apply(
@@ -203,19 +201,11 @@ class Machine:
         if restarted:
             ledger.pass_on(restarted)
         if not course.agenda and self._listed_in != ledger.epoch:
-            self._after_epochs_tasks()
+            self._listed_in = ledger.epoch
+            ledger.forget_lists()
         self.absences.forget(ledger.is_due)
         ledger.withheld = self._failures.nearly_condemned(self.recipe.catalogue, self.absences.away)
         ledger.deal(vacated=vacated, may_list=not course.agenda)
-
-    def _after_epochs_tasks(self) -> None:
-        before, self._lists_before, self._listed_in = self._lists_before, [], self.ledger.epoch
-        self.ledger.forget_lists()
-        if before and before != self.ledger.list_afresh():
-            logger.warning(
-                "the list of shards has changed during this epoch's tasks. The epochs that have "
-                "begun keep the old one, and until they end a restart or a resume is refused"
-            )
 
     def _judge_absences(self, notes: Notes, lost: list[str], *, has_worked: bool) -> None:
         ledger, absences, catalogue = self.ledger, self.absences, self.recipe.catalogue
@@ -254,8 +244,6 @@ class Machine:
                 )
             if ledger.epoch > epoch:
                 self._failures.forget(self.recipe.catalogue.name, ledger.is_over)
-                if any(self.recipe.tasks[name].then for name in course.agenda):
-                    self._lists_before = ledger.list_afresh()
         self._run_tasks()
         self._check_parameters()
         if self.is_done and not course.step:
@@ -264,13 +252,13 @@ class Machine:
     def _run_tasks(self) -> None:
         """Each epoch has its own, though a stream may complete several epochs in one round."""
         course, ledger, catalogue = self.course, self.ledger, self.recipe.catalogue
-        self.tasks.run_those_ready()
+        self.tasks.run_those_ready(self.ledger)
         while not (catalogue.data.is_indexed or course.agenda):
             if ledger.epoch == self.recipe.epochs or not ledger.end_epoch():
                 return
             self._failures.forget(catalogue.name, ledger.is_over)
             self.tasks.schedule(course.step, ledger.epoch - 1, ledger.epoch)
-            self.tasks.run_those_ready()
+            self.tasks.run_those_ready(self.ledger)
 
     def start(self, start: Start, ring: Ring) -> None:
         """The state has been loaded from a checkpoint, if there was one."""
@@ -291,19 +279,25 @@ class Machine:
                 "the codec's statistics start afresh, since the checkpoint's are of other tensors "
                 "or widths, or of an earlier ringsum. All else resumes"
             )
+        if self.recipe.start_from:
+            self._hyperparameters.recall_loaded_rates(
+                partial(start_from.read, self.recipe.start_from)
+            )
         self._hyperparameters.put_in_changes(is_accepted=bool(changed))
         self._sample.resume()
         if has_new_data := bool(changed & {"data", "seed"}):
             self._failures.forget(self.recipe.catalogue.name)
         if self.ledger.has_other_turns:
             course.turn = 0
+        self.ledger.to_skip += start.skip_batches
+        if not (has_new_data or self.ledger.has_other_turns):
+            self.ledger.skip_indexed()
         self.ledger.resume(has_new_data=has_new_data)
         if SHARD_ORDER in start.accepted and (repeated := self.ledger.rewind_shards()):
             why = (
                 f"{SHARD_ORDER} is accepted, so {repeated} batches of half-read shards count again"
             )
             self.log.add(repeated=repeated, warning=why)
-        self.ledger.to_skip += start.skip_batches
         self.tasks.resume()
         self.absences.resume()
         course.pause_at, course.signalled = None, []
@@ -340,7 +334,7 @@ class Machine:
         self.ledger.epoch = place.epoch
         self.ledger.resume(has_new_data=True)
         self.tasks.schedule(place.step, place.epoch - place.owes_an_epochs_end, place.epoch)
-        self.tasks.run_those_ready()
+        self.tasks.run_those_ready(self.ledger)
 
     def _readable(self, data: str, source: int) -> Readable:
         if data != self.recipe.catalogue.name:

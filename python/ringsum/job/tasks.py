@@ -3,6 +3,7 @@
 import json
 import time
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import nullcontext
 from functools import partial
 from itertools import compress, count
 from typing import Any
@@ -174,7 +175,7 @@ class Tasks:
         good = any(totals for _, totals in scores)
         self._failures.judge(catalogue, notes.by_seat("failed"), ledger, has_good_ones=good)
 
-    def run_those_ready(self) -> None:
+    def run_those_ready(self, ledger: Ledger) -> None:
         while agenda := self._course.agenda:
             task, arguments = self._tasks[name := agenda[0]], []
             if task.catalogue:
@@ -186,7 +187,8 @@ class Tasks:
                 self._log.add(**{name: totals})
             del agenda[0]
             if task.then:
-                self._run(name, partial(task.then, *arguments))
+                with ledger.following_lists() if task.epochs else nullcontext():
+                    self._run(name, partial(task.then, *arguments))
 
     def _run(self, name: str, then: Callable[[], object]) -> None:
         seed_everything(self._seed, "task", name, self._course.step)

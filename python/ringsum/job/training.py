@@ -276,7 +276,7 @@ class Training:
         due, note.ended = ledger.draw(*when, lambda batch: read(batch).is_last, self._draws)
         if not due:
             return None
-        if loaders.is_signalled() and note.ended.any():
+        if loaders.is_signalled() and (note.ended.any() or loaders.is_cut_short):
             raise _CutShort(due[-1], "a signal came while its shard was read")
         known, note.checksums = ledger.checksums(name), np.zeros(len(note.ended), np.int64)
         for at, batch in enumerate(due):
@@ -449,7 +449,10 @@ class Training:
         played = notes.having(Flag.PLAYED)
         is_same = tuple(played) == step.members or set(played) == set(step.members)
         assert is_same, "a note and a gradient count together"
-        if is_skipping and self._lacks_any(played):
+        if is_skipping and self._catalogue.data.is_indexed:
+            ledger.skip_indexed()
+            played = []
+        elif is_skipping and self._lacks_any(played):
             time.sleep(_SECONDS_FOR_THE_LATE * (worker in notes.names))
             played = []  # Or the others' good batches would be passed over in place of its own.
         seats = ledger.all_seats_of(played)

@@ -31,6 +31,44 @@ def loaders_of(item):
     return closing(loaders)
 
 
+def test_a_read_that_terminates_its_decoder_or_its_pool_does_not_wait_for_them():
+    def decode(_):
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            pool.apply_async(time.sleep, [20]).wait(0.2)
+        with subprocess.Popen(["sleep", "20"]) as decoder:
+            decoder.terminate()
+        return decoder.returncode
+
+    with loaders_of(decode) as loaders:
+        assert loaders.get(FIRST).batch() < 0
+
+
+@pytest.mark.parametrize("handler", ["the job's", "its own"])
+@pytest.mark.parametrize("kind", ["batches", "stream"])
+def test_no_item_counts_that_sigterm_has_cut_short_in_the_worker(launch, kind, handler):
+    class Decoding(Script):
+        epochs = 1
+
+        def make_model(self):
+            return torch.nn.Linear(8, 4)
+
+        def data(self):
+            if handler == "its own":
+                signal.signal(signal.SIGTERM, lambda *_: self.job.request("pause"))
+            if kind == "batches":
+                return Batches(range(20), 1, lambda some: self.decode(*some), version=1)
+            return Stream([0], lambda _: map(self.decode, range(20)), key=lambda batch: batch[0])
+
+        def decode(self, number):
+            fault = "kill $PPID $$;" if self.job.step > 2 and self.once("signal") else ""
+            command = f"echo {2 * number}; {fault} echo {2 * number + 1}"
+            lines = subprocess.run(command, shell=True, capture_output=True).stdout.split()
+            return torch.tensor([*map(int, lines)])
+
+    launch(Decoding, 1).ends(LOST)
+    check_each_item_once(launch(Decoding, 1).ends(), 1, range(40))
+
+
 @pytest.mark.xfail(strict=True, reason="it inherits that a loader process ignores SIGTERM")
 def test_a_program_that_a_loader_process_starts_is_ended_by_sigterm():
     def decode(_):

@@ -1,5 +1,6 @@
 """A job that is told to stop saves first, and its log is whole up to each checkpoint."""
 
+import os
 import signal
 import time
 from pathlib import Path
@@ -143,6 +144,22 @@ def test_a_worker_that_replays_the_jobs_end_on_a_wrong_state_returns_with_the_ch
                 until(lambda: Folder("exp").newest("final"))
 
     check_against_plain_pytorch(launch(Flipped).ends())
+
+
+def test_a_worker_that_replays_the_jobs_end_on_the_right_state_needs_no_mount(launch):
+    class Unmounted(Script):
+        steps, options = 8, {"straggler_wait": 0.2}
+
+        def main(self):
+            watchdog._SECONDS_OF_QUIET = 1000.0
+            super().main()
+
+        def at(self, place):
+            if (self.name, place) == ("w0", "loss") and self.job.step >= 3 and self.once("late"):
+                until(lambda: Folder("exp").newest("final"))
+                Folder.read = lambda *_: os.stat("unmounted")
+
+    check_against_plain_pytorch(launch(Unmounted).ends())
 
 
 def test_sigterm_in_a_jobs_last_step_stops_the_scripts_next_job(launch):

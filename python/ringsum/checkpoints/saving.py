@@ -149,6 +149,8 @@ class Writing(Stage):
         if not is_whole:
             return self
         self._blame_the_silent()
+        snapshot = self.member.snapshot
+        news.is_ours = snapshot is not None and snapshot.digest.result() == self.agreed
         return Confirming(self.member, self.member.well_first(good & crew), self.save)
 
     def _shares(self) -> tuple[int, ...]:

@@ -66,6 +66,8 @@ class News:
     confirmed: Checkpoint | None = None
     differing: tuple[str, ...] = ()
     """Workers whose state was not the majority's at this save. They must take a copy."""
+    is_ours: bool | None = None
+    """Once a save is written: this member's state has its hash, even if nobody has heard that."""
 
 
 @dataclass

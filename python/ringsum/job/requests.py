@@ -33,6 +33,7 @@ class Requests:
         """A byte for each flag, which a forked process may set."""
         self._sent = self._heard = 0
         self._signalled_at: float | None = None
+        self._has_own_handler = False
         self.desk = _core.Desk()
         self._carried: dict[int, tuple[str, int]] = {}
         """The orders that a round has brought to all, each with the step that it found."""
@@ -47,6 +48,11 @@ class Requests:
     @property
     def seconds_since_signal(self) -> float:
         return 0.0 if self._signalled_at is None else time.monotonic() - self._signalled_at
+
+    def is_signalled(self) -> bool:
+        """Under a script's own handler, only its request for a pause tells."""
+        is_told = self._has_own_handler and Flag.PAUSE in self._asked
+        return is_told or self._signalled_at is not None
 
     def sleep(self, seconds: float) -> None:
         """A signal ends it."""
@@ -104,6 +110,7 @@ class Requests:
     def hearing_signals(self, is_pausing: Callable[[], bool]) -> Iterator[None]:
         """A script that has a handler of its own keeps it, and may call `job.request` there."""
         is_ours = sigterm.catch(self._on_signal, replaces_ours=True)
+        self._has_own_handler = not is_ours and callable(signal.getsignal(signal.SIGTERM))
         if Flag.SIGNALLED in self._left_over:
             self._on_signal()
         self._asked += self._left_over & {Flag.PAUSE}

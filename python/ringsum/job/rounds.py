@@ -75,8 +75,8 @@ class Rounds:
         self._save_began = time.monotonic()
         self._ending: str | None = None
         self._last_saved: Checkpoint | None = None
-        self._is_unchecked = False
-        """It was late for the last save, so nobody may have compared its state with that."""
+        self._was_late = self._is_as_saved = False
+        """A late worker's hash goes unheard, so it must itself compare that with the save's."""
         self._ends_for_all = False
         self.is_applying = False
 
@@ -101,7 +101,7 @@ class Rounds:
                 "the job in %s has ended already, at step %d", folder.location, final.step
             )
             folder.load(final, self._machine.state)
-        elif self._is_unchecked and self._last_saved:
+        elif self._was_late and not self._is_as_saved and self._last_saved:
             self._checkpoints.folder.load(self._last_saved, self._machine.state)
         report_finished()
 
@@ -112,7 +112,9 @@ class Rounds:
         with ExitStack() as stack:
             for each in (recipe.catalogue, *(task.catalogue for task in recipe.tasks.values())):
                 if each:
-                    loaders = Loaders(each, self._machine.log.between_records, self._is_signalled)
+                    loaders = Loaders(
+                        each, self._machine.log.between_records, self._requests.is_signalled
+                    )
                     self._loaders[each.name] = stack.enter_context(closing(loaders))
             stack.enter_context(self._watchdog)
             stack.callback(self._machine.log.close)
@@ -144,9 +146,6 @@ class Rounds:
                 exchange.ring.set_model_step(self._course.step, self._purpose)
                 self._apply(exchange, exchange.next_missed() or self._work(exchange))
                 self._watchdog.note_round()
-
-    def _is_signalled(self) -> bool:
-        return self._requests.seconds_since_signal > 0
 
     def _answer_orders(self, _: object, error: BaseException | None, __: object) -> None:
         """After a failure of this worker alone, another answers them."""
@@ -189,7 +188,7 @@ class Rounds:
         self._report_log(note)
         note.flags |= self._requests.flags()
         self._requests.add_orders(note)
-        for key in ("failed", "scores") if note.flags & Flag.SIGNALLED else ():
+        for key in ("failed", "scores") if self._requests.is_signalled() else ():
             note.details.pop(key, None)  # The signal may have killed a process that was reading.
         finished = note.finished
         if self._replica:
@@ -223,7 +222,7 @@ class Rounds:
         notes = Notes(self._format, outcome.notes)
         crew = frozenset((*outcome.members, *outcome.skipped))
         is_held, self._is_new = self._is_held, self._is_new and ring.name not in notes.names
-        self._is_unchecked |= machine.is_done and ring.name not in notes.names
+        self._was_late |= machine.is_done and ring.name not in notes.names
         sums = outcome.sums if isinstance(outcome, Step) else {}
         # A pause may have little time, and its checkpoint matters more than the log.
         is_put_off = course.pause_at is None and bool(notes.details("holds save"))
@@ -313,6 +312,8 @@ class Rounds:
 
     def _follow_saves(self, news: News) -> None:
         course = self._course
+        if news.is_ours is not None:
+            self._is_as_saved = news.is_ours
         if saved := news.confirmed:
             self._last_saved = saved
             self._machine.log.add(step=saved.step, saved=saved.name, tags=saved.tags)

@@ -555,7 +555,7 @@ fn loss_by_a_load(is_checkpoint_exact: bool, was_exact: bool) -> Option<&'static
         (true, false) => Some("the job has gone back to a checkpoint"),
         (false, _) => Some(
             "the checkpoint holds none, and was not taken straight after a flush. That costs about \
-             one step's gradient; request_flush() avoids it",
+             one step's gradient; a Job's pause avoids it, as does a ring's request_flush()",
         ),
     }
 }

@@ -16,6 +16,7 @@ from torch.optim.lr_scheduler import (
     LambdaLR,
     LinearLR,
     OneCycleLR,
+    ReduceLROnPlateau,
 )
 
 RESUMED, STEPS = 8, 16
@@ -90,6 +91,19 @@ def in_a_dict(rate):
     return variant(Scheduled, rate=rate, schedulers={"rates": lambda _: {"peak": rate}}, move=move)
 
 
+def each_fourth_step(length):
+    def move(self, step):
+        if step % 4 == 3:
+            self.state["scheduler"].step()
+
+    falling = one(LambdaLR, lr_lambda=lambda place: 1 - place / length)
+    return variant(falling, move=move, options={"config": {"length": length}})
+
+
+PLATEAU = variant(
+    one(ReduceLROnPlateau, patience=2), move=lambda self, _: self.state["scheduler"].step(1.0)
+)
+DECAY = {"decay": partial(ExponentialLR, gamma=0.9)}
 NONE = variant(Scheduled, schedulers={})
 FOLLOWED = {
     "a period": [one(CosineAnnealingWarmRestarts, T_0=each) for each in (6, 14)],
@@ -102,6 +116,8 @@ FOLLOWED = {
         variant(Scheduled, schedulers={"up": LinearLR, "down": partial(ExponentialLR, gamma=each)})
         for each in (0.5, 0.9)
     ],
+    "a function's length": [each_fourth_step(2), each_fourth_step(5)],
+    "no plateau": [PLATEAU, NONE],
     "a decay beside its own class": [one(Own), variant(one(Own), decay=0.1)],
 }
 REFUSED = {
@@ -112,6 +128,13 @@ REFUSED = {
         variant(one(Own, half_life=each), options={"config": {"life": each}}) for each in (4, 9)
     ],
     "a rate that a dict holds too": [in_a_dict(0.1), in_a_dict(0.01)],
+    "a new cosine": [NONE, one(CosineAnnealingLR, T_max=STEPS)],
+    "a plateau for a cosine": [one(CosineAnnealingLR, T_max=RESUMED), PLATEAU],
+    "a cosine for a plateau": [PLATEAU, one(CosineAnnealingLR, T_max=STEPS)],
+    "another name": [one(CosineAnnealingLR, T_max=RESUMED), variant(NONE, schedulers=DECAY)],
+    "one of two taken out": [
+        variant(NONE, schedulers=DECAY | more) for more in ({"up": LinearLR}, {})
+    ],
     "a new warm-up": [NONE, one(LinearLR, start_factor=0.1)],
 }
 

@@ -90,9 +90,10 @@ class Hyperparameters:
         rest, bases = old.keys() & new.keys(), self._saved.get("bases", {})
         for name, each in self._objects.items():
             if isinstance(each, Optimizer) and name in old:
+                schedule = Schedule(name, self._objects, old, new, bases.get(name))
                 if is_accepted:
                     self._check_own_schedulers(name)
-                schedule = Schedule(name, self._objects, old, new, bases.get(name))
+                    schedule.follow_function()
                 schedule.put_in_changes()
                 rest -= schedule.names
         for name in rest:

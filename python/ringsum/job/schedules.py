@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from torch import Tensor
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.optim.lr_scheduler import LambdaLR, LRScheduler, ReduceLROnPlateau
 
 from ringsum.job.errors import JobError, blaming
 
@@ -54,11 +54,32 @@ class Schedule:
         parts = [part for each in ours.values() for part in _parts(each)]
         self._schedulers = {key: each for key, each in ours.items() if each not in parts}
         self._replays: dict[str, tuple[_Replay, _Replay]] = {}
+        rates = [*map(base_rate, old[name].values())]
+        self._gone = [k for k in old if k not in new and _may_drive(old[k], rates)]
+        """The schedulers that the script has taken out."""
+
+    def follow_function(self) -> None:
+        """A `LambdaLR`'s is in no state, and may be new. Its next step may be an epoch away."""
+        groups, scheduler = (
+            self._optimizer.param_groups,
+            next(iter(self._schedulers.values()), None),
+        )
+        if len(self._schedulers) > 1 or type(scheduler) is not LambdaLR:
+            return
+        state = scheduler.state_dict()
+        for at, group in enumerate(groups):
+            if group["lr"] == state["_last_lr"][at]:
+                with blaming("the scheduler's function"):
+                    factor = scheduler.lr_lambdas[at](scheduler.last_epoch)
+                _set_rate(group, scheduler.base_lrs[at] * factor)
+                state["_last_lr"][at] = deepcopy(group["lr"])
+        scheduler.load_state_dict(state)
 
     def put_in_changes(self) -> None:
         old, new = self._old, self._new
-        if all(old.get(name) == new[name] for name in self.names):
+        if all(old.get(name) == new[name] for name in self.names) and not self._gone:
             return
+        self._check_same_schedulers()
         for name, each in self._schedulers.items():
             if name in old and not isinstance(each, ReduceLROnPlateau):
                 self._replays[name] = self._replay([name], old), self._replay([name], new)
@@ -72,10 +93,7 @@ class Schedule:
             if self._bases and base_rate(before[at]) != base_rate(after[at]):
                 self._bases[at] = base_rate(after[at])
             group.update({key: value for key, value in changed.items() if key != "lr"})
-            if isinstance(group.get("lr"), Tensor):
-                group["lr"].fill_(rates[at])
-            elif group.get("lr") is not None:
-                group["lr"] = rates[at]
+            _set_rate(group, rates[at])
         for name in self._schedulers.keys() & old.keys():
             scheduler, replays = self._schedulers[name], self._replays.get(name)
             before, after = (each.state for each in replays) if replays else (old[name], new[name])
@@ -83,6 +101,18 @@ class Schedule:
             if "_last_lr" in state:
                 state["_last_lr"] = [deepcopy(group["lr"]) for group in groups]
             scheduler.load_state_dict(state)
+
+    def _check_same_schedulers(self) -> None:
+        """Only the script knows how often it would have stepped a new one, but for a plateau."""
+        if self._gone and self._schedulers:
+            raise refusal(self._name, f"{self._gone[0]} has gone, and another scheduler has not")
+        for name, each in self._schedulers.items():
+            had_place = name in self._old and "patience" not in self._old[name]
+            if (
+                had_place == isinstance(each, ReduceLROnPlateau)
+                and self._old.get(name, {}).keys() != self._new[name].keys()
+            ):
+                raise refusal(self._name, f"{name} is new, and has no place in its schedule")
 
     def _rate(self, at: int, group: Mapping[str, Any]) -> float | None:
         old, new, rate = self._old[self._name][at], self._new[self._name][at], group.get("lr")
@@ -92,11 +122,10 @@ class Schedule:
             )
         if rate is None or base_rate(new) is None:
             return rate
-        if not self._schedulers and "initial_lr" in old and "initial_lr" not in new:
+        is_alone = sum(0 in each for each in self._old.values()) == 1
+        had_one = "initial_lr" in old or (self._gone and is_alone)
+        if not self._schedulers and had_one and "initial_lr" not in new:
             return float(new["lr"])
-        added = self._schedulers.keys() - self._old.keys()
-        if added and not _is_close(new["lr"] * base_rate(old), old["lr"] * base_rate(new)):
-            raise refusal(self._name, f"{min(added)} is new, and has no place in its schedule")
         real = self._bases[at] if self._bases else "initial_lr" in old and group.get("initial_lr")
         scale = real / base_rate(old) if real and base_rate(old) else 1.0
         is_same = base_rate(old) == base_rate(new)
@@ -213,6 +242,18 @@ def merged(old: Any, new: Any, current: Any) -> Any:
         if type(old) in (list, tuple) and len(old) == len(new) == len(current):
             return type(old)(map(merged, old, new, current))
     return deepcopy(new)
+
+
+def _set_rate(group: dict[str, Any], rate: Any) -> None:
+    if isinstance(group.get("lr"), Tensor):
+        group["lr"].fill_(rate)
+    elif group.get("lr") is not None:
+        group["lr"] = rate
+
+
+def _may_drive(settings: Mapping[Any, Any], rates: list[Any]) -> bool:
+    """Whether those are a scheduler's, for these base rates. An optimizer's begin with group 0."""
+    return 0 not in settings and settings.get("base_lrs", rates) == rates
 
 
 def _public(scheduler: Mapping[str, Any]) -> dict[str, Any]:

@@ -115,3 +115,10 @@ def test_a_difference_in_the_middle_of_a_large_logged_tensor_is_found(project, v
     script = SCRIPT.replace("job.run(lambda", logs + ", steps=5)\njob.run(lambda")
     said = drill(project, "--steps=20", *TRAIN, script=script)
     assert "seen first differs at step 15" in said and len(said) < 4000
+
+
+def test_an_undeclared_best_score_that_only_decides_a_save_is_found(project):
+    saves = "seen = []\njob.every(lambda: seen or seen.append(job.save('best')), steps=5)\n"
+    script = SCRIPT.replace("job.run(lambda", saves + "job.run(lambda")
+    said = drill(project, "--steps=20", "-n1", *TRAIN, script=script)
+    assert "job.save first differs at step 15" in said

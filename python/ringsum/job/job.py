@@ -364,6 +364,8 @@ class Job:
         machine, checkpoints = self._applying("save()")
         machine.course.saves_asked += 1
         checkpoints.want(tag)
+        if self._drill:
+            self.log(**{"job.save": tag})
 
     def stop(self) -> None:
         """Ends the job after this step, and the tasks that are due with it."""

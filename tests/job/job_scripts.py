@@ -215,7 +215,7 @@ def replay(crew, after_step=lambda script: None):
             if parameter.grad is not None:
                 stands_in = votes[parameter] >= 0 and not parameter.grad.is_sparse
                 stands_in &= not event["is_spike"]
-                parameter.grad /= weight if stands_in else weight + late_weight
+                parameter.grad /= (weight if stands_in else weight + late_weight) or 1
                 if stands_in:
                     means[parameter] = parameter.grad.clone()
         seed_everything(0, "update", job.step, event["turn"])

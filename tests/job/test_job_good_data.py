@@ -255,3 +255,13 @@ def test_an_outage_from_the_launch_to_the_first_evaluation_costs_none_of_its_bat
         "log"
     )
     assert [each["valid"]["items"] for each in records if "valid" in each] == [ITEMS]
+
+
+def test_a_resume_that_begins_in_an_outage_of_one_source_costs_none_of_its_shards(launch, tmp_path):
+    def data(_):
+        remote = Stream([(0, 20), (20, 40)], lambda shard: stored(in_pairs(shard)), key=list)
+        return Stream.mix({remote: 1, Stream([(100, 104)], in_pairs, key=list): 3})
+
+    launch(variant(Script, data=data, steps=2), 1).ends()
+    (tmp_path / "away").touch()
+    assert not dropped(through_an_outage(launch(variant(Script, data=data, epochs=1), 1)))

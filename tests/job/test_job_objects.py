@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 import torch
+from crews import launch  # noqa: F401
+from job_scripts import Script, variant
 from open_bugs import is_open
 from ringsum.job.state import State
 from torch import nn
@@ -82,9 +84,7 @@ FORMS = {
 }
 
 
-@pytest.mark.parametrize("is_bare", [False, True])
-@pytest.mark.parametrize("form", FORMS)
-def test_a_shared_tensor_is_filled_however_its_object_gives_it(form, is_bare):
+def giving(form, is_bare):
     make, give, take = FORMS[form]
 
     class Giving(Shared):
@@ -98,7 +98,13 @@ def test_a_shared_tensor_is_filled_however_its_object_gives_it(form, is_bare):
         def load_state_dict(self, state):
             self.one = take(state if is_bare else state.pop("one"))
 
-    check(Giving)
+    return Giving
+
+
+@pytest.mark.parametrize("is_bare", [False, True])
+@pytest.mark.parametrize("form", FORMS)
+def test_a_shared_tensor_is_filled_however_its_object_gives_it(form, is_bare):
+    check(giving(form, is_bare))
 
 
 class Copying(Shared):
@@ -223,3 +229,21 @@ def test_a_quantized_tensor_comes_back_with_its_scales(by_channel):
     copy(state_with(theirs), state_with(ours))
     assert ours["codes"].dtype == theirs["codes"].dtype
     assert ours["codes"].dequantize().equal(theirs["codes"].dequantize())
+
+
+@pytest.mark.parametrize("kind", [ReplacedForAll, Staged])
+def test_a_save_in_the_step_that_replaces_a_tensor_resumes_as_if_unbroken(launch, kind):
+    class Keeping(Script):
+        def make_state(self):
+            return {"part": kind()}
+
+        def update(self):
+            self.state["part"].step(self.job.step)
+
+        def outcome(self):
+            return self.state["part"].shown()
+
+    unbroken = kind()
+    for step in range(4):
+        unbroken.step(step)
+        assert launch(variant(Keeping, steps=step + 1), 2).ends().result() == unbroken.shown()

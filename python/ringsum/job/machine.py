@@ -284,9 +284,9 @@ class Machine:
                 partial(start_from.read, self.recipe.start_from)
             )
         self._hyperparameters.put_in_changes(is_accepted=bool(changed))
-        self._sample.resume()
         if has_new_data := bool(changed & {"data", "seed"}):
             self._failures.forget(self.recipe.catalogue.name)
+        self._sample.resume(has_new_data=has_new_data)
         if self.ledger.has_other_turns:
             course.turn = 0
         self.ledger.to_skip += start.skip_batches

@@ -78,6 +78,10 @@ class FirstTensors:
             if ref() is None and at not in known
         )
 
+    def count_left(self) -> int:
+        """Those that have left the state, and are not known to be freed."""
+        return len({at for _, at in self._firsts.values()} - {*self.now().values(), *self.freed})
+
     def note_freed(self, bits: int) -> None:
         new = [at for bit, (at, _) in enumerate(self._watched) if bits >> bit & 1]
         self.freed = [*dict.fromkeys(self.freed + new)]

@@ -157,7 +157,8 @@ class Rounds:
     @property
     def _is_held(self) -> bool:
         """The next round carries notes only."""
-        return self._checkpoints.holds_training or self._machine.is_done or self._course.awaits_log
+        awaits = self._course.awaits_log or self._course.awaits_freed
+        return self._checkpoints.holds_training or self._machine.is_done or awaits
 
     @property
     def _purpose(self) -> Purpose:
@@ -266,7 +267,12 @@ class Rounds:
         course.round += 1
         course.awaits_log = course.pause_at is None and bool(notes.details("far behind"))
         machine.log.follow(seat_of(ring.name, self._recipe.rank), notes)
+        course.awaits_freed = False
         if self._checkpoints.is_due and not self._ending:
+            before, course.tensors_left = course.tensors_left, machine.state.count_left()
+            if course.tensors_left > before:
+                course.awaits_freed = True
+                return
             # A score may swap an average in for the weights, and then back, on all workers alike.
             info, is_scoring = machine.before_save(ring), bool(course.agenda)
             self._save_began = time.monotonic()

@@ -93,11 +93,14 @@ class Sample:
     def readable(self, source: int) -> Readable:
         return Readable(max(each["readable"][source] for each in (self._jobs, self._ours)))
 
-    def resume(self) -> None:
+    def resume(self, *, has_new_data: bool = False) -> None:
         """From now on the job's items are those that this launch's first workers agreed on."""
         keys = () if self._is_accepted else ("items", "columns")
         unread = [key for key in keys if key in self._jobs and not self._launch[key]]
-        self._jobs = self._launch | {key: self._jobs[key] for key in unread}
+        kept = {key: self._jobs[key] for key in unread}
+        if "readable" in self._jobs and not has_new_data:
+            kept["readable"] = [*map(max, self._jobs["readable"], self._launch["readable"])]
+        self._jobs = self._launch | kept
 
     def _has_other_floats(self, state: dict[str, Any]) -> bool:
         if "bits" not in state or self._ours.get("bits") in (None, state["bits"]):

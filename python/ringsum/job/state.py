@@ -65,6 +65,9 @@ class State:
         """For this worker's note."""
         return {k: hex(bits) for k, each in self._firsts.items() if (bits := each.newly_freed())}
 
+    def count_left(self) -> int:
+        return sum(each.count_left() for each in self._firsts.values())
+
     def note_freed(self, said: Mapping[str, str]) -> None:
         for name, bits in said.items():
             self._firsts[name].note_freed(int(bits, 16))

@@ -120,6 +120,10 @@ class Failures:
         """The units that await a second opinion, and the worker that gave the first."""
         return {key[2]: name for key, name in self._suspects.items() if key[0] == data}
 
+    def last_victims(self, data: str) -> dict[int, str]:
+        """The units that were next when a worker died, and the last such worker."""
+        return {key[2]: names[-1] for key, names in self._victims.items() if key[0] == data}
+
     def doubts(self, catalogue: Catalogue, batches: Iterable[BatchId]) -> bool:
         """Whether any of them has failed, or was next when a worker was lost."""
         keys = [(catalogue.name, *batch) for batch in batches]

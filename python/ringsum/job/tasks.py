@@ -47,6 +47,8 @@ class Tasks:
         self._modes, self._buffers, self._failures, self._log = modes, buffers, failures, log
         self._results: dict[int, _Totals] = {}
         """Of the evaluation under way, by unit."""
+        self._away: dict[str, int] = {}
+        """The workers that have gone silent in it, and the first unit that each owed."""
         self.batch: BatchId | None = None
         """The one that the script is scoring."""
         # This worker's own progress. What it has scored is offered until a round has counted it.
@@ -55,10 +57,10 @@ class Tasks:
         self._begun: dict[int, Iterator[None]] = {}
 
     def state_dict(self) -> dict[str, Any]:
-        return {"results": json.dumps(list(self._results.items()))}
+        return {"results": json.dumps(list(self._results.items())), "away": self._away}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        self._results = dict(json.loads(state["results"]))
+        self._results, self._away = dict(json.loads(state["results"])), state.get("away", {})
         self._occasion = None  # What this worker has scored may be of a state that was wrong.
         for task in self._tasks.values():
             if task.catalogue:
@@ -67,7 +69,7 @@ class Tasks:
     def resume(self) -> None:
         """This launch may have other tasks, or other data, so an evaluation starts again."""
         self._course.agenda = [name for name in self._course.agenda if name in self._tasks]
-        self._results = {}
+        self._results, self._away = {}, {}
 
     # ---- Work
 
@@ -93,19 +95,27 @@ class Tasks:
                 break
 
     def _share(self, worker: str, catalogue: Catalogue, ledger: Ledger) -> list[int]:
-        """A unit stays its seat's, unless that worker is late or has failed on it."""
-        seats, present = ledger.seats, list(compress(ledger.seats, ledger.present))
-        suspects = self._failures.suspects(catalogue.name)
-        back = ledger.processes if len(present) > ledger.processes else 1
+        """A unit stays its seat's, unless that worker is late or has failed on it.
+
+        After a death, a worker has only one unit in a round, so that the next death can be blamed.
+        """
+        victims = self._failures.last_victims(catalogue.name)
+        suspects = victims | self._failures.suspects(catalogue.name)
+        stride = ledger.processes if victims else 1
+        seats, is_present = ledger.seats[::stride], ledger.present[::stride]
+        present = list(compress(seats, is_present))
+        back = ledger.processes // stride if len(present) > ledger.processes else 1
 
         def owner(unit: int) -> str:
             if unit in suspects and suspects[unit] in present:
                 return present[present.index(suspects[unit]) - back]
             seat = unit % len(seats)
-            return seats[seat] if ledger.present[seat] else present[unit % len(present)]
+            return seats[seat] if is_present[seat] else present[unit % len(present)]
 
         owed = [unit for unit in range(catalogue.count(0, 0)) if unit not in self._results]
-        return [unit for unit in owed if present and owner(unit) == worker]
+        return [unit for unit in owed if present and owner(unit) == worker][
+            : 1 if victims else None
+        ]
 
     def _score(self, catalogue: Catalogue, loaders: Loaders, units: list[int]) -> None:
         deadline = time.monotonic() + _SECONDS_A_ROUND
@@ -166,6 +176,18 @@ class Tasks:
         agenda = self._course.agenda
         agenda += [k for k, task in self._tasks.items() if task.at_start and k not in agenda]
 
+    def judge_absences(self, notes: Notes, ledger: Ledger) -> None:
+        """Only its restart shows that a silent worker had died, and was not merely slow."""
+        catalogue, new = self._tasks[self._course.agenda[0]].catalogue, notes.details("new")
+        assert catalogue
+        heard, workers = {*notes.names} - {*new}, slice(None, None, ledger.processes)
+        self._away = {name: unit for name, unit in self._away.items() if name not in heard}
+        for name in compress(ledger.seats[workers], ledger.present[workers]):
+            if name not in heard and (share := self._share(name, catalogue, ledger)):
+                self._away[name] = share[0]
+        for name in sorted(new.keys() & self._away.keys()):
+            self._failures.judge_lost(catalogue, name, [BatchId(0, self._away.pop(name), 0)])
+
     def collect(self, notes: Notes, ledger: Ledger) -> None:
         catalogue = self._tasks[self._course.agenda[0]].catalogue
         assert catalogue
@@ -183,6 +205,7 @@ class Tasks:
                     return
                 arguments.append(totals := self._totals())
                 task.catalogue.forget(0)
+                self._away = {}
                 self._failures.end_evaluation(name, has_good_ones=bool(totals))
                 self._log.add(**{name: totals})
             del agenda[0]

@@ -2,12 +2,14 @@
 
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
 from contextlib import suppress
 from pathlib import Path
 
+import psutil
 import pytest
 import torch
 from crews import Crew
@@ -208,3 +210,18 @@ def test_a_sharded_launch_may_begin_with_a_score_that_calls_only_a_part_of_the_m
             return {"sum": self.model[0](self.x[items]).sum()}
 
     check_against_plain_pytorch(replicas(Decoding, "sharded", 1).ends())
+
+
+def test_a_connection_that_breaks_in_an_update_is_not_the_scripts_fault(replicas):
+    class Reset(OnReplicas):
+        def __init__(self):
+            super().__init__()
+            torch.distributed.barrier()
+            self.links = [each.fd for each in psutil.Process().net_connections() if each.raddr]
+
+        def update(self):
+            for link in self.links if self.name == "w0" else ():
+                socket.socket(fileno=os.dup(link)).shutdown(socket.SHUT_RDWR)
+            torch.distributed.all_reduce(torch.ones(1))
+
+    replicas(Reset, "whole", 1).ends(1, 1)

@@ -3,6 +3,7 @@
 import os
 
 import pytest
+import torch
 import torch.distributed as dist
 from job_scripts import variant
 from replica_crews import OnReplicas, replicas  # noqa: F401
@@ -123,3 +124,12 @@ def test_a_replica_of_another_size_cannot_join(replicas):
     crew.start("w1")
     assert [crew.code(seat) for seat in crew.seats("w1")] == [1, 1, 1]
     assert "a replica of 3 processes" in crew.output("w1")
+
+
+def test_a_sharded_resume_of_a_whole_jobs_adafactor_is_refused_by_name(replicas):
+    def optimizer(self):
+        return torch.optim.Adafactor(self.model.parameters())
+
+    script = variant(OnReplicas, make_plain_optimizer=optimizer)
+    replicas(variant(script, steps=2), "whole", 1).ends()
+    assert "is an Adafactor" in replicas(script, "sharded", 1).ends(70, 70).output()

@@ -63,6 +63,8 @@ def blaming(function: str) -> Iterator[None]:
     except (Error, *_OF_THE_MACHINE):
         raise
     except Exception as error:
+        if type(error) is RuntimeError and "gloo/transport/" in str(error):
+            raise  # Gloo has no type for a broken connection.
         raise JobError(
             f"{function} raised {error!r}. Mend the line that the traceback shows, and launch the "
             "job again: it resumes from its newest checkpoint"

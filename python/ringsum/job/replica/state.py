@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
+import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
@@ -33,6 +34,11 @@ class ShardedState(State):
         self.packer, self._rank, self._processes = _WholePacker, rank, processes
         self._likes: dict[str, Any] = {}
         for name, each in objects.items():
+            if type(each) is getattr(torch.optim, "Adafactor", None):
+                raise JobError(
+                    f"{name} is an Adafactor, and a restart could not tell how its factors are "
+                    "sharded. Leave the model whole, or use an optimizer such as AdamW"
+                )
             if isinstance(each, Optimizer):
                 self._likes |= {f"{name}/state/{i}": p for i, p in enumerate(parameters_of(each))}
             else:

@@ -212,3 +212,8 @@ def test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded(launch, is
     crew = resumed(launch, old, variant(old, rate=0.05)).ends()
     rates = [event["values"][0] for event in crew.events("settings")]
     assert rates == pytest.approx([0.002] * RESUMED + [0.05] * (STEPS - RESUMED))
+
+
+def test_a_new_setting_of_a_scripts_own_scheduler_is_noticed(launch):
+    launch(variant(one(Own), steps=RESUMED), 1).ends()
+    assert "scheduler.half_life" in launch(one(Own, half_life=9), 1).ends(BROKEN).output()

@@ -19,6 +19,7 @@ from job_scripts import (
 )
 from replica_crews import LAYOUTS, Full, OnReplicas, check_full, replicas  # noqa: F401
 from ringsum.core.errors import BROKEN
+from ringsum.job.carry import sketch
 from ringsum.torch import Batches, Stream
 from support import until
 from torch import nn
@@ -285,3 +286,9 @@ def test_a_buffer_that_the_first_pass_sets_is_not_set_again_by_a_carried_batch(l
 
     crew = launch(Calibrating, 1).ends()
     assert carried(crew)[1] and crew.result()["model"]["scale"] == 3
+
+
+def test_a_spike_in_a_tensors_last_rows_shows_in_its_sketch():
+    gradient = torch.zeros(512, 512)
+    gradient[-8:] = 1.0
+    assert sketch([gradient], lambda each: each).any()

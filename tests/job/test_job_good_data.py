@@ -2,6 +2,7 @@
 
 import functools
 import os
+import shutil
 import threading
 import time
 from pathlib import Path
@@ -11,6 +12,7 @@ import pytest
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import ITEMS, Script, check_each_item_once, history, variant
+from open_bugs import is_open
 from ringsum.checkpoints import Folder
 from ringsum.torch import Batches, Stream
 from test_job_changes import Items
@@ -265,3 +267,60 @@ def test_a_resume_that_begins_in_an_outage_of_one_source_costs_none_of_its_shard
     launch(variant(Script, data=data, steps=2), 1).ends()
     (tmp_path / "away").touch()
     assert not dropped(through_an_outage(launch(variant(Script, data=data, epochs=1), 1)))
+
+
+@pytest.mark.parametrize("workers", [2, 3])
+def test_a_batch_that_kills_an_evaluations_workers_is_dropped_alone(launch, workers):
+    class Poisoned(Script):
+        steps, options = 2, {"min_workers": workers}
+
+        def score(self, items):
+            if 30 in items and len([*Path().glob("victim-*")]) < 8:
+                self.record("victim")
+                os.kill(os.getpid(), SIGKILL)
+            return {"items": items.tolist()}
+
+        def add_tasks(self):
+            self.job.evaluate("valid", self.score, Batches(range(40), 2), steps=2)
+
+    records = restarting(launch(Poisoned, workers)).events("log")
+    scored = {tuple(each["valid"]["items"]) for each in records if "valid" in each}
+    assert scored == {(*range(30), *range(32, 40))}
+
+
+@is_open("a-deadly-batch-is-never-dropped")
+def test_a_batch_that_kills_a_jobs_only_worker_is_dropped(launch, tmp_path):
+    def loss(self, items):
+        if 30 in items:
+            os.kill(os.getpid(), SIGKILL)
+        return Script.loss(self, items)
+
+    def ends():
+        shutil.rmtree(tmp_path / "exp/_ringsum/leases", ignore_errors=True)
+        return launch(variant(Script, loss=loss, epochs=1), 1).codes() == [0]
+
+    assert any(ends() for _ in range(6))
+
+
+@is_open("a-rollbacks-skip-misses-batches")
+def test_a_rollback_passes_over_a_streams_same_batches_on_another_number_of_workers(launch):
+    def batches(crew):
+        return {batch for event in history(crew)[10:] for batch, _ in event["batches"]}
+
+    data = Stream([(first, first + 100) for first in (0, 100, 200)], in_pairs, key=list)
+    script = variant(Script, data=lambda _: data, steps=20, epochs=1, micro_batches=1)
+    script.options = {"straggler_wait": float("inf")}
+    suspects = batches(crew := launch(script).ends())
+    ringsum("rollback", 10, crew.folder / "exp", "--skip-batches", len(suspects))
+    assert not suspects & batches(launch(variant(script, steps=None, epochs=1), 1).ends())
+
+
+@is_open("a-cache-hides-an-outage")
+def test_an_outage_costs_none_of_an_epochs_last_shards_though_a_cache_has_the_rest(launch):
+    def data(_):
+        read = functools.cache(lambda shard: stored(in_pairs(shard)))
+        return Stream([(0, 8), (8, 16)], read, key=list)
+
+    crew = launch(variant(Unmounting, data=data, epochs=1), 1)
+    crew.wait_for(lambda: dropped(crew) or crew.output().count("has failed") >= 6)
+    assert not dropped(crew)

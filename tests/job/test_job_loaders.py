@@ -15,6 +15,7 @@ import pytest
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import ITEMS, Script, check_each_item_once
+from open_bugs import is_open
 from ringsum.core.errors import LOST
 from ringsum.job.data import BatchId, Catalogue
 from ringsum.job.loaders import Loaders
@@ -262,3 +263,17 @@ def test_killing_a_workers_group_ends_its_loader_and_a_hung_decoder(launch):
     finally:
         for each in filter(runs, processes):
             each.kill()
+
+
+@is_open("sigterm-cuts-a-shard-short")
+def test_no_item_counts_whose_decoder_has_heeded_a_loaders_signal(tmp_path):
+    def decode(_):
+        heed = partial(signal.signal, signal.SIGTERM, signal.SIG_DFL)
+        command = "echo 1; mkdir signalled && kill $PPID $$; echo 2"
+        ended = subprocess.run(
+            command, shell=True, cwd=tmp_path, capture_output=True, preexec_fn=heed
+        )
+        return len(ended.stdout.split())
+
+    with loaders_of(decode) as loaders:
+        assert loaders.get(FIRST).batch() == 2

@@ -2,6 +2,7 @@
 
 import os
 import socket
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -9,6 +10,7 @@ import pytest
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import ITEMS, Script, variant
+from open_bugs import is_open
 from ringsum.job.sample import Sample, ScoredSamples
 from ringsum.torch import Batches, JobError, Stream
 from test_job_changes import Items
@@ -144,3 +146,55 @@ def test_an_evaluations_sample_sends_nothing_on_the_workers_connection():
         ScoredSamples({"valid": valid}, [], Batches(Items(), 4, num_workers=1))
         ours.send(b"!")
         assert server.recv(100) == b"!"
+
+
+def test_an_accepted_size_of_batch_hides_no_other_items():
+    saved = Sample(Batches(Items(), 4), []).state_dict()
+    with pytest.raises(JobError, match="other items"):
+        Sample(Batches(Items(lambda index: index + 1), 8), ["data.order"]).load_state_dict(saved)
+
+
+@pytest.mark.parametrize("who", ["the launch", "the script"])
+def test_other_items_start_the_epoch_again_unless_the_script_says_that_they_change(launch, who):
+    script = variant(Script, data=lambda _: Batches(Items(), 5), epochs=1, micro_batches=1)
+    launch(variant(script, steps=3), 2).ends()
+    script = variant(script, data=lambda _: Batches(Items(lambda index: ITEMS - 1 - index), 5))
+    script.options = {"accept": ["data.sample"] * (who == "the script")}
+    crew = launch(script, 1, RINGSUM_ACCEPT="data.sample" * (who == "the launch")).ends()
+    assert crew.result()["step"] == 3 + ITEMS // 5 - 6 * (who == "the script")
+
+
+@is_open("unseeded-augmentation-hides-a-ranks-part")
+def test_a_ranks_part_is_known_though_unseeded_noise_drowns_it():
+    samples = [
+        Sample(Batches(Items(lambda at, rank=rank: 2 * at + rank + 1e3 * noise()), 4), [])
+        for rank in (0, 1)
+    ]
+    with suppress(JobError):
+        samples[1].load_state_dict(samples[0].state_dict())
+        raise AssertionError("it has passed for the same data")
+
+
+@is_open("augmentation-by-machine-is-refused")
+def test_items_may_be_augmented_from_a_list_that_each_machine_orders_in_its_own_way():
+    def sample(noises):
+        return Sample(Batches(Items(lambda at: (at, at + np.random.choice(noises, 3))), 4), [])
+
+    try:
+        sample([0.0, 100.0]).load_state_dict(sample([100.0, 0.0]).state_dict())
+    except JobError as error:
+        raise AssertionError from error
+
+
+@is_open("a-shared-object-is-compared-for-each-item")
+def test_an_object_that_all_items_share_is_read_only_a_few_times():
+    class Vocabulary(dict):
+        reads = 0
+
+        def items(self):
+            self.reads += 1
+            return super().items()
+
+    words = Vocabulary.fromkeys(map(str, range(5000)))
+    Batches([(index, words) for index in range(100)], 4)
+    assert words.reads < 10

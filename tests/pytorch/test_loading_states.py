@@ -189,3 +189,12 @@ def test_buffers_start_as_rank_0s_only_if_they_are_broadcast(job, wrap, is_share
         return module.mean.item()
 
     assert job.each(range(2), start) == [1, 1 if is_shared else 2]
+
+
+@pytest.mark.xfail(strict=True, reason="the wrapper cannot tell it from a constant")
+@pytest.mark.parametrize("load", ["wrapper"], indirect=True)
+def test_the_first_copy_fills_a_shared_tensor_that_differs(load):
+    theirs, ours = (Holder({"weights": torch.randn(2)}) for _ in range(2))
+    shared = ours.held["weights"]
+    load(objects(part=theirs), objects(part=ours))
+    assert shared.equal(theirs.held["weights"])

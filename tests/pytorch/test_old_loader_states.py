@@ -66,3 +66,11 @@ def test_a_falling_schedule_that_would_overrun_is_refused_until_the_script_knows
     with pytest.raises(Unsupported, match="added about 3 steps"):
         resume(job, wrap, "own", state, most=1)
     assert len(resume(job, wrap, "own", {"may_overrun": True} | state)[0]) == 10
+
+
+@pytest.mark.xfail(strict=True, reason="a warm-up's state does not say whether its rate will fall")
+def test_a_schedule_that_would_overrun_is_refused_in_its_warm_up_too(job, wrap):
+    plan = [("w0", 6, 1), ("w1", 2, 1), ("w2", 6, 1)]
+    state = old_state("own", plan, rate_hold=json.dumps({"rate": 0.1, "is_falling": False}))
+    with pytest.raises(Unsupported, match="added about 3 steps"):
+        resume(job, wrap, "own", state, most=1)

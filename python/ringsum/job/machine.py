@@ -193,6 +193,8 @@ class Machine:
         is_launch = len(notes.details("new")) == len(crew)
         has_worked = counts and not course.agenda and not is_launch
         self._judge_absences(notes, lost, has_worked=has_worked)
+        if counts and course.agenda and not is_launch:
+            self.tasks.judge_absences(notes, ledger)
         if isinstance(outcome, Step) and outcome.flushed and not outcome.members:
             exchange.averages(outcome)  # It writes off aloud what no update will take.
         if counts:
@@ -284,7 +286,7 @@ class Machine:
                 partial(start_from.read, self.recipe.start_from)
             )
         self._hyperparameters.put_in_changes(is_accepted=bool(changed))
-        if has_new_data := bool(changed & {"data", "seed"}):
+        if has_new_data := bool(changed & {"data", "seed"}) or self._sample.is_new():
             self._failures.forget(self.recipe.catalogue.name)
         self._sample.resume(has_new_data=has_new_data)
         if self.ledger.has_other_turns:

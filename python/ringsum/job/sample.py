@@ -18,6 +18,7 @@ from typing import Any
 import numpy as np
 import torch
 
+from ringsum.checkpoints.identity import accepted_names
 from ringsum.core.launchers import is_restart
 from ringsum.job.contents import differ_by_rounding
 from ringsum.job.data import BatchId, Catalogue, Data, digest_of
@@ -70,7 +71,11 @@ class Sample:
     """A part of the state. A copy or a checkpoint whose items are not this worker's is refused."""
 
     def __init__(self, data: Data, accept: Sequence[str]) -> None:
-        self._data, self._is_accepted = data, _is_accepted(accept)
+        # Another size of batch leaves a dataset's items where they were.
+        names = [name for name in accept if name != "data.order" or not data.is_indexed]
+        self._data, self._is_accepted = data, _is_accepted(names)
+        self._expects_new_items = 0 < accepted_names(()).count(_NAME) == names.count(_NAME)
+        """This launch accepts them. A script that does so says that they keep changing."""
         self._ours = _read(data)
         if (contents := data.sources[0].contents) and contents.first_floats:
             self._ours |= {"bits": contents.bits, "sums": contents.sums.tobytes()}
@@ -81,7 +86,7 @@ class Sample:
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         if not self._is_accepted and (
-            self._has_other_floats(state) or _is_other(self._data, self._ours, state)
+            _has_other_floats(self._ours, state) or _is_other(self._data, self._ours, state)
         ):
             raise JobError(
                 "this worker's data gives other items than the job's did, at the same places. "
@@ -102,14 +107,10 @@ class Sample:
             kept["readable"] = [*map(max, self._jobs["readable"], self._launch["readable"])]
         self._jobs = self._launch | kept
 
-    def _has_other_floats(self, state: dict[str, Any]) -> bool:
-        if "bits" not in state or self._ours.get("bits") in (None, state["bits"]):
-            return False
-        sums = (np.frombuffer(each["sums"]).reshape(2, -1) for each in (state, self._ours))
-        if not differ_by_rounding(*sums):
-            return True
-        logger.warning("this worker's data has other floats than the job's, but only by rounding")
-        return False
+    def is_new(self) -> bool:
+        """Before `resume`: this launch has other items than its checkpoint, and accepts that."""
+        pair = self._launch, self._jobs
+        return self._expects_new_items and (_differ(*pair) or _has_other_floats(*pair))
 
 
 class ScoredSamples:
@@ -148,6 +149,16 @@ class ScoredSamples:
 
 def _is_accepted(accept: Sequence[str]) -> bool:
     return any(name.partition(".")[0] in ("data", SHARD_ORDER) for name in accept)
+
+
+def _has_other_floats(ours: _Found, theirs: _Found) -> bool:
+    if "bits" not in theirs or ours.get("bits") in (None, theirs["bits"]):
+        return False
+    sums = (np.frombuffer(each["sums"]).reshape(2, -1) for each in (theirs, ours))
+    if not differ_by_rounding(*sums):
+        return True
+    logger.warning("this worker's data has other floats than the job's, but only by rounding")
+    return False
 
 
 def _is_other(data: Data, ours: _Found, theirs: _Found, forks: bool = False) -> bool:

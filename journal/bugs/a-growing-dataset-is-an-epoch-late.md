@@ -10,10 +10,11 @@ first length for ever.
 **Cause.** The ledger listed the next epoch before this one's tasks had run, and each list was kept.
 
 **Fix.** `Batches` lists an epoch once the tasks have run, and the ledger saves the length that it had then. An evaluation lists its data each time.
-**Still open** for a stream, whose next epoch has begun by then, and which only warns. A refusal was tried, and ended jobs in mid-run when a shard
-merely arrived in their folder. `test_a_streams_epoch_has_the_shards_that_the_last_ones_tasks_left` is its expected failure.
+A stream's next epoch has begun by then, so the shards that an epoch's task adds are appended to it. The ledger saves where the old ones lie in the new list.
+**Still open** for shards that a task removes, which may have been read already, and which only warn. A refusal was tried, and ended jobs in mid-run when a shard
+merely arrived in their folder. `test_a_streams_epoch_lacks_the_shards_that_the_last_ones_tasks_removed` is its expected failure.
 
-**Cost.** The first epoch is listed twice in a launch. The ledger has a new key, `items`. After the first epoch a step has the same batches as before,
+**Cost.** The first epoch is listed twice in a launch. The ledger has new keys, `items` and `places`. After the first epoch a step has the same batches as before,
 on other workers.
 
-**Test.** `test_an_epoch_has_the_items_that_the_last_ones_tasks_left_and_resumes`.
+**Test.** `test_an_epoch_has_the_items_that_the_last_ones_tasks_left_and_resumes`, `test_a_streams_epoch_has_the_shards_that_the_last_ones_tasks_left`.

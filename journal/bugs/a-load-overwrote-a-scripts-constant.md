@@ -16,5 +16,7 @@ The wrapper's first copy has no such history: it keeps a tensor that is equal, a
 
 **Cost.** During a load, the tensors that an object has replaced are held twice, on the model's device if they lie there. An average that is an `nn.Module` is still held once.
 
-**Still open.** A tensor that `state_dict` gives detached, bare or as an array is cut off from its other holders. Knowing it by its memory was tried and undone: workers then disagreed about a module that a score had moved.
-An object that swaps two tensors and loads by copying gets both alike, since each saved tensor is put in the other's home. A first tensor should be no home for one key while the object gives it only under another.
+**Still open.** The wrapper's first copy cuts off a tensor that differs from rank 0's: `test_the_first_copy_fills_a_shared_tensor_that_differs` is expected to fail.
+A checkpoint of 0.2.0 can still overwrite a constant. No load can mend that: a constant that was set aside, and a shared tensor that was changed in place to the same values, leave the same bytes there.
+
+[The design's account](../loading-a-scripts-objects.md) has the later attempts.

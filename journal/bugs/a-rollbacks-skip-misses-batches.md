@@ -1,6 +1,6 @@
 # A rollback's skip missed the batches that it was for
 
-**Fixed.**
+**Fixed in part, and open.**
 
 **Found by.** A model that ran jobs under faults.
 
@@ -9,9 +9,10 @@ sources.
 
 **Cause.** Whoever was on time used up the count. The draws follow the step, which does not move in a skip.
 
-**Fix.** A round skips only if every worker that has batches took part, and the draws move on as steps would. A worker that dies in the skip, or
-another number of workers, still changes which batches those are.
+**Fix.** A round skips only if every worker that has batches took part, and the draws move on as steps would. `Batches` needs no reading, so the ledger
+passes over them in the order of the checkpoint's own hands. **Still open** for a stream, if a worker dies in the skip or their number has changed:
+`test_a_rollback_passes_over_a_streams_same_batches_on_another_number_of_workers` is expected to fail.
 
-**Cost.** A skip waits for late workers, so a slow reader makes it several times longer.
+**Cost.** A stream's skip waits for late workers, so a slow reader makes it several times longer.
 
-**Test.** `test_a_rollback_passes_over_the_very_batches_that_had_followed_its_step`.
+**Test.** `test_a_rollback_passes_over_the_very_batches_that_had_followed_its_step`, `test_a_rollback_passes_over_the_same_batches_on_another_number_of_workers`.

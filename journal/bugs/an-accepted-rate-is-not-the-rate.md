@@ -11,6 +11,6 @@ script's rate, an accepted rate was a tenth too.
 
 **Fix.** A scheduler that has gone or is of another class gives way to the new schedule's own rate. The state has the rates that `start_from` loaded.
 
-**Cost.** None. A folder of 0.2.0 that began by `start_from`, with no scheduler, lacks those rates, and keeps the ratio.
+**Cost.** A folder of 0.2.0 lacks those rates, so a new rate with no scheduler reads `start_from` again. The script must still name that file.
 
 **Test.** `test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded`.

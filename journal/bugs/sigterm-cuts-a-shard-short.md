@@ -1,6 +1,6 @@
 # SIGTERM cut a shard short in silence
 
-**Fixed.**
+**Fixed in part, and open.**
 
 **Found by.** A model that read the code.
 
@@ -9,9 +9,10 @@ it.
 
 **Cause.** A signalled worker's failures were distrusted, but not its shards' ends or its scores.
 
-**Fix.** A signalled worker reports neither.
+**Fix.** A signalled worker reports neither. Under a script's own handler, its request for a pause stands for the signal.
+With `num_workers=0`, a read is distrusted if the signal came and a child process ended during it. `Batches` reads it again, and a stream's worker sits out the pause.
 
-**Cost.** It sits out a round of the pause in which one of its shards ends. With `num_workers=0`, or a decoder that sets its own action for SIGTERM, a script with its own handler is not protected, nor
-is an item that a killed decoder has cut short.
+**Cost.** It also sits out a round of the pause in which one of its shards ends. An item can still be cut short if the signal reaches the worker only after that read,
+or if a loader's decoder sets its own action for SIGTERM: `test_no_item_counts_whose_decoder_has_heeded_a_loaders_signal` is expected to fail.
 
-**Test.** `test_a_shard_does_not_end_where_sigterm_has_killed_its_decoder`.
+**Test.** `test_a_shard_does_not_end_where_sigterm_has_killed_its_decoder`, `test_no_item_counts_that_sigterm_has_cut_short_in_the_worker`.

@@ -1,0 +1,13 @@
+# A load cut off a tensor that its object gave as a view
+
+**Found by.** An attempt to break an earlier fix.
+
+**How it showed.** `state_dict` gave a tensor detached, bare or as an array, and the load assigned. After a resume another holder of it had 1, for 21. So it went if a task gave both a new tensor.
+
+**Cause.** First tensors were known by `id`, and every replaced one was taken for a constant.
+
+**Fix.** They are followed by their memory, and one that the saving job had freed is filled too. A copy that is taken in the very round of that replacement still misses it.
+
+**Cost.** See [the design](../loading-a-scripts-objects.md).
+
+**Test.** `test_a_shared_tensor_is_filled_however_its_object_gives_it`, `test_a_save_in_the_step_that_replaces_a_tensor_resumes_as_if_unbroken`.

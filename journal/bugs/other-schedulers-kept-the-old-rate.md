@@ -1,0 +1,13 @@
+# An accepted change of schedulers kept the old rate
+
+**Found by.** A model that tried resumes as an operator would.
+
+**How it showed.** A finished cosine that gave way to a plateau, or to a scheduler of another name, left the rate at 0. An added cosine began at its top. A longer `LambdaLR` had an epoch at 0.
+
+**Cause.** Only schedulers of the same name were replayed, and a function is in no state.
+
+**Fix.** A new scheduler that has a place, a swap with a plateau, and the removal of one of several are refused. After an accepted change a lone `LambdaLR`'s function is asked again.
+
+**Cost.** Such a script must set its rate from `job.step`. A `LambdaLR` among other schedulers still has the old rate until its next step.
+
+**Test.** `test_a_change_whose_rates_cannot_be_told_is_refused_before_any_step`, `test_an_accepted_schedule_has_the_rates_of_a_new_run`.

@@ -1,6 +1,6 @@
 # A secret's length is counted in bytes
 
-**Open.**
+**Fixed.**
 
 **Found by.** A check of the guards against the documents.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `crates/secure/src/secret.rs` takes the string's length in UTF-8.
 
-**Fix.** None has been tried. It should count characters, as the doctor does.
+**Fix.** It counts characters, as the doctor does.
 
-**Test.** `test_a_secret_of_eight_characters_is_refused_beyond_loopback_in_any_alphabet` is expected to fail.
+**Cost.** Such a secret is now refused beyond loopback, at the start.
+
+**Test.** `test_a_secret_of_eight_characters_is_refused_beyond_loopback_in_any_alphabet`.

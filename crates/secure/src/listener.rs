@@ -38,7 +38,7 @@ const TICKETS_KEPT: usize = 100_000;
 /// Why [`Listener::bind`] failed.
 #[derive(Debug, thiserror::Error)]
 pub enum BindError {
-    /// Anyone who reached the port could have guessed the secret offline, and joined the job.
+    /// Anyone who reached the port could have guessed the secret, and joined the job.
     #[error(
         "refusing to listen on {0} without a secret of at least {SHORTEST_SECRET} characters: set \
          RINGSUM_SECRET=$(openssl rand -hex 32) for the whole job, or use 127.0.0.1"
@@ -186,13 +186,17 @@ async fn handshake(
 ) -> io::Result<Stream> {
     crate::tcp::tune(&socket)?;
     let hello = LazyConfigAcceptor::new(Acceptor::default(), crate::buffered(socket)).await?;
-    if let Some(ticket) = hello.client_hello().server_name().and_then(|n| secret.ticket_in(n)) {
-        let is_fresh = spent.lock().unwrap_or_else(PoisonError::into_inner).spend(ticket);
-        has_ticket.store(is_fresh, Ordering::Relaxed);
-    }
+    let config = match hello.client_hello().server_name().and_then(|n| secret.ticket_in(n)) {
+        Some(ticket) => {
+            let is_fresh = spent.lock().unwrap_or_else(PoisonError::into_inner).spend(ticket);
+            has_ticket.store(is_fresh, Ordering::Relaxed);
+            &secret.0.server
+        }
+        None => &secret.0.server_for_strangers,
+    };
     // Records that came with the hello, as a replay's do, would otherwise wait for the next read.
     let mut buffered = Ok(());
-    let rest = hello.into_stream_with(secret.0.server.clone(), |connection| {
+    let rest = hello.into_stream_with(config.clone(), |connection| {
         buffered = connection.process_new_packets().map(drop);
     });
     buffered.map_err(io::Error::other)?;
@@ -225,6 +229,20 @@ mod tests {
         let mut client = ClientConnection::new(secret.0.client.clone(), name).unwrap();
         client.write_tls(&mut bytes).unwrap();
         bytes
+    }
+
+    /// A caller that knows the key stands in for one that would test its guesses against it.
+    #[tokio::test]
+    async fn a_caller_without_a_ticket_is_not_shown_the_key_of_the_secret() {
+        let secret = Secret::new(Some("a secret that can be guessed"));
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &secret).unwrap();
+        let address = listener.local_address();
+        tokio::spawn(async move { listener.accept().await });
+        for (tickets, is_shown) in [(Secret::new(None), false), (secret.clone(), true)] {
+            let socket = TcpStream::connect(address).await.unwrap();
+            let caller = tokio_rustls::TlsConnector::from(secret.0.client.clone());
+            assert_eq!(caller.connect(tickets.name_for(1).into(), socket).await.is_ok(), is_shown);
+        }
     }
 
     #[tokio::test]

@@ -21,17 +21,19 @@ pub(crate) const RANDOM_SECRET_LEN: usize = 64;
 
 /// What the workers of a job share. Cheap to clone.
 ///
-/// Anyone who sees a handshake can test guesses offline, so a secret should be long and random.
+/// Anyone who overhears a handshake can test guesses offline, so a secret should be long and random.
 #[derive(Clone)]
 pub struct Secret(pub(crate) Arc<Keys>);
 
 pub(crate) struct Keys {
-    /// Of what the user gave.
+    /// Of what the user gave, in characters.
     len: usize,
     signing: hmac::Key,
     naming: hmac::Key,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
+    /// Its key is random. Ours would let any caller test guesses at the secret offline.
+    pub server_for_strangers: Arc<ServerConfig>,
 }
 
 impl Secret {
@@ -39,7 +41,7 @@ impl Secret {
     pub fn new(secret: Option<&str>) -> Self {
         match secret {
             None | Some("") => Self::derived(&random_text(), 0),
-            Some(secret) => Self::derived(secret, secret.len()),
+            Some(secret) => Self::derived(secret, secret.chars().count()),
         }
     }
 
@@ -54,12 +56,14 @@ impl Secret {
     fn derived(secret: &str, len: usize) -> Self {
         let key = |purpose| hmac::Key::new(hmac::HMAC_SHA256, &derive::<32>(secret, purpose));
         let (client, server) = tls::configs(&derive(secret, "key pair"));
+        let (_, server_for_strangers) = tls::configs(&derive(&random_text(), "key pair"));
         Self(Arc::new(Keys {
             len,
             signing: key("signing"),
             naming: key("server name"),
             client: Arc::new(client),
             server: Arc::new(server),
+            server_for_strangers: Arc::new(server_for_strangers),
         }))
     }
 
@@ -74,7 +78,8 @@ impl Secret {
     }
 
     /// The server name for a client's first message: a ticket's number, and a signature of it. It
-    /// travels in the clear, so it proves nothing. It earns time, once, from a crowded listener.
+    /// travels in the clear, so it proves nothing. It earns a sight of the listener's key, and
+    /// once, time from a crowded one.
     pub(crate) fn name_for(&self, ticket: u64) -> DnsName<'static> {
         let tag = hmac::sign(&self.0.naming, &ticket.to_be_bytes());
         let tag = u64::from_be_bytes(*tag.as_ref().first_chunk().expect("SHA-256 has 32 bytes"));

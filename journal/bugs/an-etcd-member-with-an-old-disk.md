@@ -1,8 +1,8 @@
 # etcd can lose a write, with no sign, if one member has an old disk
 
-**Given up.** It now ends aloud once both sides reach the store.
+**Fixed** for an old disk. Two stores behind one URL, and a snapshot of a member's memory, still show no sign.
 
-**How it showed.** By reading. The test gives the protocol such a store, and runs no etcd. Of members X, Y and Z, the leader Y commits a view with X
+**How it showed.** By reading, and later on a real etcd of three, where 22 steps committed with two different sums. Of members X, Y and Z, the leader Y commits a view with X
 and answers. Y comes back with an older disk, is elected with Z or elects it, and X drops the entry, which it did not know to be committed. X and Z have
 never restarted, so the older view is trusted. The other side of a cut among the workers then writes its own successor.
 
@@ -12,14 +12,17 @@ never restarted, so the older view is trusted. The other side of a cut among the
 never saw the write, so for them no revision or view goes backwards. And a first view needs a majority of the ring in any case, but for a `min_workers`
 of half or less, a collective's short view, or [refusals](refusals-while-the-store-forgets.md).
 
-**Why no fix is possible.** Afterwards every disk, term, revision and start time in etcd is what it would be if Y had restarted with a good disk just
-before it had stored the write. That is the restart of one member, which must cast no doubt, or a job with a low `min_workers` would end whenever a
-worker died near one. Only giving up that promise would close this, and only for a reader that meets Y.
+**A wrong proof that no fix was possible.** It said that afterwards etcd looks just as if Y had restarted with a good disk. That overlooked X, which still
+holds the lost write. A reader counted X as a witness because it had not restarted, and never asked what it held.
 
-**Fix.** Of what followed: one of two rings of the same number [now ends](refusals-while-the-store-forgets.md).
+**Fix.** A member is a witness of a value only if a read at that very member finds it. Two successors of one view would each need a majority of the same
+processes, and no process holds both. Such a reader now doubts the store, so its side needs a majority of the ring.
+Refusing a `min_workers` of half or less was the other way, and would have broken documented programs.
 
-**Test.** `one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign`, expected to fail.
+**What no client can see.** A member whose memory is restored has its old start time and its old value, just as if the write had never been made.
+Two stores behind one URL each look, to those who reach them, like the only one.
 
-**Cost.** None.
+**Test.** `a_member_that_does_not_show_the_value_does_not_vouch_for_it`. The trial on a real etcd now commits on one side only.
+`one_side_of_a_cut_goes_on_though_etcd_loses_a_write_and_shows_no_sign` gives the protocol a store that shows no sign, and is still expected to fail.
 
-**Attack.** Only read. The reason to give up is sound, and rests on keeping the promise about one member's restart.
+**Cost.** One small request to each member whose metrics are fetched. None is on a step's path.

@@ -1,6 +1,6 @@
 # One etcd member's certificate stops workers
 
-**Open.**
+**Fixed.**
 
 **Found by.** A trial on an etcd of three with TLS.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A bad certificate counts as `Denied`, after which the client tries no other member.
 
-**Fix.** None has been tried. It could fail over, and deny only when most members do.
+**Fix.** A bad certificate rules out only its member. The call is denied if no member answers and most have been ruled out.
 
-**Test.** `test_two_members_of_etcd_serve_while_the_thirds_certificate_has_expired` is expected to fail.
+**Cost.** A wrong authority is named 50 ms later for each further member.
+
+**Test.** `test_two_members_of_etcd_serve_while_the_thirds_certificate_has_expired`.

@@ -6,7 +6,6 @@ import socket
 import subprocess
 
 import pytest
-from open_bugs import is_open
 from ringsum import _core
 from support import hold_a_port, until
 
@@ -50,7 +49,6 @@ def reading(url):
     return "answered"
 
 
-@is_open("one-etcd-members-certificate-stops-workers")
 def test_two_members_of_etcd_serve_while_the_thirds_certificate_has_expired(
     start_etcd, tmp_path, monkeypatch
 ):
@@ -74,7 +72,6 @@ def test_two_members_of_etcd_serve_while_the_thirds_certificate_has_expired(
     assert {until(lambda: reading(url)) for _ in range(60)} == {"answered"}
 
 
-@is_open("a-jobs-own-writes-fill-etcd")
 def test_a_key_that_is_written_again_and_again_does_not_fill_etcd(start_etcd):
     (member,) = start_etcd("http", [f"--quota-backend-bytes={1 << 20}", "--backend-batch-limit=1"])
     store, written = _core.Store(f"etcd://{member}", SECRET), 0

@@ -4,6 +4,7 @@
 //! that it has passed to a dead leader. So a request is not given up when it is late: a copy goes
 //! to the next endpoint, and the first answer wins.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ pub(crate) enum Failure {
     Passing(String),
     /// None will until someone has mended the store.
     Lasting(String),
+    /// None will at this endpoint, since one end does not take the other's certificate.
+    Distrusted(String),
     /// None will.
     Denied(String),
 }
@@ -80,12 +83,38 @@ impl<D: Dialer> Failover<D> {
         F: Future<Output = Result<(D::Connection, T), Failure>>,
     {
         let mut reason = format!("no answer in {CALL_TIMEOUT:?}");
-        match timeout(CALL_TIMEOUT, self.race(&exchange, &mut reason)).await {
-            Ok(Some(outcome)) => outcome,
-            Ok(None) | Err(_) => {
-                Err(StoreError::Unreachable(format!("cannot reach {}: {reason}", self.url)))
-            }
+        let mut distrusted = BTreeMap::new();
+        let race = self.race(&exchange, &mut reason, &mut distrusted);
+        if let Ok(Some(outcome)) = timeout(CALL_TIMEOUT, race).await {
+            return outcome;
         }
+        let is_a_majority = 2 * distrusted.len() > self.pools.len();
+        Err(match distrusted.pop_first() {
+            Some((index, why)) if is_a_majority => self.denial(index, &why),
+            _ => StoreError::Unreachable(format!("cannot reach {}: {reason}", self.url)),
+        })
+    }
+
+    /// One try at one endpoint, which need not be in the URL. It has no timeout.
+    pub async fn call_at<T, F>(
+        &self,
+        endpoint: &str,
+        exchange: impl Fn(D::Connection) -> F,
+    ) -> Option<T>
+    where
+        F: Future<Output = Result<(D::Connection, T), Failure>>,
+    {
+        let Some(index) = self.url.endpoints.iter().position(|ours| ours == endpoint) else {
+            return Some(exchange(self.dial(endpoint).await.ok()?).await.ok()?.1);
+        };
+        match self.try_at(index, &exchange, &AtomicUsize::new(0)).await.1 {
+            Outcome::Sent(outcome) => outcome.ok(),
+            Outcome::NotConnected(_) => None,
+        }
+    }
+
+    fn denial(&self, index: usize, why: &str) -> StoreError {
+        StoreError::Denied(format!("the store at {}: {why}", self.url.endpoints[index]))
     }
 
     /// Returns `None` if no endpoint takes a connection. Leaves the latest failure in `reason`.
@@ -93,6 +122,7 @@ impl<D: Dialer> Failover<D> {
         &self,
         exchange: &impl Fn(D::Connection) -> F,
         reason: &mut String,
+        distrusted: &mut BTreeMap<usize, String>,
     ) -> Option<Result<Answer<T>, StoreError>>
     where
         F: Future<Output = Result<(D::Connection, T), Failure>>,
@@ -113,7 +143,6 @@ impl<D: Dialer> Failover<D> {
                 Some(ended) = tries.next() => ended,
                 () = sleep_until(next_at?) => continue,
             };
-            let endpoint = &self.url.endpoints[index];
             let (failure, refusals) = match outcome {
                 Outcome::Sent(Ok(value)) => {
                     self.preferred.store(index, Relaxed);
@@ -129,11 +158,14 @@ impl<D: Dialer> Failover<D> {
                     *reason = why;
                     return None;
                 }
-                Failure::Denied(why) => {
-                    return Some(Err(StoreError::Denied(format!(
-                        "the store at {endpoint}: {why}"
-                    ))));
+                Failure::Distrusted(why) => {
+                    reason.clone_from(&why);
+                    distrusted.insert(index, why);
+                    if distrusted.len() == self.pools.len() {
+                        return None;
+                    }
                 }
+                Failure::Denied(why) => return Some(Err(self.denial(index, &why))),
             }
             if tries.is_empty() {
                 if refusals_in_a_row >= self.pools.len() {

@@ -3,7 +3,8 @@
 //! A process cannot tell an old disk from a current one. So the value lists the ids of the
 //! processes of etcd that were running before it was written. While a majority of its members
 //! are on that list, etcd has not been restored from a backup. Once they are not, the value is
-//! *possibly rolled back* until it is next swapped.
+//! *possibly rolled back* until it is next swapped. Each of that majority must itself hold the
+//! value, since one member with an old disk can make etcd lose a write.
 //! The embedded coordinator needs no such list, since it knows when its disk may be old.
 //!
 //! The value can also be *challenged*, by one who would replace it if its owners are gone.
@@ -87,8 +88,7 @@ impl Guarded<'_> {
     /// The value, and whether it can be relied on. This writes nothing, so its version is no ground
     /// for a swap.
     pub async fn inspect(&self) -> Result<Reading, StoreError> {
-        let (entry, mut envelope) = self.open().await?;
-        let check = self.check(&entry, &mut envelope).await?;
+        let (entry, envelope, check) = self.open_and_check().await?;
         Ok(envelope.into_reading(&entry, check))
     }
 
@@ -119,15 +119,30 @@ impl Guarded<'_> {
         challenge: impl Fn(&Envelope) -> Option<u64>,
     ) -> Result<(Reading, Option<u64>), StoreError> {
         for _ in 0..READ_TRIES {
-            let (entry, mut envelope) = self.open().await?;
-            let check = self.check(&entry, &mut envelope).await?;
+            let (entry, envelope, check) = self.open_and_check().await?;
             let challenge = challenge(&envelope);
             if check != Check::Amended && challenge == envelope.challenge {
                 return Ok((envelope.into_reading(&entry, check), challenge));
             }
             self.write(&entry, Envelope { challenge, ..envelope }).await?;
         }
-        Err(StoreError::Unreachable(format!("{} keeps changing in {}", self.key, self.store.url)))
+        Err(self.keeps_changing())
+    }
+
+    async fn open_and_check(&self) -> Result<(Entry, Envelope, Check), StoreError> {
+        for _ in 0..READ_TRIES {
+            let (entry, mut envelope) = self.open().await?;
+            let check = self.check(&entry, &mut envelope).await?;
+            // Nobody bears witness to a value that has just been replaced, and that is no doubt.
+            if check == Check::Unchanged || self.store.is_at(self.key, entry.version).await? {
+                return Ok((entry, envelope, check));
+            }
+        }
+        Err(self.keeps_changing())
+    }
+
+    fn keeps_changing(&self) -> StoreError {
+        StoreError::Unreachable(format!("{} keeps changing in {}", self.key, self.store.url))
     }
 
     /// For how long nothing has been swapped in, if `reading` is empty and the store can tell.
@@ -165,7 +180,8 @@ impl Guarded<'_> {
             return Ok(if is_doubted { Check::Amended } else { Check::Unchanged });
         };
         let known = &envelope.process_ids;
-        let live = etcd.processes(known).await?;
+        let holders = || etcd.processes(self.key, entry.version, known);
+        let live = holders().await?;
         let has_process_ids = live.has_a_majority_of(known);
         // A missing key is given a version of its own, or a write that was delayed could find it
         // missing once more.
@@ -186,7 +202,7 @@ impl Guarded<'_> {
         let met = live.present.into_iter().chain(live.late);
         let new = Vec::from_iter(met.filter(|p| !known.contains(p)));
         // They are of the same cluster only if the witnesses have outlived their start.
-        if new.is_empty() || !etcd.processes(known).await?.has_a_majority_of(known) {
+        if new.is_empty() || !holders().await?.has_a_majority_of(known) {
             return Ok(Check::Unchanged);
         }
         envelope.process_ids.retain(|old| new.iter().all(|new| !new.is_same_member(old)));

@@ -101,7 +101,7 @@ fn transport_failure(error: &(dyn Error + 'static)) -> Failure {
     let inner = cause.downcast_ref::<io::Error>().and_then(io::Error::get_ref);
     match inner.and_then(|inner| inner.downcast_ref()) {
         Some(rustls::Error::InvalidCertificate(_) | rustls::Error::AlertReceived(_)) => {
-            Failure::Denied(format!(
+            Failure::Distrusted(format!(
                 "{cause}: check RINGSUM_ETCD_CACERT, RINGSUM_ETCD_CERT and RINGSUM_ETCD_KEY"
             ))
         }

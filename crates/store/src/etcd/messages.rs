@@ -9,5 +9,6 @@ pub use generated::etcdserverpb::*;
 
 pub const RANGE: &str = "/etcdserverpb.KV/Range";
 pub const TXN: &str = "/etcdserverpb.KV/Txn";
+pub const COMPACT: &str = "/etcdserverpb.KV/Compact";
 pub const MEMBER_LIST: &str = "/etcdserverpb.Cluster/MemberList";
 pub const AUTHENTICATE: &str = "/etcdserverpb.Auth/Authenticate";

@@ -1,6 +1,7 @@
 //! A client of etcd 3.4 and later: reads and swaps as its `Range` and `Txn` calls.
 
 mod access;
+mod calls;
 mod grpc;
 mod login;
 mod messages;
@@ -10,35 +11,42 @@ mod tls;
 mod usage;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use prost::Message;
 use ringsum_secure::Secret;
-use tonic::transport::Channel;
+use tokio::time::timeout;
 
 pub use access::EtcdAccess;
+use calls::Calls;
 use messages::compare::{CompareResult, CompareTarget, TargetUnion};
 use messages::{
-    Compare, MEMBER_LIST, MemberListResponse, PutRequest, RANGE, RangeRequest, RangeResponse,
-    RequestOp, TXN, TxnRequest, TxnResponse, request_op,
+    COMPACT, CompactionRequest, CompactionResponse, Compare, MEMBER_LIST, MemberListResponse,
+    PutRequest, RANGE, RangeRequest, RangeResponse, RequestOp, TXN, TxnRequest, TxnResponse,
+    request_op,
 };
 pub(crate) use processes::Process;
 use processes::{LiveProcesses, ProcessList};
 pub use usage::Usage;
 
-use crate::failover::{Answer, Failover};
+use crate::failover::Answer;
 use crate::url::Url;
 use crate::{Entry, Found, Serial, StoreError, Write};
 
 /// All our keys start with this, so that an etcd role can be confined to them.
 const KEY_PREFIX: &str = "/ringsum/";
 pub(crate) const MISSING_VERSION: u64 = 0;
+const LOOK_EVERY_BYTES: usize = 32 << 10;
+/// How long looking and compacting may hold up the answer to a write.
+const MAKE_ROOM_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub(crate) struct Client {
-    failover: Failover<grpc::Members>,
+    calls: Arc<Calls>,
     processes: Arc<ProcessList>,
     secret: Secret,
-    user: login::User,
+    /// What we have written since we last looked how full etcd is.
+    unseen_bytes: AtomicUsize,
     /// etcd 3.5.28 lists them only for root, so they are counted from their metrics. To ask again
     /// would cost a login each time.
     hides_members: AtomicBool,
@@ -47,17 +55,17 @@ pub(crate) struct Client {
 impl Client {
     pub fn new(url: &Url, secret: &Secret, access: &EtcdAccess) -> Result<Self, StoreError> {
         Ok(Self {
-            failover: Failover::new(url, grpc::Members::new(url, access)?),
+            calls: Arc::new(Calls::new(url, access)?),
             processes: Arc::new(ProcessList::new(url, access)?),
             secret: secret.clone(),
-            user: login::User::new(access),
+            unseen_bytes: AtomicUsize::new(0),
             hides_members: AtomicBool::new(false),
         })
     }
 
     pub async fn read(&self, key: &str) -> Result<Found, StoreError> {
         let request = RangeRequest { key: prefixed(key), ..RangeRequest::default() };
-        let response: RangeResponse = self.ask(RANGE, &request).await?.value;
+        let response: RangeResponse = self.calls.ask(RANGE, &request).await?.value;
         let Some(found) = response.kvs.first() else {
             let (version, serial) = (MISSING_VERSION, Serial::default());
             return Ok(Found::Ours(Entry { version, serial, value: None }));
@@ -72,25 +80,35 @@ impl Client {
         Ok(if ours.is_some() { Found::Ours(entry) } else { Found::Unverified(entry) })
     }
 
-    /// etcd serves a transaction that would write nothing as it does a read.
     pub async fn is_at(&self, key: &str, version: u64) -> Result<bool, StoreError> {
-        let compare = has_version(&prefixed(key), version);
-        let request = TxnRequest { compare, ..TxnRequest::default() };
-        let answer: Answer<TxnResponse> = self.ask(TXN, &request).await?;
+        let answer: Answer<TxnResponse> = self.calls.ask(TXN, &test_of(key, version)).await?;
         Ok(answer.value.succeeded)
     }
 
     /// Asks after etcd's processes, until a majority of its members are found among `process_ids`.
-    pub async fn processes(&self, process_ids: &[Process]) -> Result<LiveProcesses, StoreError> {
+    /// Only those count that themselves have `key` at `version`.
+    pub async fn processes(
+        &self,
+        key: &str,
+        version: u64,
+        process_ids: &[Process],
+    ) -> Result<LiveProcesses, StoreError> {
         let mut list = MemberListResponse::default();
         if !self.hides_members.load(Relaxed) {
-            match self.ask(MEMBER_LIST, &()).await {
+            match self.calls.ask(MEMBER_LIST, &()).await {
                 Err(StoreError::Denied(_)) => self.hides_members.store(true, Relaxed),
                 answer => list = answer?.value,
             }
         }
         let voters = Vec::from_iter(list.members.into_iter().filter(|member| !member.is_learner));
-        Ok(self.processes.call(&voters, process_ids).await)
+        let has_it = |endpoint: String| {
+            let (calls, test) = (self.calls.clone(), test_of(key, version));
+            async move {
+                let answer: Option<TxnResponse> = calls.ask_at(&endpoint, TXN, &test).await;
+                answer.is_some_and(|answer| answer.succeeded)
+            }
+        };
+        Ok(self.processes.call(&voters, process_ids, has_it).await)
     }
 
     pub fn usage(&self) -> Option<Usage> {
@@ -103,20 +121,27 @@ impl Client {
         let put = request_op::Request::RequestPut(PutRequest { key, value, ..Default::default() });
         let success = vec![RequestOp { request: Some(put) }];
         let request = TxnRequest { compare, success, failure: Vec::new() };
-        let answer: Answer<TxnResponse> = self.ask(TXN, &request).await?;
+        let answer: Answer<TxnResponse> = self.calls.ask(TXN, &request).await?;
+        if let Some(header) = answer.value.header.filter(|_| answer.value.succeeded) {
+            let make_room = self.make_room(request.encoded_len(), header.revision);
+            let _ = timeout(MAKE_ROOM_TIMEOUT, make_room).await;
+        }
         Ok(Answer { value: answer.value.succeeded, repeated: answer.repeated })
     }
 
-    async fn ask<Q, A>(&self, method: &'static str, request: &Q) -> Result<Answer<A>, StoreError>
-    where
-        Q: Message + Clone + 'static,
-        A: Message + Default + 'static,
-    {
-        let exchange = |channel: Channel| async move {
-            let answer = self.user.call(&channel, method, request).await.map_err(grpc::failure)?;
-            Ok((channel, answer))
-        };
-        self.failover.call(exchange).await
+    /// Drops the history before `revision`, if etcd would otherwise soon take nobody's writes.
+    async fn make_room(&self, written: usize, revision: i64) {
+        if self.unseen_bytes.fetch_add(written, Relaxed) + written >= LOOK_EVERY_BYTES {
+            self.unseen_bytes.store(0, Relaxed);
+            self.processes.look_at_usage().await;
+        }
+        if self.usage().is_some_and(Usage::is_nearly_full) {
+            // The next write looks again, so that one reading causes one compaction.
+            self.unseen_bytes.store(LOOK_EVERY_BYTES, Relaxed);
+            let request = CompactionRequest { revision, physical: false };
+            // Another worker may have been first, or our user may lack the right. The log warns.
+            let _ = self.calls.ask::<_, CompactionResponse>(COMPACT, &request).await;
+        }
     }
 }
 
@@ -129,6 +154,14 @@ pub(crate) fn unverified(key: &str) -> StoreError {
 
 fn prefixed(key: &str) -> Vec<u8> {
     format!("{KEY_PREFIX}{key}").into_bytes()
+}
+
+/// Succeeds if the key has this version. With no read in it, a member would answer from its own
+/// copy, however far behind.
+fn test_of(key: &str, version: u64) -> TxnRequest {
+    let count = RangeRequest { key: prefixed(key), count_only: true, ..RangeRequest::default() };
+    let success = vec![RequestOp { request: Some(request_op::Request::RequestRange(count)) }];
+    TxnRequest { compare: has_version(&prefixed(key), version), success, failure: Vec::new() }
 }
 
 /// Tests the version inside the value, since etcd's own revisions repeat after it loses its disks.

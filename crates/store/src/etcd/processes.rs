@@ -101,7 +101,7 @@ impl LiveProcesses {
 }
 
 pub(super) struct ProcessList {
-    endpoints: Vec<String>,
+    url: Url,
     tls: Option<TlsConnector>,
     /// Each call begins at the next endpoint, so that a member that has restarted is soon met.
     calls: AtomicUsize,
@@ -114,7 +114,7 @@ pub(super) struct ProcessList {
 impl ProcessList {
     pub fn new(url: &Url, access: &EtcdAccess) -> Result<Self, StoreError> {
         Ok(Self {
-            endpoints: url.endpoints.clone(),
+            url: url.clone(),
             tls: tls::connector(url, access, b"http/1.1")?,
             calls: AtomicUsize::new(ringsum_secure::random() as usize % url.endpoints.len()),
             late: Mutex::default(),
@@ -123,10 +123,12 @@ impl ProcessList {
     }
 
     /// With no `voters`, there are as many as our endpoints, or as any member knows of.
-    pub async fn call(
+    /// An endpoint that does not `agree` is taken for silent.
+    pub async fn call<F: Future<Output = bool> + Send + 'static>(
         self: &Arc<Self>,
         voters: &[Member],
         process_ids: &[Process],
+        agrees: impl Fn(String) -> F,
     ) -> LiveProcesses {
         let endpoints = self.endpoints_of(voters);
         let first = self.calls.fetch_add(1, Relaxed) % endpoints.len();
@@ -134,7 +136,10 @@ impl ProcessList {
         let mut unasked = endpoints.iter().copied().cycle().skip(first).take(tries);
         let ask = |endpoint: &str| {
             let (list, endpoint) = (self.clone(), endpoint.to_owned());
-            async move { timeout(ANSWER_TIMEOUT, list.ask(&endpoint)).await.ok()? }
+            let agrees = agrees(endpoint.clone());
+            // In this order, a process that we know from before is the one that has agreed.
+            let answer = async move { if agrees.await { list.ask(&endpoint).await } else { None } };
+            async move { timeout(ANSWER_TIMEOUT, answer).await.ok()? }
         };
         let is_another_voter = |new: &Process, present: &[Process]| {
             (voters.is_empty() || voters.iter().any(|voter| voter.id == new.member))
@@ -177,9 +182,14 @@ impl ProcessList {
         live
     }
 
+    pub async fn look_at_usage(&self) {
+        let endpoints = &self.url.endpoints;
+        self.ask(&endpoints[self.calls.fetch_add(1, Relaxed) % endpoints.len()]).await;
+    }
+
     /// Ours may be too few to reach a majority, and theirs may be out of our reach.
     fn endpoints_of<'a>(&'a self, voters: &'a [Member]) -> Vec<&'a str> {
-        let mut endpoints = Vec::from_iter(self.endpoints.iter().map(String::as_str));
+        let mut endpoints = Vec::from_iter(self.url.endpoints.iter().map(String::as_str));
         if endpoints.len() < voters.len() {
             let urls = voters.iter().filter_map(|voter| voter.client_ur_ls.first());
             endpoints.extend(urls.filter_map(|url| Some(url.split_once("://")?.1)));
@@ -189,6 +199,7 @@ impl ProcessList {
 
     /// The process there, and how many other members it knows of.
     async fn ask(&self, endpoint: &str) -> Option<(Process, usize)> {
+        self.url.check(endpoint).await.ok()?;
         let metrics = match &self.tls {
             None => get_metrics(TcpStream::connect(endpoint).await.ok()?, endpoint).await?,
             Some(tls) => get_metrics(tls::connect(tls, endpoint).await.ok()?, endpoint).await?,

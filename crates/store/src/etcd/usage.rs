@@ -1,10 +1,10 @@
 //! How full etcd is. By default it keeps every old value, and takes no write once it is full.
 //!
-//! We do not compact it, since that would drop the history of its other users too. See
-//! journal/store-client.md.
+//! We compact it only once it is nearly full, since that drops its other users' history too.
 
 /// If one of 256 workers is evicted every minute, the other half lasts for two weeks.
 const WARN_FROM_TENTHS: u32 = 5;
+const COMPACT_FROM_TENTHS: u32 = 7;
 const FIX: &str = "Once it is full, no ring can form or change. Run `etcdctl compact` with its \
     current revision, as root, and start its members with --auto-compaction-retention=1h.";
 
@@ -28,6 +28,10 @@ impl Usage {
     /// Of its quota, rounded down.
     pub fn tenths(self) -> u32 {
         (10.0 * self.bytes / self.quota) as u32
+    }
+
+    pub(super) fn is_nearly_full(self) -> bool {
+        self.tenths() >= COMPACT_FROM_TENTHS
     }
 
     /// What is wrong and what to do, if it is time to say so.

@@ -224,6 +224,30 @@ async fn a_value_is_doubtful_for_as_long_as_etcd_serves_no_metrics() {
     assert_eq!(read(&grpc_only).await.version, version, "it was written again, to no purpose");
 }
 
+/// So it is if the member that has restarted came back with an old disk, and outvoted this one.
+#[tokio::test]
+async fn a_member_that_does_not_show_the_value_does_not_vouch_for_it() {
+    let mut etcd = Cluster::plain();
+    let endpoint = etcd.url_of(&[0]).replace("etcd://", "");
+    let metrics_only = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("{},{}", etcd.url_of(&[1, 2]), metrics_only.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = metrics_only.accept().await {
+            let (mut member, mut start) = (TcpStream::connect(&endpoint).await.unwrap(), [0]);
+            if client.peek(&mut start).await.is_ok() && start == *b"G" {
+                tokio::spawn(async move { copy_bidirectional(&mut client, &mut member).await });
+            }
+        }
+    });
+    write(&open_plain(&etcd.url()), "first").await;
+    etcd.kill(1);
+    // A start that is a whole number of seconds later could pass for a drift of the clock.
+    sleep(Duration::from_millis(2100)).await;
+    etcd.restart(1);
+    etcd.wait_for(&[0, 1, 2]);
+    assert_eq!(shown(&open_plain(&url)).await, "first?");
+}
+
 #[tokio::test]
 async fn a_challenge_stands_until_an_owner_reads_and_ends_no_doubt() {
     let mut etcd = Cluster::with_tls();

@@ -80,6 +80,18 @@ async fn a_member_without_a_majority_answers_no_read() {
 }
 
 #[tokio::test]
+async fn a_member_without_a_majority_does_not_say_that_a_key_is_unchanged() {
+    let mut etcd = Cluster::plain();
+    let leader = etcd.leader();
+    let store = open_plain(&etcd.url_of(&[leader]));
+    put(&store, "ring", b"1").await.unwrap();
+    let version = store.read("ring").await.unwrap().version;
+    etcd.kill((leader + 1) % 3);
+    etcd.kill((leader + 2) % 3);
+    assert!(matches!(store.is_at("ring", version).await, Err(StoreError::Unreachable(_))));
+}
+
+#[tokio::test]
 async fn a_read_from_before_the_disks_were_lost_is_no_ground_for_a_swap() {
     let mut etcd = Cluster::plain();
     let store = open_plain(&etcd.url());

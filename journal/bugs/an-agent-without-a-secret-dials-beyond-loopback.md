@@ -1,6 +1,6 @@
 # An agent without a secret dials beyond loopback
 
-**Open.**
+**Fixed.**
 
 **Found by.** A check of the guards against the documents.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Board` passes the default secret on as if the user had given it.
 
-**Fix.** None has been tried. The default should serve only for the key's tag.
+**Fix.** The default serves only for the key's tag, and the core is told that no secret was given. The same mistake stood in what an agent leaves for `ringsum status`. The addresses that etcd itself lists for its members now pass the guard too.
 
-**Test.** `test_an_agent_without_a_secret_dials_no_store_beyond_loopback` is expected to fail.
+**Cost.** None.
+
+**Test.** `test_an_agent_without_a_secret_dials_no_store_beyond_loopback`.

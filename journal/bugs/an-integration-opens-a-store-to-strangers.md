@@ -1,6 +1,6 @@
 # An integration opens PyTorch's store to strangers
 
-**Open.**
+**Fixed** for a job with no secret, and for one whose `MASTER_ADDR` is loopback. On several machines the store is as open as under DDP.
 
 **Found by.** A check of the guards against the documents.
 
@@ -8,6 +8,12 @@
 
 **Cause.** `backend.init` uses `env://` whenever `MASTER_ADDR` is set, as it is under `ringsum run`. Nobody has tried to get from there to the sums.
 
-**Fix.** None has been tried. A job that has a name could use `ringsum://`.
+**Fix.** With no secret, or a short one, all ranks are on one machine. The store is then handed a socket on loopback, and Gloo is told to use that card.
+Wherever the store is, rank 0 signs the job's name, which is all that ringsum takes from it.
 
-**Test.** `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret` is expected to fail.
+Two other ways were weighed. `ringsum://` opens no store, but cannot serve the Gloo and NCCL groups of replicas, and the group is made at import, before the script says that it has any.
+A tunnel keyed from the secret would close the port, but not Gloo's own, nor torchrun's store, nor one that the script opens by `init_process_group`.
+
+**Cost.** One call to the coordinator at the start. Without it, a job on several machines that had forgotten its secret would wait on loopback for half an hour.
+
+**Test.** `test_the_integrations_process_group_listens_only_on_loopback_without_a_secret`, `test_no_rank_takes_its_jobs_name_from_a_stranger` and `test_a_group_on_several_machines_that_lacks_its_secret_is_told_so_at_once`.

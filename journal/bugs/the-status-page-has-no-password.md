@@ -1,6 +1,6 @@
 # The status page has no password
 
-**Open.**
+**Fixed.**
 
 **Found by.** A reading of the documents.
 
@@ -8,6 +8,9 @@
 
 **Cause.** The server has the secret, and asks its own callers for nothing.
 
-**Fix.** None has been tried.
+**Fix.** Beyond loopback the server needs a secret of 16 characters, as every listener does, and asks for a password that is made from it.
+The password is not the secret, since HTTP is in the clear, and it is the same at each start, so Prometheus can keep it. On loopback it asks for none, as the documented tunnel needs.
 
-**Test.** `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret` is expected to fail.
+**Cost.** A Prometheus that scrapes it from another machine needs `basic_auth`.
+
+**Test.** `test_the_status_page_names_no_worker_to_one_who_lacks_the_secret` and `test_the_status_page_stays_on_loopback_without_a_secret`. While it was an expected failure, the first asked this of loopback.

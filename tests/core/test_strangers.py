@@ -11,7 +11,9 @@ from http.client import HTTPConnection
 from ipaddress import ip_address
 from urllib.parse import urlsplit
 
+import numpy as np
 import pytest
+import ringsum
 from open_bugs import given, is_open
 from ringsum.lab.site import Site
 from ringsum.lab.stores import StoreKind
@@ -40,16 +42,50 @@ for secret in "short", None:
         print(error)
 """
 MAKES_A_GROUP = """
-import os, psutil, ringsum
+import os, psutil, ringsum, torch
 from ringsum.torch import backend
 store = ringsum.Coordinator()
 os.environ.update(RINGSUM_COORDINATOR=store.url, RINGSUM_JOB="job", RANK="0", WORLD_SIZE="1")
 os.environ.update(MASTER_ADDR="127.0.0.1", MASTER_PORT="29500")
 backend.init()
+torch.distributed.new_group(backend="gloo")
 for each in psutil.Process().net_connections():
     if each.status == "LISTEN":
         print(each.laddr.ip, flush=True)
 os._exit(0)
+"""
+IS_CALLED = f"""
+import os, ringsum, torch.distributed as dist
+from ringsum.torch import backend
+os.environ.update(RINGSUM_SECRET="s" * 16, RANK="0", WORLD_SIZE="1")
+store = ringsum.Coordinator()
+os.environ.update(RINGSUM_COORDINATOR=store.url, MASTER_ADDR="{CARD}", MASTER_PORT="29500")
+backend.init()
+print(dist.TCPStore("{CARD}", 29500).num_keys(), flush=True)
+os._exit(0)
+"""
+FORGETS_ITS_SECRET = f"""
+import datetime, os
+from ringsum.torch import backend
+os.environ.update(RINGSUM_COORDINATOR="ringsum://{CARD}:7400", RANK="1", WORLD_SIZE="2")
+os.environ.update(MASTER_ADDR="{CARD}", MASTER_PORT="29500")
+try:
+    backend.init(datetime.timedelta(seconds=2))
+except Exception as error:
+    print(error)
+"""
+IS_TOLD_A_NAME = """
+import datetime, os, ringsum, torch.distributed as dist
+from ringsum.torch import backend
+coordinator = ringsum.Coordinator()
+os.environ.update(RINGSUM_COORDINATOR=coordinator.url, RINGSUM_JOIN_TIMEOUT="1")
+store = dist.HashStore()
+store.set("0//cpu//job", "another")
+store.set_timeout(datetime.timedelta(seconds=5))
+try:
+    dist.init_process_group("ringsum", store=store, rank=1, world_size=2)
+except ringsum.JoinError as error:
+    print(error)
 """
 
 
@@ -66,14 +102,13 @@ def lines_of(own_loopback, tmp_path):
     return run
 
 
-def ask(url, method, path, body=None):
+def ask(url, method, path, body=None, headers=None):
     with contextlib.closing(HTTPConnection(urlsplit(url).netloc.split(",")[0])) as connection:
-        connection.request(method, path, body)
+        connection.request(method, path, body, headers or {})
         return connection.getresponse().read()
 
 
 @needs_root
-@is_open("a-secrets-length-is-counted-in-bytes")
 def test_a_secret_of_eight_characters_is_refused_beyond_loopback_in_any_alphabet(lines_of):
     plain, accented = lines_of(SERVES)
     given("16 characters" in plain, plain)
@@ -81,7 +116,6 @@ def test_a_secret_of_eight_characters_is_refused_beyond_loopback_in_any_alphabet
 
 
 @needs_root
-@is_open("an-agent-without-a-secret-dials-beyond-loopback")
 def test_an_agent_without_a_secret_dials_no_store_beyond_loopback(lines_of):
     short, none = lines_of(DIALS)
     given("16 characters" in short, short)
@@ -89,22 +123,56 @@ def test_an_agent_without_a_secret_dials_no_store_beyond_loopback(lines_of):
 
 
 @needs_root
-@is_open("an-integration-opens-a-store-to-strangers")
 def test_the_integrations_process_group_listens_only_on_loopback_without_a_secret(lines_of):
     given(addresses := lines_of(MAKES_A_GROUP), "the coordinator listens")
     assert [each for each in addresses if not ip_address(each).is_loopback] == []
 
 
-@is_open("the-status-page-has-no-password")
-def test_the_status_page_names_no_worker_to_one_who_lacks_the_secret(job):
-    job.step([job.join("a-private-name", workers=1)])
-    monitor = Monitor(Observer(job.coordinator.url, "default"))
-    until(lambda: monitor.look() or monitor.status.metrics)
-    with Server("127.0.0.1", 0, monitor) as server:
+@needs_root
+def test_a_group_on_several_machines_that_lacks_its_secret_is_told_so_at_once(lines_of):
+    assert "16 characters" in lines_of(FORGETS_ITS_SECRET)[0]
+
+
+@needs_root
+@is_open("an-integration-opens-a-store-to-strangers")
+def test_the_integrations_store_admits_no_stranger_on_several_machines(lines_of):
+    assert lines_of(IS_CALLED) == ["0"]
+
+
+@needs_root
+def test_no_rank_takes_its_jobs_name_from_a_stranger(lines_of):
+    assert "holds a different secret" in lines_of(IS_TOLD_A_NAME)[0]
+
+
+@needs_root
+def test_the_status_page_names_no_worker_to_one_who_lacks_the_secret(own_loopback):
+    secret = "s" * 16
+    with (
+        ringsum.Coordinator(secret=secret) as store,
+        ringsum.join({"w": (1,)}, store.url, name="private", workers=1, secret=secret) as ring,
+    ):
+        ring.allreduce({"w": np.ones(1, np.float32)})
+        monitor = Monitor(Observer(store.url, "default", secret))
+        until(lambda: monitor.look() or monitor.status.metrics)
+    with Server("0.0.0.0", 0, monitor) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        answer = ask(server.url, "GET", "/status.json")
+
+        def is_named(path, password):
+            login = base64.b64encode(f"ringsum:{password}".encode()).decode()
+            headers = {"Authorization": f"Basic {login}"} if password else {}
+            return b"private" in ask(server.url, "GET", path, headers=headers)
+
+        paths, passwords = ("/status.json", "/page.json"), (None, "wrong", server.password)
+        named = [[is_named(path, each) for each in passwords] for path in paths]
         server.shutdown()
-    assert b"a-private-name" not in answer
+    assert named == [[False, False, True]] * 2
+
+
+@needs_root
+def test_the_status_page_stays_on_loopback_without_a_secret(own_loopback, monkeypatch):
+    monkeypatch.delenv("RINGSUM_SECRET", raising=False)
+    with pytest.raises(ValueError, match="16 characters"):
+        Server("0.0.0.0", 0, Monitor(Observer("ringsum://127.0.0.1:7400", "job"))).server_close()
 
 
 @is_open("etcds-values-are-readable")

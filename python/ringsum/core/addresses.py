@@ -48,3 +48,10 @@ def _ip_of(host: str) -> str:
         raise ValueError(
             f"{host!r} is no known host, and none of the cards {', '.join(cards)}. {_FORMS}"
         ) from None
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

@@ -3,7 +3,6 @@
 A call raises `ConnectionError` if the store does not answer, and `PermissionError` if it refuses.
 """
 
-import hmac
 import json
 import os
 import zlib
@@ -11,6 +10,7 @@ from typing import Any
 
 from ringsum import _core
 from ringsum.core.errors import SettingError
+from ringsum.core.secret import tag
 from ringsum.launch.roster import Outcome, Report, Roster, Seat
 
 AGENTS_A_BUCKET = 32
@@ -20,14 +20,14 @@ AGENTS_A_BUCKET = 32
 class Board:
     def __init__(self, url: str, job: str, secret: str | None = None) -> None:
         self.url, self.job = url, job
-        self.secret = secret or os.environ.get("RINGSUM_SECRET") or _core.own_secret()
+        self.secret = secret or os.environ.get("RINGSUM_SECRET", "")
+        """Empty for this user's own, which the core keeps to loopback."""
         try:
             self._store = _core.Store(url, self.secret)
         except ValueError as error:
             raise SettingError(f"the coordinator cannot be {url!r}: {error}") from None
         # On etcd, an agent with a wrong secret must not overwrite the roster that it cannot verify.
-        tag = hmac.digest(self.secret.encode(), b"agents 2", "sha256")[:6].hex()
-        self._key = f"ringsum/{job}/agents-{tag}"
+        self._key = f"ringsum/{job}/agents-{tag('agents 2', self.secret)[:12]}"
         self._version: int | None = None
         self._roster: Roster | None = None
 

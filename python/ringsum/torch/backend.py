@@ -18,6 +18,7 @@ from ringsum.core.joining import join
 from ringsum.core.settings import resolve
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.group import NAME, Group
+from ringsum.torch.meeting import is_confined_to_loopback, signed, store_on_loopback, verified
 
 __all__ = ["NAME", "Group", "init", "joined_late", "place"]
 
@@ -27,9 +28,21 @@ _worlds = itertools.count()
 
 def init(timeout: timedelta | None = None) -> None:
     """Makes a default group on this backend, with or without MASTER_ADDR, unless there is one."""
-    if not dist.is_initialized():
-        is_usual = {"MASTER_ADDR", "MASTER_PORT", "RANK", "WORLD_SIZE"} <= os.environ.keys()
-        dist.init_process_group(NAME, "env://" if is_usual else f"{NAME}://", timeout)
+    if dist.is_initialized():
+        return
+    env = os.environ
+    is_confined = is_confined_to_loopback()
+    if is_confined:
+        # Gloo would listen wherever this machine's name leads.
+        env.setdefault("GLOO_SOCKET_IFNAME", "lo")
+    if not {"MASTER_ADDR", "MASTER_PORT", "RANK", "WORLD_SIZE"} <= env.keys():
+        dist.init_process_group(NAME, f"{NAME}://", timeout)
+    elif is_confined and env.get("TORCHELASTIC_USE_AGENT_STORE") != "True":
+        rank, size = int(env["RANK"]), int(env["WORLD_SIZE"])
+        store = store_on_loopback(int(env["MASTER_PORT"]), rank, size, timeout)
+        dist.init_process_group(NAME, timeout=timeout, world_size=size, rank=rank, store=store)
+    else:
+        dist.init_process_group(NAME, "env://", timeout)
 
 
 def place() -> dict[str, Any]:
@@ -80,8 +93,9 @@ def _job_of_rank_0(group: Any, own: str) -> str:
         return own
     if group.group_rank == 0:
         is_named = os.environ.get("RINGSUM_JOB")
-        group.store.set("job", own if is_named else launchers.name_for_a_group(group.group_size))
-    return str(group.store.get("job").decode())
+        job = own if is_named else launchers.name_for_a_group(group.group_size)
+        group.store.set("job", signed(job))
+    return verified(group.store.get("job"))
 
 
 _NO_STORE = "no store"

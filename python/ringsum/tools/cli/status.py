@@ -29,7 +29,8 @@ def status(
         bool, typer.Option("--serve", help="Serve a web page, and /metrics for Prometheus.")
     ] = False,
     listen: Annotated[
-        str, typer.Option(metavar="HOST:PORT", help="For --serve. It asks for no password.")
+        str,
+        typer.Option(metavar="HOST:PORT", help="For --serve. Beyond loopback it has a password."),
     ] = "127.0.0.1:7401",
 ) -> None:
     """Show a job's ring, its pace, and who holds it up. The secret comes from RINGSUM_SECRET.
@@ -63,7 +64,7 @@ def find(coordinator: str | None, job: str | None) -> Observer:
 
 
 def _serve(observer: Observer, listen: str) -> NoReturn:
-    from ringsum.tools.watch.server import Server
+    from ringsum.tools.watch.server import USER, Server
 
     monitor = Monitor(observer)
     try:
@@ -73,6 +74,8 @@ def _serve(observer: Observer, listen: str) -> NoReturn:
         raise typer.BadParameter(f"{listen}: {error}", param_hint="--listen") from None
     threading.Thread(target=server.serve_forever, daemon=True).start()
     typer.echo(f"serving {server.url}")
+    if server.password:
+        typer.echo(f"user {USER}, password {server.password}")
     while True:
         time.sleep(LOOK_EVERY_SECONDS)
         monitor.look()

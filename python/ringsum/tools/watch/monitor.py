@@ -17,14 +17,14 @@ _POINTS_KEPT = 1800
 
 class Monitor:
     def __init__(self, observer: Observer) -> None:
-        self._observer = observer
+        self.observer = observer
         self._points: deque[dict[str, float | None]] = deque(maxlen=_POINTS_KEPT)
         self._plotted_step = -1
         self._lock = threading.Lock()
         self.look()
 
     def look(self) -> None:
-        status = self._observer.look()
+        status = self.observer.look()
         with self._lock:
             self.status = status
             if status.ring and status.metrics:

@@ -1,20 +1,25 @@
 """Serves the page, the status as JSON, and the metrics. No request reaches the job itself."""
 
+import base64
+import hmac
 import json
 import socket
 from dataclasses import asdict
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib.resources import files
-from ipaddress import ip_address
 from urllib.parse import urlsplit
 
 from prometheus_client import CollectorRegistry
 from prometheus_client.exposition import choose_encoder
 
+from ringsum import _core
+from ringsum.core.addresses import is_loopback
+from ringsum.core.secret import tag
 from ringsum.tools.watch.metrics import StatusCollector
 from ringsum.tools.watch.monitor import Monitor
 
+USER = "ringsum"
 _FILES = {
     "/": ("index.html", "text/html; charset=utf-8"),
     "/page.css": ("page.css", "text/css"),
@@ -25,11 +30,19 @@ _FILES = {
 class Server(ThreadingHTTPServer):
     def __init__(self, host: str, port: int, monitor: Monitor) -> None:
         self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        super().__init__((host, port), _Handler)
+        address = socket.getaddrinfo(host, port, self.address_family)[0][4][0]
+        self.is_private = is_loopback(str(address))
+        secret = monitor.observer.secret or ""
+        if not self.is_private and len(secret) < _core.SHORTEST_SECRET:
+            raise ValueError(
+                f"beyond loopback it needs a RINGSUM_SECRET of {_core.SHORTEST_SECRET} characters "
+                "or more, from which its password is made"
+            )
+        self.password = None if self.is_private else tag("the status page", secret)[:32]
+        super().__init__((str(address), port), _Handler)
         self.monitor = monitor
         self.metrics = CollectorRegistry()
         self.metrics.register(StatusCollector(lambda: monitor.status))
-        self.is_private = _is_loopback(str(self.server_address[0]))
         self.url = f"http://{f'[{host}]' if ':' in host else host}:{self.server_port}/"
 
 
@@ -41,8 +54,12 @@ class _Handler(BaseHTTPRequestHandler):
         path, monitor = urlsplit(self.path).path, self.server.monitor
         host = urlsplit(f"//{self.headers.get('Host', '')}").hostname or ""
         # Otherwise any web site could read this one, by pointing a name of its own at 127.0.0.1.
-        if self.server.is_private and not _is_loopback(host):
+        if self.server.is_private and not is_loopback(host):
             self.send_error(HTTPStatus.FORBIDDEN, "this server answers only to localhost")
+        elif not self._has_the_password():
+            self.send_response(HTTPStatus.UNAUTHORIZED)
+            self.send_header("WWW-Authenticate", 'Basic realm="ringsum status"')
+            self.end_headers()
         elif path in _FILES:
             name, kind = _FILES[path]
             self._send((files(__package__) / "page" / name).read_bytes(), kind)
@@ -56,6 +73,11 @@ class _Handler(BaseHTTPRequestHandler):
         else:
             self.send_error(HTTPStatus.NOT_FOUND)
 
+    def _has_the_password(self) -> bool:
+        wanted = b"Basic " + base64.b64encode(f"{USER}:{self.server.password}".encode())
+        given = self.headers.get("Authorization", "").encode()
+        return self.server.password is None or hmac.compare_digest(given, wanted)
+
     def _send(self, body: bytes, kind: str) -> None:
         self.send_response(HTTPStatus.OK)
         self.send_header("Content-Type", kind)
@@ -67,10 +89,3 @@ class _Handler(BaseHTTPRequestHandler):
 
     def log_message(self, format: str, *args: object) -> None:
         """A line for each poll would bury everything else."""
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"

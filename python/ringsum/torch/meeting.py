@@ -6,7 +6,8 @@ import socket
 from contextlib import suppress
 from datetime import timedelta
 
-import torch.distributed as dist
+from torch._C._distributed_c10d import TCPStore
+from torch.distributed.constants import default_pg_timeout
 
 from ringsum import _core
 from ringsum.core.addresses import is_loopback
@@ -22,18 +23,16 @@ def is_confined_to_loopback() -> bool:
     return is_weak or meets_here
 
 
-def store_on_loopback(port: int, rank: int, size: int, timeout: timedelta | None) -> dist.TCPStore:
+def store_on_loopback(port: int, rank: int, size: int, timeout: timedelta | None) -> TCPStore:
     """Unless it is handed a socket, it listens on every address, whichever it is given."""
     _refuse_a_distant_coordinator(rank, size)
-    host, wait = "127.0.0.1", timeout or dist.default_pg_timeout
+    host, wait = "127.0.0.1", timeout or default_pg_timeout
     listener = None
     if rank == 0:
         # If the port is taken, PyTorch shares this process's earlier store, or says so.
         with suppress(OSError):
             listener = socket.create_server((host, port)).detach()
-    return dist.TCPStore(
-        host, port, size, rank == 0, wait, multi_tenant=True, master_listen_fd=listener
-    )
+    return TCPStore(host, port, size, rank == 0, wait, multi_tenant=True, master_listen_fd=listener)
 
 
 def _refuse_a_distant_coordinator(rank: int, size: int) -> None:

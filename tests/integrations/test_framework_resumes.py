@@ -47,6 +47,7 @@ def test_a_checkpoint_of_an_earlier_release_ends_its_epoch_in_that_order(version
         "trainer_refuses_lengths_with_a_sampler_of_the_scripts",
         "lightning_ends_the_update_in_which_sigterm_comes",
         "lightning_shows_sigterm_to_every_workers_hooks",
+        "lightning_shows_sigterm_to_the_training_step_in_which_it_comes",
         "lightning_shows_sigterm_in_a_validation_and_ends_after_it",
         "lightning_ends_a_test_after_the_batch_in_which_sigterm_comes",
         "lightning_resumes_where_one_workers_cycle_of_a_stream_has_ended",

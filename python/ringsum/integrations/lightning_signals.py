@@ -22,7 +22,9 @@ def answer_between_steps(trainer: pl.Trainer) -> None:
     """Lightning has no hooks at these places, so the loops' methods get them."""
     answers, steps = _Answers(trainer), trainer.fit_loop.epoch_loop
     vars(trainer._signal_connector)["_sigterm_notifier_fn"] = answers.note
-    vars(steps.batch_progress)["increment_processed"] = answers.end_update
+    vars(steps.batch_progress).update(
+        increment_ready=answers.begin_batch, increment_processed=answers.end_update
+    )
     vars(steps.val_loop).update(run=answers.validate, _evaluation_step=answers.validate_batch)
     vars(steps)["on_advance_end"] = answers.end_batch
     vars(trainer.fit_loop)["on_advance_end"] = answers.end_epoch
@@ -40,6 +42,7 @@ class _Answers:
     def __init__(self, trainer: pl.Trainer) -> None:
         self._trainer, self._steps = trainer, trainer.fit_loop.epoch_loop
         self._agreed: set[int] = set()
+        self._is_in_a_batch = False
         self._is_cut_short = False
         """The script has answered SIGTERM with `should_stop`, so the fit has not finished."""
 
@@ -47,10 +50,18 @@ class _Answers:
         if is_fit := self._trainer.state.fn == "fit":
             signals.note(number)
         # Workers cannot agree inside an evaluation, in which some may have more batches.
-        if not is_fit or self._trainer.validating:
+        if not is_fit or self._trainer.validating or self._is_in_a_batch:
+            self._trainer._signal_connector.received_sigterm = True
+
+    def begin_batch(self) -> None:
+        """Until the update has ended, a worker sees its own signal, as under DDP."""
+        type(progress := self._steps.batch_progress).increment_ready(progress)
+        self._is_in_a_batch = True
+        if signals.has_come(signal.SIGTERM):
             self._trainer._signal_connector.received_sigterm = True
 
     def end_update(self) -> None:
+        self._is_in_a_batch = self._trainer._signal_connector.received_sigterm = False
         type(progress := self._steps.batch_progress).increment_processed(progress)
         if not self._steps._should_accumulate():
             self._agree()

@@ -20,6 +20,10 @@ def note(number: int, *_: object) -> None:
     _received.add(number)
 
 
+def has_come(number: int) -> bool:
+    return number in _received
+
+
 def forget(number: int) -> None:
     _received.discard(number)
 

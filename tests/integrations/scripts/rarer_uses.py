@@ -260,6 +260,23 @@ def lightning_shows_sigterm_to_every_workers_hooks():
     assert torch.load("paused.ckpt")["global_step"] == 2
 
 
+def lightning_shows_sigterm_to_the_training_step_in_which_it_comes():
+    class Preempted(Module):
+        def training_step(self, batch, index):
+            if index == 2:
+                signal.raise_signal(signal.SIGTERM)
+            seen.append(self.trainer.received_sigterm)
+            if self.trainer.received_sigterm:
+                self.trainer.save_checkpoint("paused.ckpt")
+            return super().training_step(batch)
+
+    seen = []
+    with pytest.raises(SystemExit) as ended:
+        new_trainer(max_epochs=2, accumulate_grad_batches=2).fit(Preempted(), swept.loader())
+    assert (ended.value.code, seen) == (143, [False, False, True, True])
+    assert torch.load("paused.ckpt")["global_step"] == 1
+
+
 def lightning_shows_sigterm_in_a_validation_and_ends_after_it():
     class Preempted(Module):
         def validation_step(self, batch, index):

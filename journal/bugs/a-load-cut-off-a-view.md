@@ -6,8 +6,8 @@
 
 **Cause.** First tensors were known by `id`, and every replaced one was taken for a constant.
 
-**Fix.** They are followed by their memory, and one that the saving job had freed is filled too. A copy that is taken in the very round of that replacement still misses it.
+**Fix.** They are followed by their memory, and one that the saving job had freed is filled too. **Still open** for such a replaced tensor, in a running worker that takes a copy, and by reading in a copy of the very round of its first replacement. It may by then be a constant.
 
 **Cost.** See [the design](../loading-a-scripts-objects.md).
 
-**Test.** `test_a_shared_tensor_is_filled_however_its_object_gives_it`, `test_a_save_in_the_step_that_replaces_a_tensor_resumes_as_if_unbroken`.
+**Test.** `test_a_shared_tensor_is_filled_however_its_object_gives_it`, `test_a_save_in_the_step_that_replaces_a_tensor_resumes_as_if_unbroken`. `test_a_running_workers_copy_fills_a_tensor_that_was_replaced_for_all_its_holders` is expected to fail.

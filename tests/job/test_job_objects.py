@@ -168,6 +168,17 @@ class ReplacedForAll(Shared):
             self.one = self.held = self.one + 1
 
 
+class TiedAtFirst(Shared):
+    def __init__(self):
+        super().__init__()
+        self.one = self.other
+
+    def step(self, step):
+        if not step:
+            self.one, self.other = self.one.clone(), self.other.clone()
+        self.one += step > 2
+
+
 class Overlapping(Shared):
     def __init__(self):
         self.one = self.held = torch.ones(2)
@@ -194,7 +205,7 @@ class MovedByAScore(Shared):
 
 
 KINDS = [Copying, Swapping, SwappingAndCopying, Zeroing, ZeroingLayer, ExtraState, Tied]
-KINDS += [ReplacedForAll, Overlapping, Staged, StagedAndCloning, MovedByAScore]
+KINDS += [TiedAtFirst, ReplacedForAll, Overlapping, Staged, StagedAndCloning, MovedByAScore]
 
 
 @pytest.mark.parametrize(
@@ -263,3 +274,15 @@ def test_a_scheduler_that_is_not_declared_resumes_or_is_refused(launch):
     if launch(variant(Forgetting, steps=2), 1).codes() == [0]:
         result = launch(variant(Forgetting, steps=4), 1).ends().result()
         assert result[0]["param_groups"][0]["lr"] == 0.01 / 16
+
+
+@is_open("a-load-cut-off-a-view")
+def test_a_running_workers_copy_fills_a_tensor_that_was_replaced_for_all_its_holders():
+    ahead, late = ReplacedForAll(), ReplacedForAll()
+    theirs, ours = state_with(ahead), state_with(late)
+    for each in ahead, ahead, late:
+        each.step(1)
+    theirs.tensors()
+    theirs.note_freed(theirs.newly_freed())
+    copy(theirs, ours)
+    assert late.shown() == ahead.shown()

@@ -87,29 +87,27 @@ class FirstTensors:
         self.freed = [*dict.fromkeys(self.freed + new)]
 
     def now(self) -> dict[Keys, Keys]:
-        if self._firsts:
-            before, self._seen = self._seen, self._present()
-            was = {at: memory_of(part) for at, part in before.items()}
-            moved = {was[at]: first for at, first in self._origins.items() if at in was}
-            origins = {}
-            for at, part in self._seen.items():
-                if (memory := memory_of(part)) == was.get(at):
-                    origins[at] = self._origins.get(at)
-                elif (first := self._firsts.get(memory)) and first[0]() is _storage(part):
-                    origins[at] = moved.get(memory, first[1])
-                else:
-                    origins[at] = moved.get(memory)
-            ordered = sorted(origins.items(), key=repr)
-            self._origins = {at: first for at, first in ordered if first is not None}
+        before, self._seen = self._seen, self._followed()
+        was = {at: memory_of(part) for at, part in before.items()}
+        moved = {was[at]: first for at, first in self._origins.items() if at in was}
+
+        def origin(at: Keys) -> Keys | None:
+            if (memory := memory_of(self._seen[at])) == was.get(at):
+                return self._origins.get(at)
+            return moved.get(memory, self._first_key(self._seen[at]))
+
+        found = ((at, origin(at)) for at in sorted(self._seen, key=repr))
+        self._origins = {at: first for at, first in found if first is not None}
         return self._origins
 
     def homes(self, origins: Mapping[Keys, Keys]) -> dict[Keys, Any]:
-        ours = self.now()
-        parts = {first: self._seen[at] for at, first in ours.items()}
-        kept = {*origins.values()}
-        unused = {at: self._seen[at] for at in self.freed if at in ours and ours[at] not in kept}
+        ours, present = self.now(), self._present() if self._firsts else {}
+        firsts = {at: ours.get(at, self._first_key(part)) for at, part in present.items()}
+        parts = {first: present[at] for at, first in firsts.items()}
+        taken = {None, *origins.values()}
+        unused = {at: present[at] for at in self.freed if firsts.get(at) not in taken}
         return unused | {
-            at: self._seen[at] if ours.get(at) == first else parts[first]
+            at: present[at] if firsts.get(at) == first else parts[first]
             for at, first in origins.items()
             if first in parts
         }
@@ -117,7 +115,15 @@ class FirstTensors:
     def adopt(self, origins: Mapping[Keys, Keys]) -> None:
         """Whichever tensors are under those keys now stand for the first ones."""
         self._origins = dict(origins)
-        self._seen = self._present() if self._firsts else {}
+        self._seen = self._followed()
+
+    def _first_key(self, part: Any) -> Keys | None:
+        storage, at = self._firsts.get(memory_of(part), (None, None))
+        return at if storage and storage() is _storage(part) else None
+
+    def _followed(self) -> dict[Keys, Any]:
+        """Nothing once all are freed, since a `state_dict()` that makes copies may be slow."""
+        return self._present() if self._origins or len(self.freed) < len(self._watched) else {}
 
     def _present(self) -> dict[Keys, Any]:
         return {at: part for at, part in dense_parts(state_of(self._owner)) if at not in self._own}

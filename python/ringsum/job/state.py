@@ -107,9 +107,9 @@ class State:
         )
         for name, firsts in self._firsts.items():
             firsts.freed = freed.get(name, [])
+        self._theirs = dict(origins)
         # 0.2.0 did not say which of an object's tensors were its first, and filled them all.
         origins |= {k: each.now() for k, each in self._firsts.items() if k not in origins}
-        self._theirs = origins
         self._homes = {k: each.homes(origins.get(k, {})) for k, each in self._origins.items()}
         ours = {k: rooms_of(each) for k, each in self._objects.items()}
         for name, homes in self._homes.items():
@@ -134,12 +134,18 @@ class State:
             with blaming(f"loading the job's {name} into this script's"):
                 value = saved if _IS_ORDERED in incoming else in_order(saved, _keys_of(each))
                 keys = [*value] if type(value) is dict else []
-                load_into(each, value, self._homes.get(name), former)
+                load_into(each, value, self._sure_homes(name), former)
                 self._orders[name] = [] if _keys_of(each) in ([], keys) else keys
         for name, each in self._origins.items():
-            each.adopt(self._theirs.get(name, {}))
-        self._before_work = {name: self._theirs[name] for name in self._before_work}
+            if name in self._theirs:
+                each.adopt(self._theirs[name])
+        self._before_work = {name: self._firsts[name].now() for name in self._before_work}
         self._homes = {}
+
+    def _sure_homes(self, name: str) -> dict[Keys, Any] | None:
+        """Not those that merely had room, which two keys of equal values must not come to share."""
+        homes, origins = self._homes.get(name), self._theirs.get(name, {})
+        return homes and {at: home for at, home in homes.items() if at in origins}
 
 
 def load_checkpoint(

@@ -114,7 +114,7 @@ def _at_risk(each: Any, value: Any) -> dict[Keys, Any]:
     if _is_pytorchs(each.load_state_dict):
         layers = each.named_modules() if isinstance(each, nn.Module) else ()
         own = tuple(name for name, it in layers if not _is_pytorchs(private.loader_of(it)))
-        paths = {at: str(at[0]) for at in parts}
+        paths = {at: str(at[0]) for at in parts if at}
         parts = {
             at: parts[at]
             for at, path in paths.items()

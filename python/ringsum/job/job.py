@@ -149,6 +149,7 @@ class Job:
         self._running: tuple[Machine, Checkpoints, Rounds] | None = None
         self._drill = drill = Drill.ordered()
         if drill:
+            self._options.pop("record", None)
             self._location, self._sinks = drill.folder, sinks_for(drill.write)
             self._objects["(drill)"], self._options["straggler_wait"] = drill.made, math.inf
             self.every(lambda: drill.after_step(self), steps=1)

@@ -17,5 +17,7 @@ If they are the old ones, filled, then a constant that the object merely pointed
    between two looks. What work does to them is overlooked, since only some workers do it. When memory is freed differs among workers, so a round's note carries that.
 2. **A load that changes what it was handed is repeated with separate copies of that.** It is then what `torch.load` gives. Nothing is inferred about the script's code.
 
-**Cost.** For an object with tensors that is no module, each round calls `state_dict()` twice more. A load by the script's own code has a spare copy of those tensors on the host.
+**Cost.** For an object with tensors that is no module, each round calls `state_dict()` twice more. With 2,000 tensors that took 24 ms of processor time a round,
+and the look for freed ones 0.2 ms, beside 48 ms for the two encodings that the checks already make (means of 30, on a busy machine). A note names a freed tensor only until one round has carried it.
+A load by the script's own code has a spare copy of those tensors on the host.
 A save waits one round if a first tensor has left the state since the last.

@@ -217,3 +217,21 @@ def test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded(launch, is
 def test_a_new_setting_of_a_scripts_own_scheduler_is_noticed(launch):
     launch(variant(one(Own), steps=RESUMED), 1).ends()
     assert "scheduler.half_life" in launch(one(Own, half_life=9), 1).ends(BROKEN).output()
+
+
+def test_new_shares_of_a_mix_give_an_endless_stream_no_seed_again(launch):
+    class Mixed(Script):
+        epochs, micro_batches = None, 1
+
+        def data(self):
+            finite = Stream([0], lambda _: torch.arange(8).split(2), key=list)
+            return Stream.mix({Stream.endless(self.read, batches=2): self.share, finite: 1})
+
+        def read(self, seed):
+            self.record("seed", seed=seed, share=self.share)
+            return torch.arange(8).split(2)
+
+    launch(variant(Mixed, share=4, steps=8), 1).ends()
+    crew = launch(variant(Mixed, share=3, steps=16), 1, RINGSUM_ACCEPT="data").ends()
+    old, new = ({e["seed"] for e in crew.events("seed") if e["share"] == each} for each in (4, 3))
+    assert new and not new & old

@@ -324,3 +324,16 @@ def test_an_outage_costs_none_of_an_epochs_last_shards_though_a_cache_has_the_re
     crew = launch(variant(Unmounting, data=data, epochs=1), 1)
     crew.wait_for(lambda: dropped(crew) or crew.output().count("has failed") >= 6)
     assert not dropped(crew)
+
+
+def test_a_resume_outlasts_an_outage_of_an_evaluation_that_it_could_not_sample(launch, tmp_path):
+    def add_tasks(self):
+        valid = Stream([(0, 4), (4, 8)], lambda shard: stored(in_pairs(shard)), key=list)
+        self.job.evaluate("valid", lambda items: {"items": len(items)}, valid, steps=2)
+
+    launch(variant(Script, add_tasks=add_tasks, steps=2), 2).ends()
+    (tmp_path / "away").touch()
+    crew = launch(variant(Script, add_tasks=add_tasks, steps=4), 2)
+    crew.wait_for(lambda: crew.output().count("has failed") >= 24)
+    records = through_an_outage(crew).events("log")
+    assert {each["valid"]["items"] for each in records if "valid" in each} == {8}

@@ -286,3 +286,12 @@ def test_a_running_workers_copy_fills_a_tensor_that_was_replaced_for_all_its_hol
     theirs.note_freed(theirs.newly_freed())
     copy(theirs, ours)
     assert late.shown() == ahead.shown()
+
+
+def test_an_object_whose_state_has_the_models_parameters_keeps_the_very_same():
+    def state(model, part):
+        part.one, part.other = model.parameters()
+        return State({"model": model, "part": part})
+
+    copy(state(nn.Linear(2, 2), Shared()), state(model := nn.Linear(2, 2), part := Shared()))
+    assert part.one is model.weight and part.other is model.bias

@@ -121,7 +121,9 @@ class Ledger:
             self.hands = np.full((len(self.seats), *self._shape), _NONE)
             self.pool, self.orders = np.full((0, self._shape[-1]), _NONE), {}
             self._catalogue.places = {}
-            self.cursors = np.array([[self.epoch, 0]] * self._shape[0])
+            # An endless source has no epoch to start again, and goes on with seeds that are new.
+            self.cursors = np.array([[self.epoch, self.cursors[:, 1].max()]] * self._shape[0])
+            self.cursors[self._finite, 1] = 0
         elif self.hands.shape[1:] != self._shape:
             self._give_back(self.hands)
             self.hands = np.full((len(self.seats), *self._shape), _NONE)
@@ -439,7 +441,7 @@ class Ledger:
         taken = [self._from_pool(source, most, last_epoch)]
         epoch, place = self.cursors[source].tolist()
         while (most := most - len(taken[-1])) and epoch <= last_epoch and (place or may_list):
-            if not place:
+            if not place or (source, epoch) not in self.orders:
                 self._open(source, epoch)
             self._check_order(source, epoch)
             count = self._catalogue.count(source, epoch)

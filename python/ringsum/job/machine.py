@@ -289,6 +289,7 @@ class Machine:
         if has_new_data := bool(changed & {"data", "seed"}) or self._sample.is_new():
             self._failures.forget(self.recipe.catalogue.name)
         self._sample.resume(has_new_data=has_new_data)
+        self._scored_samples.resume()
         if self.ledger.has_other_turns:
             course.turn = 0
         self.ledger.to_skip += start.skip_batches

@@ -132,6 +132,14 @@ class ScoredSamples:
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._loaded = state
 
+    def resume(self) -> None:
+        """Data that the checkpoint's run could read is in an outage if it fails now."""
+        self._runs = {
+            name: found
+            | {"readable": max(found["readable"], self._loaded.get(name, found)["readable"])}
+            for name, found in self._runs.items()
+        }
+
     def readable(self, name: str) -> Readable:
         return Readable(max(each[name]["readable"][0] for each in (self._runs, self._ours)))
 

@@ -10,7 +10,7 @@ DEVELOP := .venv/bin/maturin develop --release
 NEXTEST := "$$(scripts/install-conda cargo-nextest=0.9.132)/bin/cargo-nextest" nextest run --workspace
 TIMED_CRATES := package(=ringsum) | package(=ringsum-secure) | package(=ringsum-store)
 LAB_PACKAGES := etcd-server iproute2 nftables openmpi-bin
-FLEET_PACKAGES := bubblewrap etcd-client munge openssl slurm-client slurmctld slurmd
+FLEET_PACKAGES := bubblewrap etcd-client munge openssl slurm-client slurmctld slurmd strace
 SPEECH_PACKAGES := $(foreach language,en es fr it ru,asterisk-core-sounds-$(language)-wav)
 SPEECH_PACKAGES += $(SPEECH_PACKAGES:-wav=)
 # A test starts several processes of its own. On one core this is 0: one test at a time.

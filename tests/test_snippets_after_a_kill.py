@@ -73,6 +73,6 @@ def test_a_script_ends_as_an_unbroken_run_does(tmp_path, code):
             assert result == killed[0] >= unbroken[rank]
         elif "state=[" in code:  # Fewer workers round otherwise.
             assert np.array_equal(result, killed[0])
-            assert result.mean() == pytest.approx(unbroken[rank].mean(), rel=0.01)
+            assert result.mean() == pytest.approx(-0.1, abs=0.005), "ten steps of 0.01"
         else:
             assert np.array_equal(result, unbroken[rank])

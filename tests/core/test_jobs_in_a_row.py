@@ -1,11 +1,14 @@
 """A restart begins with its script's first job, and must not enter a later one that is like it."""
 
+import os
 import shlex
 import subprocess
 import sys
+from contextlib import suppress
 
 import pytest
 from lockstep_crew import SECRET, Crew, answers, ask, tell
+from open_bugs import given, is_open
 from ringsum.tools.watch import Observer
 from support import until
 
@@ -59,34 +62,46 @@ def test_a_restart_does_not_enter_a_second_job_that_has_processes_of_its_own(cre
     assert REFUSAL in str(ask(crew.start([2]), JOIN))
 
 
+def cd(monkeypatch, folder):
+    monkeypatch.chdir(folder)
+    monkeypatch.setenv("PWD", str(folder))
+
+
 def run_commands(crew, monkeypatch, *folders):
     """As a shell would, each in a folder of its own. The last is left running."""
     workers = []
     for folder in folders:
         ask(workers, "steps(1), ring.close()")
         (crew.folder / folder).mkdir(exist_ok=True)
-        monkeypatch.chdir(crew.folder / folder)
+        cd(monkeypatch, crew.folder / folder)
         workers = crew.launch(3, lockstep=False)
     return workers
 
 
 @pytest.mark.parametrize(
     ("commands", "restarts", "is_refused"),
-    [("ab", "a", True), ("abc", "a", True), ("ab", "b", False), ("aba", "a", False)],
+    [
+        ("ab", "a", True),
+        ("abc", "a", True),
+        ("ab", "b", False),
+        ("aba", "a", False),
+        ("abb", "a", True),
+        ("abb", "b", False),
+    ],
 )
 def test_a_shells_finished_command_does_not_enter_a_later_ones_job(
     crew, monkeypatch, commands, restarts, is_refused
 ):
     lose_the_last(workers := run_commands(crew, monkeypatch, *commands))
     tell(workers, "steps(10**6)")
-    monkeypatch.chdir(crew.folder / restarts)
+    cd(monkeypatch, crew.folder / restarts)
     assert (REFUSAL in str(ask(crew.start([2]), JOIN))) == is_refused
 
 
 def test_a_shells_finished_command_does_not_found_the_next_ones_job(crew, monkeypatch):
     ask(run_commands(crew, monkeypatch, "a"), "steps(1), ring.close()")
     restart = crew.start([2])
-    monkeypatch.chdir(crew.folder)
+    cd(monkeypatch, crew.folder)
     tell(crew.start([0, 1]), JOIN)
     assert REFUSAL in str(ask(restart, JOIN))
 
@@ -94,7 +109,7 @@ def test_a_shells_finished_command_does_not_found_the_next_ones_job(crew, monkey
 def test_a_lost_worker_with_a_command_of_its_own_does_not_found_the_next_job(crew, monkeypatch):
     def start(command, rank):
         (folder := crew.folder / f"{command}{rank}").mkdir(exist_ok=True)
-        monkeypatch.chdir(folder)
+        cd(monkeypatch, folder)
         return crew.start([rank])[0]
 
     ask(workers := [start("a", rank) for rank in range(3)], JOIN)
@@ -132,3 +147,89 @@ def test_a_launchers_restart_does_not_enter_the_second_job_of_a_script_or_shell(
     assert REFUSAL in done.stderr
     folds_and_runs = {tuple(line.split()[1:]) for line in done.stdout.splitlines()}
     assert sorted(fold for fold, _ in folds_and_runs) == ["first", "second"]
+
+
+TRAINS = """
+import multiprocessing, os, pathlib, sys, tempfile, time, numpy, ringsum
+here, rank, (how, *folds) = pathlib.Path(__file__).parent, os.environ["RANK"], sys.argv[1:]
+
+def train(fold):
+    if how == "moves":
+        os.chdir(tempfile.mkdtemp(dir=here))
+    ring = ringsum.join({"w": (1,)}, bits=32, stateless=True, lockstep=how == "lockstep")
+    for count in range(10**6):
+        step = ring.allreduce({"w": numpy.full(1, fold, "f")})
+        assert step.sums["w"][0] == fold * len(step.members), "the jobs have mixed"
+        if (how, fold, rank) == ("leaves", 1, "2"):
+            return ring.leave()
+        if how != "leaves" and (fold, rank) == (100, "2"):
+            os._exit(9)
+        if count == (40 if how == "leaves" else 1 if fold == 1 else -1):
+            break
+        time.sleep(0.05)
+    if how != "returns":
+        ring.close()
+    if (how, rank) == ("lockstep", "2"):
+        os._exit(9)
+
+if __name__ == "__main__":
+    for fold in map(int, folds or [os.environ["FOLD"]]):
+        if how == "spawns":
+            child = multiprocessing.get_context("spawn").Process(target=train, args=[fold])
+            child.start()
+            child.join()
+            sys.exit(child.exitcode)
+        train(fold)
+"""
+
+
+@pytest.fixture
+def start_shell(crew):
+    def start(rank, line):
+        env = {"RANK": str(rank), "WORLD_SIZE": "3", "RINGSUM_SECRET": SECRET}
+        env |= {"RINGSUM_COORDINATOR": crew.coordinator.url, "RINGSUM_STATE_DIR": str(crew.folder)}
+        line = line.format(f"{sys.executable} {crew.folder}/train.py")
+        options = {"stderr": subprocess.PIPE, "text": True, "start_new_session": True}
+        shells.append(subprocess.Popen(line, shell=True, env=os.environ | env, **options))
+        return shells[-1]
+
+    shells = []
+    (crew.folder / "train.py").write_text(TRAINS)
+    yield start
+    for shell in shells:
+        with shell, suppress(ProcessLookupError):
+            os.killpg(shell.pid, 9)
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "{0} returns 1 100",
+        "{0} lockstep 1 100",
+        "{0} spawns 1 && {0} spawns 100",
+        "{0} moves 1 && {0} moves 100",
+    ],
+)
+def test_a_restart_is_kept_from_the_second_job_however_the_script_is_written(start_shell, line):
+    shells = [start_shell(rank, line) for rank in range(3)]
+    assert shells[2].wait() == 9
+    assert REFUSAL in start_shell(2, line).communicate()[1]
+
+
+@is_open("a-lockstep-restart-founds-the-next-job")
+def test_a_restarted_shell_does_not_found_its_second_lockstep_job(start_shell):
+    line = "{0} lockstep 1 && {0} lockstep 100"
+    given([start_shell(rank, line) for rank in range(3)][2].wait() == 9, "w2 is killed")
+    assert REFUSAL in start_shell(2, line).communicate()[1]
+
+
+def test_a_shells_second_command_does_not_enter_the_job_that_its_first_has_left(start_shell):
+    shells = [start_shell(rank, "{0} leaves 1 && {0} leaves 100") for rank in range(3)]
+    for shell in shells:
+        assert shell.wait() == 0, shell.stderr.read()
+
+
+def test_under_the_launcher_nor_does_the_same_command_with_other_variables(start_shell):
+    line = "sh -c 'FOLD=1 {0} leaves && FOLD=100 {0} leaves'"
+    launcher = start_shell(0, f"{sys.executable} -m ringsum run -n3 -- {line}")
+    assert launcher.wait() == 0, launcher.stderr.read()

@@ -36,6 +36,8 @@ pub struct Config {
     pub number: Option<i64>,
     /// A launcher has numbered this worker.
     pub has_launcher: bool,
+    /// A digest of the command that runs this worker's script.
+    pub command: u32,
     pub host: String,
     pub rack: String,
     /// By default, any port of the address that routes to the coordinator.

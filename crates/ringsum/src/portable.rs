@@ -129,7 +129,7 @@ impl Portable for RunNote {
         let [closed, failed] =
             [closed, failed].map(|all| all.into_iter().map(Incarnation).collect());
         let loss = (is_lost == Some(true)).then(|| Loss::new(Cause::Replaced, []));
-        Self { run, round, closed, failed, last_commit: None, loss }
+        Self { run, round, closed, failed, loss, ..Self::default() }
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use ringsum_protocol::rendezvous::{
-    Action, Event, Orders, Query, Refusal, Rendezvous, Reply, enrol_every,
+    Action, Closed, Event, Orders, Query, Refusal, Rendezvous, Reply, enrol_every,
 };
 use ringsum_protocol::{Founder, Peer, View};
 use ringsum_secure::{random, socket_of};
@@ -25,7 +25,7 @@ use crate::job_config::JobConfig;
 use crate::net::{
     Acceptor, DialError, Identity, Inbound, Patience, Purpose, has_ended_here, has_ended_on,
 };
-use crate::node::{Parts, last_closed};
+use crate::node::Parts;
 use crate::occupancy;
 use crate::orders;
 use crate::registry::Registry;
@@ -55,8 +55,12 @@ pub async fn find_job(
     let dial_timeout = config.dial_timeout().max(enrol_every(config.quorum.workers));
     let (launch, is_lockstep) = (config.launch, config.lockstep.is_some());
     let turn = turns::count(config, None);
+    let closed = match turns::last_closed(config) {
+        None => closed_by_the_last_command(registry, &me.worker).await,
+        closed => closed,
+    };
     let rendezvous = Rendezvous::new(me, config.quorum, job_config, random())
-        .after(Orders { launch, is_lockstep, turn, ..orders::from_env()? }, last_closed(config));
+        .after(Orders { launch, is_lockstep, turn, ..orders::from_env()? }, closed);
     let rendezvous = if was_gone { rendezvous.again() } else { rendezvous };
     let rendezvous = if has_missed_store { rendezvous.after_an_outage() } else { rendezvous };
     let driver = Driver {
@@ -85,6 +89,15 @@ pub async fn find_job(
     };
     registry.note_joined();
     Ok((view, links))
+}
+
+/// Only `ringsum run` tells a shell's commands of one another. Under any other, the store does.
+async fn closed_by_the_last_command(registry: &Registry, me: &Peer) -> Option<Closed> {
+    if me.command == 0 {
+        return None;
+    }
+    let note = registry.note().await.ok().filter(|note| !note.finished_commands.is_empty())?;
+    note.closed_for(me, &*registry.peek_view().await.ok()??)
 }
 
 /// For the end of an error that a wrong address could explain.

@@ -7,12 +7,13 @@ use std::path::PathBuf;
 
 use parking_lot::Mutex;
 use ringsum_protocol::encoding::digest;
-use ringsum_protocol::rendezvous::{Runs, Turn};
+use ringsum_protocol::rendezvous::{Closed, Runs, Turn};
 
 use crate::config::Config;
 use crate::job_config::JobConfig;
 
 /// Each line has a kind of job, a run, and whether that is finished. A run's last line counts.
+/// Others say at which round a worker has closed a run.
 static LINES: Mutex<String> = Mutex::new(String::new());
 
 /// Under `ringsum run`, all the commands of a worker's shell share their lines. Each start is a session.
@@ -22,27 +23,54 @@ fn shared_file() -> Option<PathBuf> {
     Some(PathBuf::from(std::env::var_os("_RINGSUM_REPORTS")?).join(format!("turns-{session}")))
 }
 
-/// In lockstep nobody restarts alone, and a `Job` learns from its folder that it has ended.
+/// A `Job` has none, since it learns from its folder that it has ended.
 fn kind(config: &Config) -> Option<u64> {
-    (config.lockstep.is_none() && config.desk.is_none())
+    config
+        .desk
+        .is_none()
         .then(|| digest(&(&config.coordinator, &config.job, JobConfig::of(config))))
 }
 
-/// See [`Peer::command`](ringsum_protocol::Peer::command).
+/// See [`Peer::command`](ringsum_protocol::Peer::command). A lockstep job has none: it also closes
+/// to pause, and its resume may differ in some hosts' commands alone.
 pub fn command(config: &Config) -> u32 {
-    let words = Vec::from_iter(std::env::args_os());
-    let folder = std::env::current_dir().unwrap_or_default().into_os_string();
-    kind(config).map_or(0, |_| digest(&(words, folder)) as u32 | 1)
+    kind(config).filter(|_| config.lockstep.is_none()).map_or(0, |_| config.command | 1)
 }
 
 pub fn note(config: &Config, run: u64, is_finished: bool) {
     let Some(kind) = kind(config) else { return };
     let line = format!("{kind} {run} {is_finished}\n");
     LINES.lock().push_str(&line);
+    share(&line);
+}
+
+fn share(line: &str) {
     if let Some(path) = shared_file() {
         let file = File::options().create(true).append(true).open(path);
         _ = file.and_then(|mut file| file.write_all(line.as_bytes()));
     }
+}
+
+/// By job and name, since threads may be workers too.
+fn closer(config: &Config) -> String {
+    format!("closed {} ", digest(&(&config.job, &config.name)))
+}
+
+pub fn note_closed(config: &Config, Closed { run, round }: Closed) {
+    let line = format!("{}{run} {round}\n", closer(config));
+    LINES.lock().push_str(&line);
+    if kind(config).is_some() {
+        share(&line);
+    }
+}
+
+/// The last run of its job that a worker of this name has closed, in this process or its shell.
+pub fn last_closed(config: &Config) -> Option<Closed> {
+    let shared = shared_file().and_then(|path| fs::read_to_string(path).ok());
+    let (lines, closer) = (shared.unwrap_or_default() + &LINES.lock(), closer(config));
+    let (run, round) =
+        lines.lines().rev().find_map(|it| it.strip_prefix(&closer)?.split_once(' '))?;
+    Some(Closed { run: run.parse().ok()?, round: round.parse().ok()? })
 }
 
 /// Of the runs other than `current`.

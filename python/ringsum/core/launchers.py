@@ -4,9 +4,12 @@ The script's word comes first, then `RINGSUM_` variables, then the innermost lau
 that did not give a worker its rank says nothing about the size of its job.
 """
 
+import multiprocessing
 import os
 import re
 import socket
+import sys
+import zlib
 from typing import NamedTuple
 
 from ringsum.core.errors import SettingError
@@ -158,6 +161,12 @@ def has_given_a_rank() -> bool:
     """Such a process's second `join` is for its next job, and is no return to the first."""
     named = rank_in(_get("RINGSUM_NAME") or "")
     return bool(_launchers() or _get("RINGSUM_RANK")) or named is not None
+
+
+def command() -> int:
+    """A digest of what a shell ran, and where. The script may since have moved, or spawned us."""
+    words = sys.argv if multiprocessing.parent_process() else sys.orig_argv
+    return zlib.crc32(ascii((words, _get("PWD"))).encode())
 
 
 def is_restart() -> bool:

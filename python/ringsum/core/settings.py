@@ -35,6 +35,7 @@ class Settings:
     rank: int | None
     """The script's, the launcher's, or that of a name like w3."""
     has_launcher: bool
+    command: int
     workers: int
     host: str
     rack: str
@@ -151,6 +152,7 @@ def resolve(*, shares_model: bool = False, **given: Any) -> Settings:
         name=place.name or required("name", str),
         rank=place.rank,
         has_launcher="rank" in said or launchers.has_given_a_rank(),
+        command=launchers.command(),
         workers=workers,
         host=setting("host", str, socket.gethostname()),
         rack=setting("rack", str, ""),

@@ -8,9 +8,10 @@ use crate::view::{Peer, View};
 /// Each worker may have a command of its own, and the list travels in every view.
 const MOST_KEPT: usize = 1024;
 
-/// For a run that `founders` begin after `last`. Nothing is finished once the shell has started over.
+/// For a run that `founders` begin after `last`. A shell that repeats a command has finished
+/// only those before it.
 pub fn finished_before<'a>(
-    mut founders: impl Iterator<Item = &'a Peer>,
+    founders: impl Iterator<Item = &'a Peer>,
     last: &View,
     has_last_finished: bool,
 ) -> Vec<u32> {
@@ -21,9 +22,8 @@ pub fn finished_before<'a>(
             commands.push(worker.command);
         }
     }
-    if founders.any(|founder| commands.contains(&founder.command)) {
-        return Vec::new();
-    }
+    let repeated = founders.filter_map(|it| commands.iter().position(|&old| old == it.command));
+    commands.truncate(repeated.min().unwrap_or(usize::MAX));
     commands.split_off(commands.len().saturating_sub(MOST_KEPT))
 }
 

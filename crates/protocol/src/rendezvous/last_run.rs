@@ -3,13 +3,14 @@
 //! Silence is not death, and a new process under an old name proves nothing about the old one.
 //! Nor does a refusal, which a firewall gives too.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Turn;
+use super::{Closed, Turn};
 use crate::lockstep::Loss;
 use crate::names::some_of;
 use crate::view::{Incarnation, Launch, Peer, Position, RingId, View, fingerprint};
@@ -39,6 +40,8 @@ pub struct RunNote {
     pub last_commit: Option<LastCommit>,
     /// What has ended it, if it was in lockstep.
     pub loss: Option<Loss>,
+    /// By worker, the command that has finished its part in this run.
+    pub finished_commands: BTreeMap<String, u32>,
 }
 
 /// Where a member of `ring` stood when it closed.
@@ -79,6 +82,22 @@ impl RunNote {
         if round == self.round && !self.failed.contains(&member) {
             self.failed.push(member);
         }
+    }
+
+    pub fn finish_command(&mut self, worker: &Peer) {
+        if worker.command != 0 {
+            self.finished_commands.insert(worker.name.clone(), worker.command);
+        }
+    }
+
+    /// This run, if `worker` is the next command of a shell that has finished its part in it.
+    pub fn closed_for(&self, worker: &Peer, view: &View) -> Option<Closed> {
+        // The members of a large ring do not all get to note their close.
+        let member = view.find(&worker.name).filter(|_| self.is_closing(view));
+        let noted = self.finished_commands.get(&worker.name).copied();
+        let before = noted.or(member.map(|(member, _)| member.command))?;
+        let is_next = worker.command != 0 && before != 0 && before != worker.command;
+        is_next.then_some(Closed { run: self.run, round: noted.map_or(self.round, |_| u64::MAX) })
     }
 
     pub fn has_finished_without(&self, view: &View, name: &str) -> bool {
@@ -297,8 +316,9 @@ impl LastRun {
                  all its workers again, or give a job that is to run beside it a name of its own"
             ),
             Some((_, Heard::Closing)) => format!(
-                "this process has closed the job's last run, which some of {names} have yet to; \
-                 give a job that is to run beside it a name of its own"
+                "this process, or another command of this worker's, has closed the job's last run, \
+                 which some of {names} have yet to; give a job that is to run beside it a name of \
+                 its own. To return to that run, start the same command from the same folder"
             ),
             _ if self.reaches_the_store() => format!(
                 "the job's last run ({names}) reaches the store, but cannot be reached from here; \

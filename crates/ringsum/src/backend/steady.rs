@@ -65,6 +65,7 @@ fn member(view: &Arc<View>, rank: usize, dir: &Path, adjust: impl Fn(&mut Config
         name: view.members[rank].worker.name.clone(),
         number: None,
         has_launcher: false,
+        command: 0,
         host: String::new(),
         rack: String::new(),
         listen: None,

@@ -28,7 +28,6 @@ use tokio_util::sync::CancellationToken;
 pub use self::compute::network_threads;
 use self::inbox::Inbox;
 use self::metrics::RecentSteps;
-pub use self::run_note::last_closed;
 use self::transfer::TransferLines;
 use crate::Error;
 use crate::backend::{Outputs, Workspace};

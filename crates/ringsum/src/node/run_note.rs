@@ -6,15 +6,13 @@ use std::sync::mpsc::channel;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use parking_lot::Mutex;
 use ringsum_protocol::rendezvous::{Closed, RunNote};
 use ringsum_protocol::{Consensus, View};
 use tokio::time::{sleep, timeout};
 
 use super::Node;
-use crate::Error;
-use crate::config::Config;
 use crate::net::{DialError, Purpose};
+use crate::{Error, turns};
 
 /// A store that is down must not keep a script from ending.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
@@ -22,16 +20,6 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// A ring's members close together, and share about this many tries between them.
 const TRIES_OF_A_RING: usize = 256;
 const MOST_TRIES: usize = 16;
-
-/// By job and name, since threads may be workers too.
-static CLOSED: Mutex<Vec<(String, String, Closed)>> = Mutex::new(Vec::new());
-
-/// The last run of its job that a worker of this name has closed, in this process.
-pub fn last_closed(config: &Config) -> Option<Closed> {
-    let closed = CLOSED.lock();
-    let ours = closed.iter().rfind(|(job, name, _)| *job == config.job && *name == config.name);
-    ours.map(|(.., closed)| *closed)
-}
 
 impl Node {
     /// A member that closes ends its ring, so one note for each ring shows that the run went on.
@@ -55,6 +43,16 @@ impl Node {
         }
     }
 
+    /// A script that lets go of a healthy ring has finished that job, unless it comes back to it.
+    pub fn note_letting_go(&self) {
+        let worker = &self.state.lock().worker;
+        let (run, round) = (worker.consensus().view().run, worker.latest().round);
+        if worker.failure().is_none() && round > 0 {
+            turns::note(&self.config, run, true);
+            turns::note_closed(&self.config, Closed { run, round });
+        }
+    }
+
     /// Waits a moment for the store. A worker that has failed or ended closes nothing.
     pub fn note_closing(&self, finished: bool) {
         let (view, round, commit) = {
@@ -66,22 +64,30 @@ impl Node {
             let commit = consensus.rank().map(|_| consensus.last_commit());
             (consensus.view().clone(), worker.latest().round, commit)
         };
-        let (run, Config { job, name, has_launcher, .. }) = (view.run, &self.config);
+        let run = view.run;
+        // A launcher's rank runs one script from start to end, and what it joins next is a later
+        // job. Other callers may well mean to come back.
+        let is_for_good = self.config.has_launcher && finished && round > 0;
         // Before the first step, a script that closes and joins is trying its set-up again.
         if round > 0 {
-            crate::turns::note(&self.config, run, finished);
-            // A launcher's rank runs one script from start to end, and what it joins next is a
-            // later job. Other callers may well mean to come back.
-            let round = if *has_launcher && finished { u64::MAX } else { round };
-            CLOSED.lock().push((job.clone(), name.clone(), Closed { run, round }));
+            turns::note(&self.config, run, finished);
+            let round = if is_for_good { u64::MAX } else { round };
+            turns::note_closed(&self.config, Closed { run, round });
         }
-        let Some(commit) = commit else { return };
+        if commit.is_none() && !(is_for_good && self.me().command != 0) {
+            return;
+        }
         let (done, ended) = channel::<()>();
         self.spawn(|node| async move {
             let amend = if finished { RunNote::close } else { RunNote::fail };
             let close = |note: &mut RunNote| {
-                amend(note, node.me().incarnation, round);
-                note.add_commit(commit);
+                if let Some(commit) = commit {
+                    amend(note, node.me().incarnation, round);
+                    note.add_commit(commit);
+                }
+                if is_for_good {
+                    note.finish_command(node.me());
+                }
             };
             let trying = async {
                 for _ in 0..(TRIES_OF_A_RING / view.members.len()).clamp(1, MOST_TRIES) {

@@ -356,7 +356,12 @@ impl Drop for Ring {
         let is_open = self.runtime.lock().is_some();
         match self.node.config.lockstep.is_some() && is_open {
             true => self.close(),
-            false => self.detach(),
+            false => {
+                if is_open {
+                    self.node.note_letting_go();
+                }
+                self.detach();
+            }
         }
     }
 }

@@ -52,6 +52,7 @@ fn with_two_workers(test: impl FnOnce(&Ring, &dyn Fn() -> bool)) {
             name: name.into(),
             number: None,
             has_launcher: false,
+            command: 0,
             host: String::new(),
             rack: String::new(),
             listen: None,

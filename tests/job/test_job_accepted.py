@@ -8,6 +8,7 @@ from crews import launch  # noqa: F401
 from job_scripts import Script, variant
 from ringsum.core.errors import BROKEN
 from ringsum.job.hyperparameters import Hyperparameters
+from ringsum.torch import Stream
 from torch import nn
 from torch.optim.lr_scheduler import (
     CosineAnnealingLR,

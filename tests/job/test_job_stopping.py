@@ -173,3 +173,16 @@ def test_sigterm_in_a_jobs_last_step_stops_the_scripts_next_job(launch):
 
     assert (crew := launch(Staged, 1)).code("w0") in (LOST, 128 + signal.SIGTERM)
     assert len(crew.events("update")) == 3
+
+
+def test_an_own_handlers_pause_in_a_jobs_last_step_pauses_the_scripts_next_job(launch):
+    class Staged(Script):
+        steps, faults = 3, [("w0", "update", 2, signal.SIGTERM)]
+
+        def main(self):
+            signal.signal(signal.SIGTERM, lambda *_: self.job.request("pause"))
+            super().main()
+            self.steps, self.options = 50, {"checkpoints": "second"}
+            super().main()
+
+    assert len(launch(Staged, 1).ends(LOST).events("update")) == 3

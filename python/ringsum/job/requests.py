@@ -118,8 +118,8 @@ class Requests:
         try:
             with sigterm.catching_first_interrupt(self._on_interrupt):
                 yield
-            if self._signalled_at is not None and not is_pausing():
-                self._left_over.add(Flag.SIGNALLED)
+            if self.is_signalled() and not is_pausing():
+                self._left_over.add(Flag.PAUSE if self._signalled_at is None else Flag.SIGNALLED)
         finally:
             if is_ours and self._signalled_at is None:  # Or a second would cut the exit short.
                 signal.signal(signal.SIGTERM, signal.SIG_DFL)

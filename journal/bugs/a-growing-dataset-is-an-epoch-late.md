@@ -11,7 +11,8 @@ first length for ever.
 
 **Fix.** `Batches` lists an epoch once the tasks have run, and the ledger saves the length that it had then. An evaluation lists its data each time.
 A stream's next epoch has begun by then, so the shards that an epoch's task adds are appended to it. The ledger saves where the old ones lie in the new list.
-**Still open** for shards that a task removes, which may have been read already, and which only warn. A refusal was tried, and ended jobs in mid-run when a shard
+An attempt to break that found two bugs in it. Shards of a script's own class all had one digest, so some counted twice. And a task that stopped the job could leave nothing to list. Both now keep the old list.
+**Still open** for such shards, and for those that a task removes, which may have been read already. They only warn. A refusal was tried, and ended jobs in mid-run when a shard
 merely arrived in their folder. `test_a_streams_epoch_lacks_the_shards_that_the_last_ones_tasks_removed` is its expected failure.
 
 **Cost.** The first epoch is listed twice in a launch. The ledger has new keys, `items` and `places`. After the first epoch a step has the same batches as before,

@@ -1,4 +1,6 @@
-# A change to a script's own scheduler went unseen
+# A change to a script's own scheduler goes unseen
+
+**Open.**
 
 **Found by.** A model that tried resumes as an operator would.
 
@@ -6,8 +8,6 @@
 
 **Cause.** Its first numbers were compared only if something else had been accepted.
 
-**Fix.** They are compared at each resume. A large or fractional number that may be a clock's reading is left out.
+**Tried.** Comparing them at each resume. A state that held a job's id, or the number of workers, was then refused at a plain restart, so that was undone.
 
-**Cost.** Such a change is refused, and cannot be accepted.
-
-**Test.** `test_a_new_setting_of_a_scripts_own_scheduler_is_noticed`.
+**Test.** `test_a_new_setting_of_a_scripts_own_scheduler_is_noticed` is expected to fail.

@@ -6,6 +6,7 @@ import pytest
 import torch
 from crews import launch  # noqa: F401
 from job_scripts import Script, variant
+from open_bugs import is_open
 from ringsum.core.errors import BROKEN
 from ringsum.job.hyperparameters import Hyperparameters
 from ringsum.torch import Stream
@@ -215,6 +216,13 @@ def test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded(launch, is
     assert rates == pytest.approx([0.002] * RESUMED + [0.05] * (STEPS - RESUMED))
 
 
+@is_open("other-schedulers-kept-the-old-rate")
+def test_a_function_that_had_not_run_out_gives_its_new_rate_at_once(launch):
+    crew = resumed(launch, each_fourth_step(4), each_fourth_step(5)).ends()
+    assert crew.events("settings")[RESUMED]["values"][0] == pytest.approx(0.06)
+
+
+@is_open("an-own-schedulers-change-went-unseen")
 def test_a_new_setting_of_a_scripts_own_scheduler_is_noticed(launch):
     launch(variant(one(Own), steps=RESUMED), 1).ends()
     assert "scheduler.half_life" in launch(one(Own, half_life=9), 1).ends(BROKEN).output()

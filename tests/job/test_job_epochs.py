@@ -1,6 +1,7 @@
 """An epoch is one event: its tasks run, and then the next epoch is listed."""
 
 import random
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -164,3 +165,25 @@ def test_a_shard_that_arrives_in_a_streams_folder_counts_in_a_later_epoch(launch
             self.job.every(lambda: None, epochs=1)
 
     assert counts(launch(Arriving, 1).ends())[3, 64] == 1
+
+
+def test_shards_that_cannot_be_compared_count_once_though_a_task_adds_some(launch):
+    def data(self):
+        def shards(*_):
+            return [partial(in_pairs, 8 * int(at)) for at in torch.randperm(len(self) // 8)]
+
+        return Stream(shards, lambda shard: shard(), key=list)
+
+    counted = counts(launch(variant(Growing, add_tasks=growing_in_a_task, data=data), 1).ends())
+    assert {*counted.values()} == {1} and counted.keys() >= once_each(32, 32, 32).keys()
+
+
+def test_a_task_may_stop_the_job_and_leave_no_shards_to_list(launch):
+    class Finishing(Growing):
+        def add_tasks(self):
+            self.job.every(lambda: (self.grow(), self.job.stop()), epochs=1)
+
+        def data(self):
+            return Stream(lambda *_: {32: range(0, 32, 8)}[len(self)], in_pairs, key=list)
+
+    assert launch(Finishing, 1).ends().result()["curriculum"] == {"items": 48}

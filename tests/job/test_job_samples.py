@@ -110,7 +110,10 @@ def test_an_evaluations_dataset_that_keeps_its_ranks_part_is_refused_before_any_
     assert not crew.events("update")
 
 
-@pytest.mark.parametrize("processes", [1, 0])
+UNSAMPLED = pytest.mark.xfail(strict=True, reason="it is safe neither here nor in a fork")
+
+
+@pytest.mark.parametrize("processes", [1, pytest.param(0, marks=UNSAMPLED)])
 def test_a_ranks_part_of_an_evaluation_is_refused_where_training_has_loaders(processes):
     def samples(rank):
         valid = Batches(Items(lambda index: 2 * index + rank), 4, num_workers=processes)

@@ -153,12 +153,17 @@ class Catalogue:
             self._digests.pop(key, None)
 
     def extend(self, source: int, epoch: int) -> bool:
-        """Lists an epoch again, unless a unit has gone. New units follow those that it had."""
-        old, new = self._units(source, epoch), self._list(source, epoch)
+        """Lists an epoch again, if all its units can be found there. New ones follow those."""
+        try:
+            old, new = self._units(source, epoch), self._list(source, epoch)
+        except JobError:
+            return False  # The task may have ended the job. If not, the next listing raises.
         if isinstance(new, Computed) or self.data.sources[source].is_endless:
             return True
         if (source, epoch) not in self.places and digest_of([*new]) == digest_of([*old]):
             return True
+        if not Contents([*new, *old]).is_whole:
+            return False
         places = defaultdict[str, deque[int]](deque)
         for place, unit in enumerate(new):
             places[digest_of(unit)].append(place)

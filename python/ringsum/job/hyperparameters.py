@@ -91,8 +91,8 @@ class Hyperparameters:
         for name, each in self._objects.items():
             if isinstance(each, Optimizer) and name in old:
                 schedule = Schedule(name, self._objects, old, new, bases.get(name))
-                self._check_own_schedulers(name)
                 if is_accepted:
+                    self._check_own_schedulers(name)
                     schedule.follow_function()
                 schedule.put_in_changes()
                 rest -= schedule.names
@@ -116,7 +116,7 @@ class Hyperparameters:
             now, first = dict(_numbers(state_of(each), name)), self._saved.get("own", {}).get(name)
             for path, value in self._numbers[name].items():
                 is_new = isinstance(value, float) and value in rates
-                is_new |= is_its and _is_setting(value) and (first or {}).get(path, value) != value
+                is_new |= is_its and (first or {}).get(path, value) != value
                 if is_new and now.get(path, value) != value:
                     raise refusal(optimizer, f"the checkpoint sets {path} back to {now[path]}")
 
@@ -131,11 +131,6 @@ def _is_scheduler(declared: Any) -> bool:
     """Of the script's own class. Some have `step_batch` or the like in place of `step`."""
     steps = (getattr(type(declared), key) for key in dir(type(declared)) if key.startswith("step"))
     return bool(optimizers_in(declared)) and any(map(callable, steps))
-
-
-def _is_setting(number: float) -> bool:
-    """A length or a factor, and not a clock's reading, which is new in each launch."""
-    return abs(number) < 10 or (abs(number) < 1e8 and float(number).is_integer())
 
 
 def _numbers(value: Any, path: str) -> Iterator[tuple[str, float]]:

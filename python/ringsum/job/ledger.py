@@ -270,8 +270,8 @@ class Ledger:
             had = self._catalogue.count(source, epoch)
             if not self._catalogue.extend(source, epoch):
                 logger.warning(
-                    "shards have gone from the list of epoch %d, which has begun and keeps them. "
-                    "Until it ends, a restart or a resume is refused",
+                    "epoch %d has begun, and keeps its shards, since the job cannot find them all "
+                    "in the new list. Until it ends, a restart or a resume is refused",
                     epoch,
                 )
             elif (digest := self._catalogue.digest(source, epoch)) != self.orders[source, epoch]:

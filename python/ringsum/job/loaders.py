@@ -28,7 +28,6 @@ import torch
 from ringsum.core import sigterm
 from ringsum.job.data import BatchFailed, BatchId, Catalogue, alone, plain
 from ringsum.job.order import extended
-from ringsum.job.sealing import seal
 from ringsum.job.seeds import seed_everything
 from ringsum.torch.tensor_bytes import bytes_of
 
@@ -63,11 +62,8 @@ class Loaders:
         catalogue: Catalogue,
         forking: _Around = nullcontext,
         is_signalled: Callable[[], bool] = bool,
-        *,
-        is_sealed: bool = False,
     ) -> None:
-        """If it `is_sealed`, one process reads, which shares no open file with this one."""
-        self._forking, self.is_signalled, self.is_sealed = forking, is_signalled, is_sealed
+        self._forking, self.is_signalled = forking, is_signalled
         self.catalogue, self.sources = catalogue, len(catalogue.data.sources)
         self._reader = _Reader(catalogue)
         self._processes: list[_Process] = []
@@ -89,10 +85,8 @@ class Loaders:
             self._retired += self._processes
             begun = [BatchId(*unit, at) for unit, at in self._held.items() if at]
             self.hold(begun if keeps_shards else [], [])
-            count = 1 if self.is_sealed else self.catalogue.data.num_workers
-            self._processes = [
-                _Process(self._reader, self._forking, self.is_sealed) for _ in range(count)
-            ]
+            count = self.catalogue.data.num_workers
+            self._processes = [_Process(self._reader, self._forking) for _ in range(count)]
 
     def hold(self, fronts: Sequence[BatchId], coming: Sequence[BatchId]) -> None:
         """Forgets all but the units of `fronts`, from those batches on, and reads ahead."""
@@ -259,8 +253,8 @@ class _Process:
     _pipe: Connection
     _dismissal: Connection
 
-    def __init__(self, reader: _Reader, forking: _Around, is_sealed: bool) -> None:
-        self._reader, self._forking, self._is_sealed = reader, forking, is_sealed
+    def __init__(self, reader: _Reader, forking: _Around) -> None:
+        self._reader, self._forking = reader, forking
         self._thread = ThreadPoolExecutor(1, "ringsum-loader")
         self._child: BaseProcess | None = None
         self._ends_by = math.inf
@@ -281,9 +275,8 @@ class _Process:
 
     def has_ended(self, *, waits: bool = False) -> bool:
         """After `dismiss`."""
-        # A sealed child has closed the pipe by which `join` keeps to a time limit.
-        while waits and self._child and self._child.is_alive() and time.monotonic() < self._ends_by:
-            time.sleep(0.005)
+        if self._child and waits:
+            self._child.join(max(0.0, self._ends_by - time.monotonic()))
         if waits or time.monotonic() > self._ends_by:
             self._kill()
             return True
@@ -298,7 +291,7 @@ class _Process:
         context = multiprocessing.get_context("fork")
         (self._pipe, pipe), (self._dismissal, dismissal) = context.Pipe(), context.Pipe()
         # It is no daemon, since `read` may start a DataLoader's processes.
-        arguments = self._reader, pipe, dismissal, os.getpid(), self._is_sealed
+        arguments = self._reader, pipe, dismissal, os.getpid()
         self._child = context.Process(target=_serve, args=arguments)
         with self._forking():
             self._child.start()
@@ -318,9 +311,7 @@ class _Process:
             return Read(None, error=traceback.format_exc())
 
 
-def _serve(
-    reader: _Reader, pipe: Connection, dismissal: Connection, parent: int, is_sealed: bool
-) -> None:
+def _serve(reader: _Reader, pipe: Connection, dismissal: Connection, parent: int) -> None:
     def end_when_needless() -> None:
         while os.getppid() == parent and not dismissal.poll(0.2):
             pass
@@ -334,8 +325,6 @@ def _serve(
     sigterm.ignore_with_children()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     torch.set_num_threads(1)
-    if is_sealed:
-        seal({pipe.fileno(), dismissal.fileno()})
     reading = threading.Lock()
     threading.Thread(target=end_when_needless, daemon=True).start()
     while True:

@@ -45,6 +45,8 @@ _READS = 3
 """Of each item. Random augmentation is most unlikely to give every item so often alike."""
 _FIRST_ITEMS, _LEAST_ITEMS, _MOST_ITEMS = 6, 12, 32
 _SECONDS_FOR_A_READ = 20.0
+_SECONDS_FOR_A_CACHE = 600.0
+"""An evaluation's first read may fill one, which a kill would leave half written."""
 _SECONDS_FOR_MORE = 3.0
 """After so long, no items but the first are read."""
 _GOLDEN = (5**0.5 - 1) / 2
@@ -118,12 +120,12 @@ class ScoredSamples:
 
     def __init__(self, data: Mapping[str, Data], accept: Sequence[str], training: Data) -> None:
         self._data, self._is_accepted = data, _is_accepted(accept)
-        # A file that a read opened here would be shared by all that is forked later: our loaders,
-        # or those of a stream's own DataLoader.
-        self._forks = any(
-            each.num_workers or not each.is_indexed for each in (training, *data.values())
-        )
-        self._ours = {name: _read(each, self._forks) for name, each in data.items()}
+        self._ours = {
+            name: _read(each, _SECONDS_FOR_A_CACHE)
+            if _is_safe(each, [training, *data.values()])
+            else _unread()
+            for name, each in data.items()
+        }
         self._runs = self._loaded = self._ours
 
     def state_dict(self) -> dict[str, Any]:
@@ -146,7 +148,7 @@ class ScoredSamples:
     def adopt_copy(self) -> None:
         """What was last loaded came from another worker, and not from a checkpoint."""
         for name in () if self._is_accepted else self._data:
-            if _is_other(self._data[name], self._ours[name], self._loaded[name], self._forks):
+            if _is_other(self._data[name], self._ours[name], self._loaded[name]):
                 raise JobError(
                     f"on this worker the data of {name} gives other items than on the others, at "
                     "the same places. Give every worker all of it, and no part for its rank. If "
@@ -169,13 +171,9 @@ def _has_other_floats(ours: _Found, theirs: _Found) -> bool:
     return False
 
 
-def _is_other(data: Data, ours: _Found, theirs: _Found, forks: bool = False) -> bool:
+def _is_other(data: Data, ours: _Found, theirs: _Found) -> bool:
     """The script's objects have been loaded. Items that follow those cannot be compared."""
-    return (
-        _differ(ours, theirs)
-        and _differ(now := _read(data, forks), theirs)
-        and not _differ(now, ours)
-    )
+    return _differ(ours, theirs) and _differ(now := _read(data), theirs) and not _differ(now, ours)
 
 
 def _differ(one: _Found, other: _Found) -> bool:
@@ -185,9 +183,19 @@ def _differ(one: _Found, other: _Found) -> bool:
     return 2 * sum(differing) > len(differing) or differ(*columns) or lie_apart(*ranges)
 
 
-def _read(data: Data, forks: bool = False) -> dict[str, Any]:
+def _is_safe(scored: Data, among: Sequence[Data]) -> bool:
+    """Data with no loaders must not be forked. But a file that it opened here would be shared by
+    all later forks: other data's loaders, or those of a stream's own DataLoader."""
+    forks = (each.num_workers or not each.is_indexed for each in among if each is not scored)
+    return bool(scored.num_workers) or not any(forks)
+
+
+def _unread() -> dict[str, Any]:
+    return {"items": [], "columns": "", "readable": [int(Readable.NONE)]}
+
+
+def _read(data: Data, seconds: float | None = None) -> dict[str, Any]:
     """Its `items` are digests of the first, if all of those can be read again and again alike."""
-    is_sealed = forks and not data.num_workers
     catalogue = Catalogue(data, 0, "train", is_training=True)
     places = [(BatchId(0, 0, 0), unit) for unit in data.sources[0].sample]
     # A shard's first batch may take many seconds, to fill a shuffle's buffer. So our launcher's
@@ -199,14 +207,14 @@ def _read(data: Data, forks: bool = False) -> dict[str, Any]:
     digests, items = list[set[str]](), list[list[Parts]]()
     deadline = time.monotonic() + _SECONDS_FOR_MORE
     with (
-        closing(Loaders(catalogue, is_sealed=is_sealed)) as loaders,
+        closing(Loaders(catalogue)) as loaders,
         suppress(futures.TimeoutError),
     ):
         loaders.renew(_NAME, keeps_shards=False)
         for place in places:
             if time.monotonic() > deadline and (len(items) >= first or not all(items)):
                 break
-            reads = _read_again(loaders, *place)
+            reads = _read_again(loaders, *place, seconds or _SECONDS_FOR_A_READ)
             digests.append({_digest(each) for each in reads})
             items.append([parts_of(each.checksums or each.batch()) for each in reads])
     columns = steady_columns(items)
@@ -222,10 +230,8 @@ def _read(data: Data, forks: bool = False) -> dict[str, Any]:
     }
 
 
-def _read_again(loaders: Loaders, batch: BatchId, unit: Any) -> list[Read]:
+def _read_again(loaders: Loaders, batch: BatchId, unit: Any, seconds: float) -> list[Read]:
     reads: list[Read] = []
-    # Data with no loaders may hang in a fork, as on a pool of threads.
-    seconds = _SECONDS_FOR_MORE if loaders.is_sealed else _SECONDS_FOR_A_READ
     for count in range(READS_OF_A_RANGE if loaders.catalogue.data.is_indexed else _READS):
         if count == _READS and len({each.pickled for each in reads}) == 1:
             break

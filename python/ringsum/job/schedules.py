@@ -59,7 +59,7 @@ class Schedule:
         """The schedulers that the script has taken out."""
 
     def follow_function(self) -> None:
-        """A `LambdaLR`'s is in no state, and may be new. Its next step may be an epoch away."""
+        """A `LambdaLR`'s is in no state. If it had run out, it may now be longer."""
         groups, scheduler = (
             self._optimizer.param_groups,
             next(iter(self._schedulers.values()), None),
@@ -68,7 +68,7 @@ class Schedule:
             return
         state = scheduler.state_dict()
         for at, group in enumerate(groups):
-            if group["lr"] == state["_last_lr"][at]:
+            if scheduler.last_epoch and group["lr"] == state["_last_lr"][at] == 0:
                 with blaming("the scheduler's function"):
                     factor = scheduler.lr_lambdas[at](scheduler.last_epoch)
                 _set_rate(group, scheduler.base_lrs[at] * factor)

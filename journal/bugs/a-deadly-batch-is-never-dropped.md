@@ -6,7 +6,7 @@
 
 **Cause.** Only training's batches were blamed for deaths.
 
-**Fix.** A restart counts against the first unit that its worker owed. From then on each worker scores one unit in a round, and the usual four victims drop it. **Still open** for a job's only worker, whose count dies with it. That needs a record outside the checkpoints, which was not built.
+**Fix.** A restart counts against the first unit that its worker owed. From then on each worker scores one unit in a round, and the usual four victims drop it. **Still open** for a job's only worker, whose count dies with it. That needs a record outside the checkpoints, which was not built. It is open too for an evaluation's `Stream`: blaming its shard was tried, and dropped good batches with the deadly one.
 
 **Cost.** After a restart, the rest of that evaluation takes more rounds. The state has a new key.
 

@@ -180,6 +180,8 @@ class Tasks:
         """Only its restart shows that a silent worker had died, and was not merely slow."""
         catalogue, new = self._tasks[self._course.agenda[0]].catalogue, notes.details("new")
         assert catalogue
+        if not catalogue.data.is_indexed:
+            return  # No round tells how far a worker had come in its shard.
         heard, workers = {*notes.names} - {*new}, slice(None, None, ledger.processes)
         self._away = {name: unit for name, unit in self._away.items() if name not in heard}
         for name in compress(ledger.seats[workers], ledger.present[workers]):

@@ -11,6 +11,6 @@ script's rate, an accepted rate was a tenth too.
 
 **Fix.** A scheduler that has gone or is of another class gives way to the new schedule's own rate. The state has the rates that `start_from` loaded.
 
-**Cost.** A folder of 0.2.0 lacks those rates, so a new rate with no scheduler reads `start_from` again. The script must still name that file.
+**Cost.** A folder of 0.2.0 lacks those rates, so a new rate with no scheduler reads `start_from` again if the saved rate is not the script's old one. If that file has gone, the change is refused.
 
 **Test.** `test_an_accepted_rate_replaces_the_one_that_start_from_had_loaded`.

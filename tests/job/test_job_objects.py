@@ -168,6 +168,12 @@ class ReplacedForAll(Shared):
             self.one = self.held = self.one + 1
 
 
+class FromAnArrayAndReplaced(ReplacedForAll):
+    def __init__(self):
+        super().__init__()
+        self.one = self.held = torch.from_numpy(np.ones(2))
+
+
 class TiedAtFirst(Shared):
     def __init__(self):
         super().__init__()
@@ -242,7 +248,7 @@ def test_a_quantized_tensor_comes_back_with_its_scales(by_channel):
     assert ours["codes"].dequantize().equal(theirs["codes"].dequantize())
 
 
-@pytest.mark.parametrize("kind", [ReplacedForAll, Staged])
+@pytest.mark.parametrize("kind", [ReplacedForAll, FromAnArrayAndReplaced, Staged])
 def test_a_save_in_the_step_that_replaces_a_tensor_resumes_as_if_unbroken(launch, kind):
     class Keeping(Script):
         def make_state(self):

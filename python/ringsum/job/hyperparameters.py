@@ -67,12 +67,20 @@ class Hyperparameters:
         """0.2.0 did not save them, so `start_from` is read again if a new rate needs them."""
         old, new = self._saved["first"], self._ours["first"]
         names = [k for k, v in self._objects.items() if isinstance(v, Optimizer) and k in old]
-        groups = (
-            pair for k in names for pair in zip(old[k].values(), new[k].values(), strict=True)
+        is_needed = any(
+            "initial_lr" not in first
+            and base_rate(first) not in (base_rate(new[k][at]), group.get("lr"))
+            for k in names
+            for (at, first), group in zip(
+                old[k].items(), settings_of(self._objects[k]).values(), strict=True
+            )
         )
-        is_needed = any("initial_lr" not in a and base_rate(a) != base_rate(b) for a, b in groups)
         if is_needed and not self._saved.get("bases"):
-            saved = read()
+            try:
+                saved = read()
+            except JobError as error:
+                why = "only start_from tells the rate that it began with, and cannot be read"
+                raise refusal(names[0], why) from error
             self._note_rates({name: saved[name]["param_groups"] for name in names if name in saved})
 
     def _note_rates(self, loaded: Mapping[str, Iterable[Mapping[str, Any]]]) -> None:

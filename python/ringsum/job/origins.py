@@ -8,7 +8,6 @@ from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
-from torch import UntypedStorage
 
 from ringsum.torch import private
 from ringsum.torch.states import form_of, mutable_parts, rooms_of, state_of
@@ -61,7 +60,8 @@ class FirstTensors:
             memory_of(part): (weakref.ref(_storage(part)), at) for at, part in self._seen.items()
         }
         """A constant may come back. They are held weakly, since an object may replace them all."""
-        self._lent = [*filter(_is_lent, self._seen.values())]
+        again = self._present() if self._seen else {}
+        self._lent = [x for at, x in self._seen.items() if at in again and _is_lent(x, again[at])]
         self._origins = {at: self._firsts[memory_of(part)][1] for at, part in self._seen.items()}
         self._watched = [
             (at, self._firsts[memory_of(self._seen[at])][0]) for at in sorted(self._seen, key=repr)
@@ -117,6 +117,9 @@ class FirstTensors:
         self._origins = dict(origins)
         self._seen = self._followed()
 
+    def let_go(self) -> None:
+        self._seen, self._lent = {}, []
+
     def _first_key(self, part: Any) -> Keys | None:
         storage, at = self._firsts.get(memory_of(part), (None, None))
         return at if storage and storage() is _storage(part) else None
@@ -129,9 +132,9 @@ class FirstTensors:
         return {at: part for at, part in dense_parts(state_of(self._owner)) if at not in self._own}
 
 
-def _is_lent(part: Any) -> bool:
-    """As by `torch.from_numpy`. Its memory outlives its storage, which we must therefore keep."""
-    return isinstance(storage := _storage(part), UntypedStorage) and not storage.resizable()
+def _is_lent(part: Any, again: Any) -> bool:
+    """By a `torch.from_numpy` in each call. Its storage would seem freed unless we kept it."""
+    return memory_of(part) == memory_of(again) and _storage(part) is not _storage(again)
 
 
 def _storage(part: Any) -> object:

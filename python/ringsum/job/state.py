@@ -65,6 +65,10 @@ class State:
         """For this worker's note."""
         return {k: hex(bits) for k, each in self._firsts.items() if (bits := each.newly_freed())}
 
+    def let_go(self) -> None:
+        for each in self._firsts.values():
+            each.let_go()
+
     def count_left(self) -> int:
         return sum(each.count_left() for each in self._firsts.values())
 

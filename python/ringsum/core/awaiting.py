@@ -10,7 +10,7 @@ from multiprocessing.process import BaseProcess
 from typing import Any
 
 from ringsum.core.calls import is_saving
-from ringsum.core.torn_files import raising_dropped_errors
+from ringsum.core.dropped_errors import raising_dropped_errors
 
 
 def fill(write: Callable[[str], object], draft: str) -> Any:

@@ -1,0 +1,123 @@
+"""Hears of a full disk's error that a save's function never gets to raise.
+
+Python flushes a file that is collected unclosed, and says nothing if that fails. NumPy writes
+through a copy of the descriptor, and ignores the error of closing that.
+"""
+
+import builtins
+import functools
+import io
+import os
+import sys
+import threading
+import warnings
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any
+
+from ringsum.core.files import check_room, walk
+
+_Failures = dict[tuple[int, int], OSError]
+"""By the inode and size that a failed write has left."""
+
+_failures: dict[Path, _Failures] = {}
+"""For the folder of each draft that is being written."""
+_watching, _lock = ExitStack(), threading.Lock()
+
+
+@contextmanager
+def raising_dropped_errors(draft: str) -> Iterator[None]:
+    """Watches the files that Python opens in that draft."""
+    folder = Path(draft).parents[1]
+    with _lock:
+        if not _failures:
+            _watching.enter_context(_watching_open())
+            _watch_collected_files()
+        failures = _failures[folder] = {}
+    try:
+        yield
+    finally:
+        with _lock:
+            _failures.pop(folder, None)
+            if not _failures:
+                _watching.close()
+    # The function may have caught the error, and then removed that file or written it again.
+    for path in walk(folder) if failures else ():
+        if error := failures.get(_mark(path.lstat())):
+            raise OSError(error.errno, error.strerror, str(path))
+
+
+@contextmanager
+def _watching_open() -> Iterator[None]:
+    modules = vars(builtins), vars(io)
+    usual = [each["open"] for each in modules]
+    watching = {each: _watching_result(each) for each in usual}
+    sys.modules["_io"].open.__module__ = "_io"  # As from Python 3.12, so that pickle finds it.
+    try:
+        for module, function in zip(modules, usual, strict=True):
+            module["open"] = watching[function]
+        yield
+    finally:
+        for module, function in zip(modules, usual, strict=True):
+            module["open"] = function
+
+
+def _watching_result(function: Callable[..., Any]) -> Callable[..., Any]:
+    def opened(*args: Any, **kwargs: Any) -> Any:
+        file = function(*args, **kwargs)
+        _watch(getattr(getattr(file, "buffer", file), "raw", None))
+        return file
+
+    functools.update_wrapper(opened, function).__module__ = "io"
+    return opened
+
+
+def _watch_collected_files() -> None:
+    """For those of `from io import open`. Python warns of such a file before it flushes it, and as
+    an error that warning hands the file to `sys.unraisablehook`."""
+    warnings.filterwarnings("error", r"unclosed file .*/\.ringsum-[\w-]+\.draft/", ResourceWarning)
+    if not isinstance(sys.unraisablehook, _Hook):
+        sys.unraisablehook = _Hook(sys.unraisablehook)
+
+
+class _Hook:
+    def __init__(self, usual: Callable[[Any], object]) -> None:
+        self._usual = usual
+
+    def __call__(self, event: Any) -> None:
+        if not (event.exc_type is ResourceWarning and _watch(event.object)):
+            self._usual(event)
+
+
+def _watch(file: object) -> bool:
+    """Returns whether it is a file of some draft."""
+    if isinstance(file, io.FileIO):
+        for folder, failures in [*_failures.items()]:
+            if folder.name in str(file.name):
+                if file.writable():
+                    _note_failures(file, folder, failures)
+                return True
+    return False
+
+
+def _note_failures(file: io.FileIO, folder: Path, failures: _Failures) -> None:
+    def write(data: memoryview) -> int:
+        try:
+            return io.FileIO.write(file, data)
+        except OSError as error:
+            # A copy, since its traceback would keep the file open.
+            failures[_mark(os.fstat(file.fileno()))] = OSError(*error.args)
+            raise
+
+    def seek(offset: int, whence: int = os.SEEK_SET, /) -> int:
+        """NumPy goes to where its write should have ended."""
+        if (position := io.FileIO.seek(file, offset, whence)) > os.fstat(file.fileno()).st_size:
+            check_room(folder)
+        return position
+
+    vars(file).update(write=write, seek=seek)
+
+
+def _mark(status: os.stat_result) -> tuple[int, int]:
+    return status.st_ino, status.st_size

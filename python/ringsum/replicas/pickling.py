@@ -2,11 +2,8 @@
 
 import copyreg
 import pickle
-import zipfile
-from collections import Counter, defaultdict, deque
+from collections import deque
 from collections.abc import Mapping
-from contextlib import suppress
-from pathlib import Path
 from types import FunctionType, SimpleNamespace
 from typing import Any
 
@@ -14,12 +11,10 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from ringsum.core.files import walk
 from ringsum.torch import private
 from ringsum.torch.errors import Unsupported
 
 _ATOMS = str, bytes, int, float, type(None), type, FunctionType
-_HEADER_BYTES = 512
 _PROTOCOL = torch.serialization.DEFAULT_PROTOCOL
 
 
@@ -56,37 +51,6 @@ def save(state: Any, path: str, wholes: Mapping[int, Tensor]) -> None:
             return wholes[id(value)].__reduce_ex__(_PROTOCOL)
 
     torch.save(state, path, pickle_module=SimpleNamespace(__name__="pickle", Pickler=Pickler))
-
-
-def check_no_shard_is_missing(folder: Path) -> None:
-    """Among the files that a script's function has written there with `torch.save`."""
-    if any(folder.rglob(".metadata")):  # `torch.distributed.checkpoint` has saved every shard.
-        return
-    counts: defaultdict[tuple[Any, int], Counter[Any]] = defaultdict(Counter)
-    for path in filter(_holds_shards, walk(folder)):
-        state = torch.load(path, "cpu", weights_only=False, mmap=True)
-        # A scheduler's state may drag the whole optimizer along, which nobody reads from there.
-        for each in sharded_tensors(state, not_in=(torch.optim.Optimizer,)):
-            if not all(placement.is_replicate() for placement in each.placements):
-                mesh = each.device_mesh
-                counts[tuple(each.shape), mesh.size()][tuple(mesh.get_coordinate())] += 1
-    for (shape, processes), shards in counts.items():
-        if len(shards) < processes or len({*shards.values()}) > 1:
-            raise Unsupported(
-                f"the function has saved only some processes' shards of a tensor of shape {shape}. "
-                "Give model.save() the state itself, or have each process write a file of its own"
-            )
-
-
-def _holds_shards(path: Path) -> bool:
-    """Not by `ZipFile.read`, since two that wrote one file at once may spoil its checksums."""
-    if path.is_file():
-        with suppress(zipfile.BadZipFile), path.open("rb") as file:
-            for part in zipfile.ZipFile(file).infolist():
-                if part.filename.endswith("/data.pkl"):
-                    file.seek(part.header_offset)
-                    return b"_local_tensor" in file.read(_HEADER_BYTES + part.file_size)
-    return False
 
 
 def _is_sharded(value: Any) -> bool:

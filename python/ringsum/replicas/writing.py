@@ -13,6 +13,7 @@ from ringsum.core.errors import Error
 from ringsum.core.saving import PathLike, Writer
 from ringsum.replicas import pickling
 from ringsum.replicas.processes import Processes
+from ringsum.replicas.saved_shards import check_no_shard_is_missing
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.writing import writer_of
 
@@ -75,7 +76,7 @@ class ReplicaWriter(Writer):
                 if failures := [failure for _, failure in outcomes if failure]:
                     raise Error(failures[0])
                 if not isinstance(write, WholeState):
-                    pickling.check_no_shard_is_missing(Path(draft))
+                    check_no_shard_is_missing(Path(draft))
             return outcomes[0][0]
 
         why = "its save has failed, and the other processes have not finished theirs"

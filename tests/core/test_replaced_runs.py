@@ -133,6 +133,27 @@ def test_a_later_start_fences_a_run_that_the_store_has_forgotten(job, out, monke
         later.save(file_of("0"), out / "a later job with that id")
 
 
+@pytest.mark.parametrize("restart", ["SLURM_RESTART_COUNT", "RINGSUM_GENERATION"])
+def test_a_requeue_that_shares_no_store_or_secret_fences_as_it_starts(
+    job, out, monkeypatch, restart
+):
+    monkeypatch.setenv("SLURM_JOB_ID", "7")
+    monkeypatch.setenv("SLURM_SUBMIT_DIR", str(out.parent))
+    with Coordinator("127.0.0.1:0") as lost:
+        _, [old] = start(job, 1, coordinator=lost.url)
+        old.save(file_of("10"), out / "last")
+    monkeypatch.setenv(restart, "1")
+    monkeypatch.setenv("RINGSUM_SECRET", "a secret that this start has drawn")
+    with Coordinator("127.0.0.1:0") as fresh:
+        start(job, 1, coordinator=fresh.url, state_dir=out.with_name("new"))
+        if restart == "RINGSUM_GENERATION":  # That may be another job of the allocation.
+            old.save(file_of("10"), out / "last")
+        else:
+            with pytest.raises(SaveFailed, match="another run has taken"):
+                old.writer.save(file_of("20"), out / "last")
+    assert visible(out) == {"last": "10"}
+
+
 def test_a_restart_marks_no_folder_if_it_knows_that_the_last_writer_has_ended(job, out):
     for generation in range(2):
         [ring], [group] = start(job, 1, generation=generation)

@@ -4,7 +4,8 @@
 //! unaware. But it can harm only a folder that both runs share. So the worker that writes a run's
 //! saves tells the store where it does, and the next run's writer leaves an empty file there, a
 //! *mark*, unless it knows the last to have ended. If the store may have forgotten the last, the
-//! mark is for all earlier starts of the job. See journal/two-rings.md.
+//! mark is for all earlier starts of the job. A requeue may share neither store nor secret with
+//! the last start, so it also marks the folder that Slurm gives both. See journal/two-rings.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -65,6 +66,19 @@ impl Saves {
         }
     }
 
+    /// Only a larger count of requeues fences there, since an allocation may hold several jobs.
+    fn enter_submit_folder(&mut self, run: u64) {
+        let (id, count) = (self.start.id, requeues::count_of(self.start));
+        let Some(folder) = std::env::var_os("SLURM_SUBMIT_DIR").filter(|_| id != 0) else { return };
+        let mark = mark_of(Path::new(&folder), digest(&(id, "requeues")));
+        self.found.entry(mark.clone()).or_insert_with(|| start_in(&mark));
+        if count > 0 {
+            let generation = count * requeues::GENERATIONS_A_REQUEUE;
+            _ = fs::write(&mark, encode(&(Launch { id, generation, restarts: 0 }, run)));
+            self.marks.insert(mark);
+        }
+    }
+
     fn is_outdated(&self) -> bool {
         self.found.iter().any(|(mark, &first)| {
             start_in(mark).is_some_and(|start| Some(start) != first && start.0.follows(self.start))
@@ -113,6 +127,9 @@ impl Ring {
     pub fn announce_save(&self, folder: Option<PathBuf>) -> bool {
         self.node.update(|state, _| state.worker.hold_the_lease());
         let mut saves = self.saves.lock();
+        if folder.is_none() {
+            saves.enter_submit_folder(self.run());
+        }
         if saves.told.as_ref() != Some(&folder) {
             let mut earlier = Vec::new();
             let telling = async |registry: &_| self.tell(registry, &folder, &mut earlier).await;

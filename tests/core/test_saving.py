@@ -4,6 +4,7 @@ import errno
 import itertools
 import multiprocessing
 import os
+import pickle
 import re
 import signal
 import subprocess
@@ -199,14 +200,100 @@ except SaveFailed as error:
         "pickle.dump(data, open(to, 'w+b', buffering=8192))",
         "pickle.dump(data, gzip.open(to, 'wb'))",
         "pickle.dump(data, lzma.open(to, 'wb'))",
-        pytest.param(
-            "__import__('numpy').frombuffer(data, 'u1').tofile(to)",
-            marks=pytest.mark.xfail(strict=True, reason="NumPy drops it, and the file has no size"),
-        ),
+        "__import__('numpy').frombuffer(data, 'u1').tofile(to)",
+        "__import__('warnings').simplefilter('ignore'), pickle.dump(data, open(to, 'wb', 8192))",
+        "__import__('warnings').resetwarnings(), pickle.dump(data, Path(to).open('wb', 8192))",
+        "pickle.dump(data, __import__('_io').open(to, 'wb', 8192))",
     ],
 )
 def test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all(out, line):
     assert on_a_small_disk(out, LEFT_UNCLOSED, line) == [str(errno.ENOSPC), "True"]
+
+
+IN_A_FOLDER = """
+import gzip, lzma, os, pickle, sys, zipfile
+from pathlib import Path
+from ringsum.core.saving import SaveFailed, Writer
+
+def again(to, data):
+    try:
+        Path(to).write_bytes(data)
+    except OSError:
+        os.truncate("other", 0)
+        Path(to).write_bytes(data)
+
+def write(folder):
+    Path("other").write_bytes(bytes((os.statvfs(".").f_bavail - 1) * 4096))
+    eval(sys.argv[1], globals(), {"to": f"{folder}/part", "data": os.urandom(5000)})
+    Path("other").unlink()
+
+try:
+    Writer("w0").save(write, "state", merge=True)
+    print(os.path.getsize("state/part"))
+except SaveFailed as error:
+    print(error.__cause__.errno)
+"""
+
+
+@needs_root
+@pytest.mark.parametrize(
+    ("line", "outcome"),
+    [
+        ("pickle.dump(data, gzip.open(to, 'wb'))", errno.ENOSPC),
+        ("pickle.dump(data, lzma.open(to, 'wb'))", errno.ENOSPC),
+        ("zipfile.ZipFile(to, 'w').writestr('a', data[:4050])", errno.ENOSPC),
+        ("again(to, data)", 5000),
+    ],
+)
+def test_a_folder_is_confirmed_only_if_the_disk_took_each_file_in_the_end(out, line, outcome):
+    assert on_a_small_disk(out, IN_A_FOLDER, line) == [str(outcome)]
+
+
+def test_a_saves_function_may_pickle_open_and_leaves_it_as_it_was(out):
+    usual = open
+    Writer("w0").save(lambda to: Path(to).write_bytes(pickle.dumps([usual, open])), out / "last")
+    assert [*pickle.loads((out / "last").read_bytes()), open] == [usual] * 3
+
+
+def writer_from(origin, weights):
+    writer = Writer("w0")
+    writer.lineage.origin, writer.lineage.weights = origin, lambda: weights
+    return writer
+
+
+@FORMS
+def test_of_the_saves_that_runs_have_gone_on_from_three_are_kept(out, monkeypatch, form):
+    save, held = saver(form, monkeypatch)
+    for origin, weights in (0, 9), (0, 1), (1, 2), (2, 3), (3, 4), (4, 5), (5, 6):
+        save(writer_from(origin, weights), out / "last", str(weights))
+    if form == "merge":
+        assert kept(out / "last") == [*"9345"] * 2
+    else:
+        assert kept(out) == [*map(held, "9345")]
+
+
+def test_a_save_that_was_changed_by_hand_is_never_outgrown(out):
+    for weights in range(1, 7):
+        writer_from(weights - 1, weights).save(file_of(str(weights)), out / "last")
+        if weights == 1:
+            (out / "last").write_text("by hand")
+    assert kept(out) == ["by hand", *"345"]
+
+
+@pytest.mark.parametrize(("origin", "drafts_left"), [(1, 0), (0, 1)])
+def test_a_draft_of_a_new_name_makes_room_for_a_run_that_resumed_from_beside_it(
+    out, monkeypatch, origin, drafts_left
+):
+    def write(draft):
+        Path(draft).write_text("3")
+        return {"left": len([*out.glob(".*.draft/whole/*")])}
+
+    writer_from(0, 1).save(file_of("1"), out / "first")
+    (left := drafts.Draft(out / "second")).open()
+    left.new.write_text("2")
+    left.seal()
+    monkeypatch.setattr(files, "lacks_room", lambda *_: True)
+    assert writer_from(origin, 3).save(write, out / "second") == {"left": drafts_left}
 
 
 def test_an_array_that_lacks_its_end_is_not_confirmed_though_the_disk_has_room(out):

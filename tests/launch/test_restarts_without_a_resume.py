@@ -14,10 +14,9 @@ is_first = not os.path.exists("last.pt")
 eval(sys.argv[1])(40 if is_first else 10, "last.pt")
 assert not is_first
 """
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="ringsum is not told of it")
 
 
-@pytest.mark.parametrize("save", ["model.save", pytest.param("torch.save", marks=UNSEEN)])
+@pytest.mark.parametrize("save", ["model.save", "torch.save"])
 def test_a_restart_that_does_not_resume_keeps_the_later_save(tmp_path, save):
     launcher = [sys.executable, "-m", "ringsum", "run", "-n", "1", "--restarts", "1", "--"]
     subprocess.run([*launcher, sys.executable, "-c", SCRIPT, save], cwd=tmp_path, check=True)

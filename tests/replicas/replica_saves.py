@@ -1,8 +1,11 @@
 """`model.save` in replicas, as cases for `forked_replicas`."""
 
 import errno
+import gzip
+import lzma
 import os
 import pickle
+import shutil
 import signal
 from argparse import Namespace
 from dataclasses import dataclass
@@ -190,6 +193,56 @@ def a_function_that_pickles_one_processs_shards_fails():
             model.save(lambda at: rank or Path(at, "model").write_bytes(data), "last")
 
     assert not any(run(script))
+
+
+def shards_are_counted_in_archives_and_plain_pickles():
+    def by(opened, dump):
+        def write(state, path):
+            with opened(path, "wb") as file:
+                dump(state, file)
+
+        return write
+
+    def archived(kind):
+        def write(state, path):
+            Path(folder := f"{kind}-{dist.get_rank()}").mkdir(exist_ok=True)
+            torch.save(state, f"{folder}/model.pt")
+            shutil.make_archive(path, kind, folder)
+
+        return write
+
+    def script(rank):
+        model, _ = wrap("sharded")
+        state = model.state_dict()
+        for write in [
+            by(open, pickle.dump),
+            by(open, lambda state, file: [pickle.dump(x, file) for x in (1, state)]),
+            by(open, partial(torch.save, _use_new_zipfile_serialization=False)),
+            by(gzip.open, torch.save),
+            by(lzma.open, pickle.dump),
+            *map(archived, ["zip", "gztar"]),
+        ]:
+            with pytest.raises(ringsum.SaveFailed, match="only some processes' shards"):
+                model.save(lambda at, write=write: rank or write(state, f"{at}/0"), "last")
+            model.save(lambda at, write=write: write(state, f"{at}/{rank}"), "last")
+            model.collectives.remove(["last"])
+        for odd in gzip.compress(os.urandom(999))[:99], b"\x80 _local_tensor", b"PK\x03\x04", b"":
+            model.save(lambda at, odd=odd: Path(at, str(rank)).write_bytes(odd), "last")
+
+    assert not any(run(script, 1))
+
+
+def sharded_restarts_that_resume_keep_three_saves():
+    def script(_):
+        model, optimizer = wrap("sharded")
+        if Path("last").exists():
+            checkpoints.load(model.module.state_dict(), checkpoint_id="last")
+        train(model, optimizer)
+        model.save(lambda at: checkpoints.save(model.module.state_dict(), checkpoint_id=at), "last")
+
+    for _ in range(5):
+        assert not any(run(script, 1))
+    assert len([*Path().glob(".ringsum-kept-*")]) == 3
 
 
 if __name__ == "__main__":

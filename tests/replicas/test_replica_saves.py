@@ -21,10 +21,9 @@ def run():
         "a_process_that_fails_in_a_save_says_why_and_keeps_no_other_waiting_in_gloo",
         "sharded_tensors_are_saved_whole_whatever_holds_them",
         "a_save_that_would_lack_a_shard_fails",
-        pytest.param(
-            "a_function_that_pickles_one_processs_shards_fails",
-            marks=pytest.mark.xfail(strict=True, reason="only torch.save's files are looked into"),
-        ),
+        "a_function_that_pickles_one_processs_shards_fails",
+        "shards_are_counted_in_archives_and_plain_pickles",
+        "sharded_restarts_that_resume_keep_three_saves",
     ],
 )
 def test_in_a_replica(run, tmp_path, case):

@@ -52,12 +52,16 @@ class Draft:
             rename(rival, taken)
         return taken
 
-    def is_blocked_by(self, rival: Path) -> bool:
-        """Whether a save of that draft's size lacks room, and our name holds an earlier one."""
+    def is_blocked_by(self, rival: Path, *, has_fallback: bool) -> bool:
+        """Whether a save of that draft's size lacks room, and an earlier one is in place.
+
+        That is under our name, or under another if the run `has_fallback`.
+        """
         sizes = {name: size for name, size, _ in files.stamp(rival / "whole" / self.whole.name)}
         earlier = (self.path / name for name, size in sizes.items() if size)
         holds_a_save = all(each.is_file() and each.stat().st_size for each in earlier)
-        return holds_a_save and files.lacks_room(self.folder, sum(sizes.values()))
+        size = sum(sizes.values())
+        return (holds_a_save or has_fallback) and files.lacks_room(self.folder, size)
 
     def seal(self) -> None:
         """Checks that the draft is complete, and syncs it."""

@@ -7,7 +7,7 @@ import socket
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -16,12 +16,13 @@ from ringsum.core import drafts, files
 from ringsum.core.awaiting import fill
 from ringsum.core.drafts import Draft
 from ringsum.core.errors import Error, SaveFailed, WorkerLost
+from ringsum.core.lineage import Lineage, is_outgrown
 
 logger = logging.getLogger("ringsum")
 
 PathLike = str | os.PathLike[str]
 
-_AMENDED_KEPT = 3
+_AMENDED_KEPT = _OUTGROWN_KEPT = 3
 _POLL_SECONDS = 0.25
 
 
@@ -56,6 +57,7 @@ class Writer:
         self.name, self.store_timeout, self._is_replaced = name, store_timeout, is_replaced
         self.note_save: Callable[[str, float], None] = lambda name, seconds: None
         """For the job's record."""
+        self.lineage = Lineage()
         self._announce: Callable[[Path | None], bool] = lambda _: True
         self._began = time.monotonic()
         self._written: dict[Path, files.Stamp] = {}
@@ -92,6 +94,7 @@ class Writer:
             self._make_room(draft, taken)
             yield str(draft.new)
             draft.seal()
+            self.lineage.label(draft.whole)
             draft.check_nothing_is_lost()
             self._publish(draft, taken)
         self.note_save(draft.path.name, time.monotonic() - began)
@@ -145,7 +148,8 @@ class Writer:
         """No draft was ever confirmed, and one that stayed would fail every later save."""
         whole = filter(drafts.is_whole, taken)
         for folder in sorted(whole, key=lambda folder: (folder / "whole").stat().st_mtime):
-            if draft.is_blocked_by(folder):
+            beside = draft.path.parent.glob("[!.]*")
+            if draft.is_blocked_by(folder, has_fallback=any(map(self.lineage.is_origin, beside))):
                 logger.warning("%s: the draft %s is removed to make room", self.name, folder)
                 drafts.delete(folder)
 
@@ -153,7 +157,7 @@ class Writer:
         moves = draft.moves()
         stamps = {_entry(target): files.stamp(source) for target, source in moves.items()}
         taken = taken + self._fence(draft, [*moves], taken)
-        for each in filter(self._is_anothers, moves):
+        for each in (replaced := [*filter(self._is_anothers, moves)]):
             self._keep(draft, each)
         draft.publish()
         self._written.update(stamps)
@@ -162,6 +166,10 @@ class Writer:
             for old in filter(os.path.lexists, copies[:-_AMENDED_KEPT]):
                 draft.take(old)
             del copies[:-_AMENDED_KEPT]
+        for each in replaced:
+            for old in [*filter(is_outgrown, _kept_beside(each).values())][:-_OUTGROWN_KEPT]:
+                with suppress(OSError):  # The save is in place.
+                    draft.take(old)
         for folder in taken:
             drafts.delete(folder)
 
@@ -209,27 +217,34 @@ class Writer:
         return os.path.lexists(path) and files.stamp(path) != self._written.get(_entry(path), set())
 
     def _keep(self, draft: Draft, path: Path) -> None:
-        """Keeps beside `path` whatever there this run did not write.
-
-        Frameworks find files by their start, their suffix or their first number, so all differ.
-        """
+        """Keeps beside `path` whatever there this run did not write."""
         ours = self._written.get(_entry(path), frozenset())
         if not (theirs := files.stamp(path) - ours):
             return
-        stem = f".ringsum-kept-0-{path.name}."
-        found = map(re.compile(rf"{re.escape(stem)}([1-9]\d*)").fullmatch, os.listdir(path.parent))
-        last = max((int(match[1]) for match in found if match), default=0)
+        last = max(_kept_beside(path), default=0)
         # A save that died or failed has kept it already.
-        kept = draft.place_in(path.with_name(f"{stem}{last}"), path)
-        if not os.path.lexists(kept) or files.stamp(kept) != theirs:
-            last += 1
-            draft.duplicate(path, path.with_name(f"{stem}{last}"), but=ours)
+        copy = draft.place_in(kept := path.with_name(f"{kept_stem(path)}{last}"), path)
+        if not os.path.lexists(copy) or files.stamp(copy) != theirs:
+            kept = path.with_name(f"{kept_stem(path)}{last + 1}")
+            draft.duplicate(path, kept, but=ours)
             if ours:
-                self._amended[_entry(path)].append(path.with_name(f"{stem}{last}"))
+                self._amended[_entry(path)].append(kept)
+        self.lineage.note_kept(kept)
         logger.warning(
-            "%s: this run did not write %s, so that is kept as %s",
-            *(self.name, path, f"{stem}{last}"),
+            "%s: this run did not write %s, so that is kept as %s", self.name, path, kept.name
         )
+
+
+def kept_stem(path: Path) -> str:
+    """Frameworks find files by their start, their suffix or their first number, so all differ."""
+    return f".ringsum-kept-0-{path.name}."
+
+
+def _kept_beside(path: Path) -> dict[int, Path]:
+    """By their numbers, oldest first."""
+    pattern = re.compile(rf"{re.escape(kept_stem(path))}([1-9]\d*)")
+    found = filter(None, map(pattern.fullmatch, os.listdir(path.parent)))
+    return dict(sorted((int(match[1]), path.with_name(match[0])) for match in found))
 
 
 def local_path(path: PathLike) -> str:

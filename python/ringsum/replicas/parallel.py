@@ -68,6 +68,7 @@ class DataParallel(parallel.DataParallel):
         super().__init__(module, optimizer, **settings)
         if self._layout.sharded:
             self._accumulation.in_any_shard = self._in_any_shard
+            self.ringsum_state.is_sharded = True
         for each in self._layout.sharded:
             self._hooks.append(each.register_forward_hook(WeakHook(self._after_forward)))
 
@@ -95,7 +96,16 @@ class DataParallel(parallel.DataParallel):
         """Every process of every replica calls it. The first replica writes its first process's
         `state`, with sharded tensors made whole. A function is called on all of that replica's
         processes, with a folder for them to fill."""
-        return super().save(whole(state, self._processes), path, **options)
+        lineage, digest = (
+            self.collectives.writer.lineage,
+            self.digest() if self._layout.sharded else None,
+        )
+        usual = lineage.weights
+        try:
+            lineage.weights = usual if digest is None else lambda: digest
+            return super().save(whole(state, self._processes), path, **options)
+        finally:
+            lineage.weights = usual
 
     def weigh(self, weight: float) -> None:
         """FSDP calls no gradient hook in a pass that it does not reduce, so we ask it."""

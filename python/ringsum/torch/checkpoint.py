@@ -3,8 +3,10 @@
 import base64
 import logging
 import os
+import weakref
 import zlib
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
@@ -14,6 +16,7 @@ from torch import nn
 
 from ringsum.core.errors import Error
 from ringsum.core.files import put_in_place
+from ringsum.core.lineage import Lineage
 from ringsum.core.ring import Ring
 from ringsum.core.saving import local_path
 from ringsum.torch import private
@@ -45,6 +48,7 @@ class RingsumState:
         is_mid_step: Callable[[], bool],
         weights_digest: Callable[[], int],
         discards: Discards,
+        lineage: Lineage,
     ) -> None:
         self._ring, self._progress, self._discards = ring, progress, discards
         self._is_mid_step, self._digest = is_mid_step, weights_digest
@@ -54,6 +58,11 @@ class RingsumState:
         """A state has been loaded, and so far not the weights that it was saved with."""
         self._awaits_state = bool(progress and progress.step)
         """The other way round."""
+        self._lineage = lineage
+        weak = weakref.WeakMethod(self._digest_if_alone)
+        lineage.weights = lambda: method() if (method := weak()) else None
+        self.is_sharded = False
+        """A digest is then a collective of the replica."""
         self.hook = private.before_loading(module, WeakHook(self._before_loading))
 
     def state_dict(self) -> dict[str, Any]:
@@ -136,6 +145,8 @@ class RingsumState:
         """Before a step: writes the residuals off if they belong to other weights."""
         self.check_step()
         is_replaced = self._has_other_weights()
+        if self._lineage.origin is None:
+            self._lineage.origin = self._digest()
         if is_replaced and self._ring.last_outcome is not None:
             self._ring.load_state_dict({**self._ring.state_dict(), "exact": True})
         if self._awaits_state and (is_replaced or self._owner is None):
@@ -151,6 +162,12 @@ class RingsumState:
         """The script is about to load weights. It may yet put these back, as after evaluating."""
         if self._owner is None:
             self._owner, self._awaits_state = self._digest(), True
+
+    def _digest_if_alone(self) -> int | None:
+        """A script may have moved or freed some weights for an export."""
+        with suppress(RuntimeError):
+            return None if self.is_sharded else self._digest()
+        return None
 
     def _has_other_weights(self) -> bool:
         return self._owner is not None and self._owner != self._digest()

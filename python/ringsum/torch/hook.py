@@ -97,6 +97,7 @@ class HookState:
             self._discards.is_update_due,
             partial(digest, [*parameters.values()]),
             self._discards,
+            self.collectives.writer.lineage,
         )
         self._gradient_hooks = GradientHooks(parameters.values(), WeakHook(self._on_gradient))
         self._hooks: list[Any] = [self._gradient_hooks, self._discards, self._scaling]

@@ -44,7 +44,6 @@ def test_a_wrong_key_fails_the_launch_at_once(launch, server):
         launch().start()
 
 
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="it looks like a wrong endpoint")
 def test_a_resume_outlasts_dropped_connections_from_its_first_request(launch, server):
     launch(1).start().save(10).close()
     dropped = itertools.count()

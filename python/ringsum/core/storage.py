@@ -18,6 +18,7 @@ from obstore.exceptions import BaseError
 from ringsum.core import object_store
 from ringsum.core.errors import SettingError
 from ringsum.core.files import is_url, rename, sync
+from ringsum.core.launchers import is_restart
 
 _ATTEMPTS = 6
 _BLOCK_BYTES = 1 << 20
@@ -34,6 +35,7 @@ class Unlistable(OSError):
 
 
 _BUSY = "408", "429", "500", "502", "503", "504"
+_DROPPED = re.compile("IncompleteMessage|ConnectionReset|BrokenPipe")
 _ERRORS = {
     "FileNotFoundError": FileNotFoundError,
     "AlreadyExistsError": FileExistsError,
@@ -216,9 +218,10 @@ class Bucket:
             answer = self._helper.ask(self._url, verb, *arguments)
         except object_store.Failed as failure:
             kind, text = failure.args[0], _brief(failure.args[1])
-            # obstore gives the status only as text. Silence from the start may be a wrong endpoint.
+            # obstore gives these only as text. At a first launch, silence may be a wrong endpoint.
+            is_there = self._has_answered or is_restart() or _DROPPED.search(failure.args[1])
             status = re.search(r"status code: (\d{3})", text)
-            is_out = status[1] in _BUSY if status else kind == "GenericError" and self._has_answered
+            is_out = status[1] in _BUSY if status else kind == "GenericError" and is_there
             raise _ERRORS.get(kind, Outage if is_out else OSError)(text) from None
         self._has_answered = True
         return answer

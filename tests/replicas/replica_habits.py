@@ -19,6 +19,7 @@ import ringsum.replicas
 import torch
 import torch.distributed as dist
 from ringsum.replicas import DataParallel
+from ringsum.replicas import state as shared_state
 from ringsum.torch import Unsupported
 from torch import nn
 from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
@@ -438,6 +439,24 @@ def a_process_that_raises_ends_the_job_before_it_has_ended_itself():
             raise
 
     assert run(script)[:3] == [75] * 3
+
+
+def a_failure_inside_the_first_copy_ends_all_and_is_named(victim, method):
+    def fail(*_):
+        raise MemoryError("no room for the copy")
+
+    def broadcast(processes, access, nbytes, usual=shared_state.broadcast):
+        setattr(access, method, fail)
+        usual(processes, access, nbytes)
+
+    def script(rank):
+        if rank == int(victim):
+            shared_state.broadcast = broadcast
+        module, optimizer = build("whole")
+        nn.init.normal_(module[0].weight)
+        DataParallel(module, optimizer, replica=replica())
+
+    assert all(run(script)) and "no room for the copy" in log()
 
 
 if __name__ == "__main__":

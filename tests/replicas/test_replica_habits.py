@@ -37,6 +37,8 @@ def run():
         "zero_starts_alike_with_tied_weights",
         "a_resumed_zero_goes_on_through_several_loops",
         "a_step_goes_on_through_a_dataclass_and_a_shard_of_zeros",
+        "a_failure_inside_the_first_copy_ends_all_and_is_named 2 read",
+        "a_failure_inside_the_first_copy_ends_all_and_is_named 3 write",
         "a_closed_model_is_freed",
         "a_state_is_saved_right_in_any_order",
         "each_process_has_a_name_of_its_own",

@@ -1,6 +1,7 @@
 """Gives a replica's processes the first one's state, before replicas take the first replica's."""
 
 import json
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -8,7 +9,8 @@ import torch
 import torch.distributed as dist
 from torch import Tensor, nn
 
-from ringsum.core.buffers import Buffer
+from ringsum.core.buffers import Buffer, Bytes
+from ringsum.core.errors import Error
 from ringsum.core.state import Access
 from ringsum.replicas.processes import Processes
 from ringsum.torch import private
@@ -35,16 +37,36 @@ def start_alike(processes: Processes, replica: Replica, module: nn.Module) -> No
 
 
 def broadcast(processes: Processes, access: Access, nbytes: int) -> None:
-    """The start of the first process's state, into those that the others have prepared."""
-    is_first, group = processes.rank == 0, processes.group
+    """The start of the first process's state, into those that the others have prepared.
+
+    One that fails goes through all the pieces, or the others would wait for it. Then all raise.
+    """
+    is_first, group, errors = processes.rank == 0, processes.group, list[Exception]()
+
+    def attempt(move: Callable[[int, Bytes], object], start: int, piece: Bytes) -> None:
+        try:
+            if not errors:
+                move(start, piece)
+        except Exception as error:
+            errors.append(error)
+
+    def read(start: int, piece: Bytes) -> None:
+        np.concatenate(access.read(start, start + len(piece)), out=piece)
+
     for start in range(0, nbytes, _PIECE_BYTES):
-        stop = min(start + _PIECE_BYTES, nbytes)
-        piece = np.empty(stop - start, np.uint8)
+        piece = np.empty(min(_PIECE_BYTES, nbytes - start), np.uint8)
         if is_first:
-            np.concatenate(access.read(start, stop), out=piece)
+            attempt(read, start, piece)
         dist.broadcast(torch.from_numpy(piece), dist.get_global_rank(group, 0), group)
         if not is_first:
-            access.write(start, piece)
+            attempt(access.write, start, piece)
+    failures: list[Any] = [None] * processes.size
+    dist.all_gather_object(failures, errors and repr(errors[0]), group)
+    if errors:
+        raise errors[0]
+    for rank, failure in enumerate(failures):
+        if failure:
+            raise Error(f"process {rank} of {processes.name} failed to copy the model: {failure}")
 
 
 class _Unsharded:

@@ -74,6 +74,26 @@ def a_sparse_gradient_survives_a_nan_on_our_own_backend():
     assert str(model.module.weight.grad.to_dense().flatten().tolist()) == "[1.0, nan, 0.0, 0.0]"
 
 
+def an_addition_to_one_value_between_passes_is_averaged():
+    model, _ = made(True)
+    backward(model)
+    model.module[1].weight.grad[0, 7] += 2000 * dist.get_rank()
+    assert abs(backward(model)[2][0, 7] - 1000) < 1
+
+
+def a_scaler_does_not_apply_zeros_that_stand_for_an_overflow():
+    model, optimizer = made(False, gradient_as_bucket_view=True)
+    scaler = torch.amp.GradScaler("cpu")
+    model.register_comm_hook(HookState(model, optimizer=optimizer, scaler=scaler), ddp_hook)
+    model.module[0].bias.register_hook(lambda gradient: gradient * torch.nan)
+    scaler.scale(model(torch.randn(8, 128)).mean()).backward()
+    for parameter in model.parameters():
+        parameter.grad.nan_to_num_()
+    if not model.module[1].weight.grad.any():
+        with pytest.raises(ringsum.BadInput):
+            scaler.step(optimizer)
+
+
 if __name__ == "__main__":
     dist.init_process_group("ringsum" if "our_own" in sys.argv[1] else "gloo")
     globals()[sys.argv[1]]()

@@ -524,3 +524,13 @@ def test_the_check_of_the_data_sees_past_augmentation_and_draws_no_random_number
         check_same_data(collectives, inner)
         assert torch.equal(augment(range(4)), expected)
     assert checksums[0] == checksums[1] != 0
+
+
+def test_running_statistics_have_no_repeat_if_batches_are_read_one_ahead(wrap):
+    model = wrap(nn.BatchNorm1d(1))
+    inner = DataLoader(torch.arange(16.0)[:, None], 4, drop_last=True)
+    batches = iter(Loader(model, inner, accumulation=3, spare_batches=True))
+    for _ in range(2):
+        ahead = itertools.pairwise(itertools.chain(itertools.islice(batches, 3), [None]))
+        sum(model(batch).sum() for batch, _ in ahead).backward()
+    assert model.module.num_batches_tracked == 4

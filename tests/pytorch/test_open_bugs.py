@@ -1,7 +1,5 @@
 """Bugs that are known and not fixed. Each has a file in the journal."""
 
-import copy
-import itertools
 
 import pytest
 import torch
@@ -54,34 +52,3 @@ def test_a_ranks_own_sampler_resumes_exactly_on_fewer_workers(job, wrap):
 
     (first, saved), (second, _) = job.each(range(2), lambda rank: train(rank, 2))
     assert sorted(first + second + train(0, 1, saved)[0]) == [*range(8)]
-
-
-@is_open("a-skip-in-the-saving-step-is-not-saved", AssertionError)
-def test_a_resume_is_exact_though_the_saving_step_was_skipped(wrap):
-    def run(saved=None):
-        model, saves = wrap(nn.Linear(128, 128), job=f"j{bool(saved)}"), {}
-        if saved:
-            model.load_state_dict(saved[0])
-            model.ringsum_state.load_state_dict(saved[1])
-        model.flush_every(6)
-        for step in model.steps(9):
-            model(torch.randn(8, 128)).square().mean().backward()
-            if step not in (3, 5):
-                model.optimizer.step()
-            model.zero_grad()
-            saves[model.step] = copy.deepcopy(model.state_dict()), model.ringsum_state.state_dict()
-        return saves
-
-    whole = run()
-    assert run(whole[6])[9][1]["exact"] == whole[9][1]["exact"]
-
-
-@is_open("running-statistics-saw-repeats", AssertionError)
-def test_running_statistics_have_no_repeat_if_batches_are_read_one_ahead(wrap):
-    model = wrap(nn.BatchNorm1d(1))
-    inner = DataLoader(torch.arange(16.0)[:, None], 4, drop_last=True)
-    batches = iter(Loader(model, inner, accumulation=3, spare_batches=True))
-    for _ in range(2):
-        ahead = itertools.pairwise(itertools.chain(itertools.islice(batches, 3), [None]))
-        sum(model(batch).sum() for batch, _ in ahead).backward()
-    assert model.module.num_batches_tracked == 4

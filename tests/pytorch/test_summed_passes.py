@@ -172,6 +172,8 @@ def test_no_update_is_made_of_the_gradients_that_stand_for_an_overflow(wrap, men
     [
         "a_nan_leaves_the_gradients_that_ddp_would",
         "a_sparse_gradient_survives_a_nan_on_our_own_backend",
+        "an_addition_to_one_value_between_passes_is_averaged",
+        "a_scaler_does_not_apply_zeros_that_stand_for_an_overflow",
         "what_earlier_passes_have_left_is_not_compressed_again",
     ],
 )
@@ -228,3 +230,52 @@ def test_a_second_scaler_may_replace_the_first_but_not_join_it(wrap):
         step(scaler)
     with pytest.raises(Unsupported, match="Use one for all"):
         step(second)
+
+
+def test_a_resume_is_exact_though_the_saving_step_was_skipped(wrap):
+    def run(saved=None):
+        model, saves = wrap(nn.Linear(128, 128), job=f"j{bool(saved)}"), {}
+        if saved:
+            model.load_state_dict(saved[0])
+            model.ringsum_state.load_state_dict(saved[1])
+        model.flush_every(6)
+        for step in model.steps(9):
+            model(torch.randn(8, 128)).square().mean().backward()
+            if step not in (3, 5):
+                model.optimizer.step()
+            model.zero_grad()
+            saves[model.step] = copy.deepcopy(model.state_dict()), model.ringsum_state.state_dict()
+        return saves
+
+    whole = run()
+    assert run(whole[6])[9][1]["exact"] == whole[9][1]["exact"]
+
+
+@pytest.mark.parametrize("place", DEVICES)
+def test_a_workers_own_addition_between_two_passes_is_averaged(job, wrap, place):
+    def run(rank):
+        model = wrap(nn.Linear(WIDTH, WIDTH, device=place), None, rank, 2)
+        for _ in range(2):
+            model.zero_grad()
+            model.weigh(1 + 2 * rank)
+            model(batch(rank).to(place)).square().mean().backward()
+            model.module.weight.grad[0, 7] += 4000 * rank
+            model(batch(rank).to(place)).square().mean().backward()
+        return model.module.weight.grad.cpu()
+
+    assert_identical(gradients := job.each(range(2), run))
+    assert gradients[0][0, 7] == pytest.approx(3000, abs=1)
+
+
+def test_an_early_overflow_in_a_parameter_of_no_optimizer_skips_the_whole_step(wrap):
+    module, scaler = nn.Linear(1, 1), torch.amp.GradScaler("cpu")
+    model = wrap(module, torch.optim.SGD([module.bias], 1), scaler=scaler)
+    before, moves = module.bias.item(), []
+    for inputs in (torch.inf, 1.0), (1.0, 1.0):
+        for each in inputs:
+            scaler.scale(model(torch.tensor([each]))).backward()
+        scaler.step(model.optimizer)
+        scaler.update()
+        model.optimizer.zero_grad()
+        moves.append(before - module.bias.item())
+    assert moves == pytest.approx([0, 2])

@@ -11,9 +11,11 @@ import torch
 from torch import Tensor
 from torch.optim import Optimizer
 
+from ringsum.core.collectives import Collectives
 from ringsum.core.ring import Ring
 from ringsum.torch import private
 from ringsum.torch.optimizers import has_gradient, holds_any, parameters_of
+from ringsum.torch.tensor_bytes import checksum
 from ringsum.torch.weak import WeakHook
 
 
@@ -25,7 +27,7 @@ class Accumulation:
         self.is_continued = False
         """This pass adds to the averages of an earlier one."""
         self.earlier: dict[Tensor, Tensor] = {}
-        """Copies of those that are compressed. Every worker must have the same."""
+        """Copies of those that are compressed. They are added to the next averages."""
         self.in_any_shard: Callable[[list[bool]], list[bool]] = list
         """Says of each optimizer whether it has a gradient, given whether this process has."""
         self._compressed = {p for p, name in names.items() if ring.tensor_bits[name] < 32}
@@ -80,6 +82,16 @@ class Accumulation:
         """For a parameter that this pass may not have used."""
         added = self.added(parameter, gradient := parameter.grad)
         return added if added is None or added is gradient or holds_any([added]) else None
+
+    def checksums(self) -> list[Tensor]:
+        """Of `earlier`. Shards are left out, since HSDP would not average them either."""
+        return [*map(checksum, filter(private.is_plain, self.earlier.values()))]
+
+    def average_earlier(self, collectives: Collectives, weight: float) -> None:
+        """For workers that have done unlike things to `.grad` between two passes."""
+        share = weight / float(collectives.sum(weight))
+        for each in filter(private.is_plain, self.earlier.values()):
+            each.copy_(torch.from_numpy(collectives.sum((each.float() * share).cpu().numpy())))
 
     def add_earlier(self, averages: dict[Tensor, Tensor]) -> None:
         for parameter, each in self.earlier.items():

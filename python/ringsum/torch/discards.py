@@ -95,21 +95,10 @@ class Discards:
         """At a backward pass's first, any other `.grad` that is left is still the last step's."""
         if not self._filled:
             return
-        filled, self._filled = self._filled, []
-        # One that was called on zeros has had its part of the step, if another has had more.
-        done = self._called if self._applied else self._applied
-        idle = [each for each in self.optimizers if each not in done]
-        self._has_trained |= any(each.state for each in idle)  # As from a checkpoint.
-        if not (idle and self._step and self._compressed and self._has_trained):
-            return
-        unapplied, cleared = {*filled}.difference(parameters_of(*done)), set[Tensor]()
-        for optimizer in idle:
-            part = unapplied.intersection(parameters_of(optimizer))
-            if (others := part - {parameter}) and not has_gradient(others):
-                cleared |= part & self._compressed.keys()
-            else:
-                self._carried |= part
-        if cleared:
+        self._has_trained, cleared, carried = self._unapplied(parameter)
+        self._filled = []
+        self._carried |= carried
+        if cleared and self._step:
             self._earlier, self._latest = self._latest, self._step.number
             self._write_off(cleared)
 
@@ -118,8 +107,10 @@ class Discards:
 
         It is empty unless they matter to what follows.
         """
-        now = self._ring.next_step
-        ages = [int(min(now - each, _RECENT_STEPS + 1)) for each in (self._earlier, self._latest)]
+        now, last_two = self._ring.next_step, (self._earlier, self._latest)
+        if self._step and self._unapplied(None)[1]:  # The next pass would find that.
+            last_two = self._latest, self._step.number
+        ages = [int(min(now - each, _RECENT_STEPS + 1)) for each in last_two]
         is_due = self._owes_flush or self._asked == now or self.is_flush_due()
         return [int(is_due), *ages] if is_due or ages[1] <= _RECENT_STEPS else []
 
@@ -149,6 +140,26 @@ class Discards:
                 "generator's pass",
                 ring.name,
             )
+
+    def _unapplied(self, fresh: Tensor | None) -> tuple[bool, set[Tensor], set[Tensor]]:
+        """Whether training has begun, and what no optimizer has applied: cleared, and still held.
+
+        The `.grad` of `fresh` is already the next pass's.
+        """
+        # One that was called on zeros has had its part of the step, if another has had more.
+        done = self._called if self._applied else self._applied
+        idle = [each for each in self.optimizers if each not in done]
+        has_trained = self._has_trained or any(each.state for each in idle)  # As from a checkpoint.
+        cleared, carried = set[Tensor](), set[Tensor]()
+        if idle and self._step and self._compressed and has_trained:
+            unapplied = {*self._filled}.difference(parameters_of(*done))
+            for optimizer in idle:
+                part = unapplied.intersection(parameters_of(optimizer))
+                if (others := part - {fresh}) and not has_gradient(others):
+                    cleared |= part & self._compressed.keys()
+                else:
+                    carried |= part
+        return has_trained, cleared, carried
 
     def _write_off(self, parameters: set[Tensor]) -> None:
         """A flush has left no residual."""

@@ -12,7 +12,7 @@ from ringsum.core.step import Array
 from ringsum.torch import private
 from ringsum.torch.tensor_bytes import bytes_of
 
-PARTS = 12
+PARTS = 13
 BITS = 16
 """The step is hashed too, so a difference that one step misses is found by the next."""
 FLOAT_COUNT = PARTS * BITS

@@ -11,6 +11,9 @@ class Follower:
         """The first rank that has data in this step."""
         return 0
 
+    def before_forward(self) -> None:
+        """The script calls the wrapper, with gradients."""
+
     def after_accumulating(self) -> None:
         """At the end of a backward pass that is not summed."""
 

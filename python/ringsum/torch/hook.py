@@ -235,7 +235,7 @@ class HookState:
 
     @torch.no_grad()
     def _finish(self) -> None:
-        earlier = [*self._accumulation.earlier.values()]
+        earlier = self._accumulation.checksums()
         mark = b"%x" % fingerprint.digest(earlier) if earlier else b""
         outcome = self._exchange.finish(note=lambda: mark)
         if isinstance(outcome, Step):
@@ -279,7 +279,7 @@ class HookState:
         level = logging.WARNING if self.scaler is None else logging.INFO
         logger.log(level, "%s: %s. %s", self.ring.name, str(refusal).rstrip("."), then)
         if is_lost:
-            self._guard.objection = BadInput(*refusal.args) if self.scaler is None else None
+            self._guard.objection = BadInput(*refusal.args)
             overflowed = self._exchange.overflowed
             return [
                 overflowed(p) if x.is_sparse else x.fill_(torch.nan) for p, x, _ in self._buckets

@@ -8,6 +8,7 @@ import math
 import operator
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from functools import partial
 from typing import Any, NoReturn
 
 import torch
@@ -125,6 +126,8 @@ class DataParallel(nn.Module):
         """Given since the last summed pass."""
         self._step_weight: float | None = None
         """Given for an earlier pass of this step."""
+        self._pass_weight: float | None = None
+        """That of this pass, until the earlier ones have been averaged by it."""
         self._forward_syncs = True
         self._is_called = False
         """The script has made a forward pass with gradients through the wrapper."""
@@ -403,6 +406,7 @@ class DataParallel(nn.Module):
             self._end_pass()
             self._forward_syncs, self._is_called = self.require_backward_grad_sync, True
             self._gradient_hooks.refresh()
+            self.follower.before_forward()
             if self._replica.is_checked:
                 self._buffer_sync.note_forward()
 
@@ -448,6 +452,7 @@ class DataParallel(nn.Module):
         given = self._step_weight if self._weight is None else self._weight
         if weight and given is not None:
             weight = given
+        self._pass_weight = weight
         self._exchange.begin(weight, self._scaling.loss_scale())
 
     def _make_empty_step(self) -> None:
@@ -494,25 +499,26 @@ class DataParallel(nn.Module):
 
     def _fingerprint(self) -> Array:
         buffers, scaler = self._buffer_sync.at_forward(), self._scaling.scaler
-        earlier = [*self._accumulation.earlier.values()]
-        kept = len(earlier), fingerprint.some(earlier, self.step) if self._replica.is_checked else 0
+        kept, earlier = len(self._accumulation.earlier), self._accumulation.checksums()
         place = self.follower.place(), self.last_step and len(self._updated), kept
-        return self._replica.fingerprint(self.step, place, buffers, scaler)
+        return self._replica.fingerprint(self.step, place, earlier, buffers, scaler)
 
     def _deliver(self, outcome: Outcome, ours: Array) -> None:
         exchange, gradients = self._exchange, {}
         if isinstance(outcome, Step):
-            self._replica.check(ours, outcome, self.step)
+            is_earlier_alike = self._replica.check(ours, outcome, self.step)
             self._flushes.note_step(outcome)
             gradients = exchange.averages(outcome, self._scaling.loss_scale())
             if self._accumulation.is_continued and not outcome.sums["(weight)"][0]:
                 raise Unsupported(f"all gave a step's later pass the weight 0, but {ONE_WEIGHT}")
+            if not is_earlier_alike:
+                self._average_earlier()
             self._accumulation.add_earlier(gradients)
         elif self._scaling.scaler is not None:
             # Only where an optimizer will zero it, or the next step would overflow too.
             updated = {p for p in parameters_of(*self._optimizers) if p.requires_grad}
             gradients = {p: exchange.overflowed(p) for p in self._summed if p in updated}
-            self._bystanders.watch(gradients.keys() - {exchange.culprit(outcome)})
+            self._bystanders.watch(gradients.keys(), exchange.culprit(outcome))
             logger.info("%s: %s", self.ring.name, str(outcome))
         exchange.set_gradients(gradients)
         self.last_step = step = outcome if isinstance(outcome, Step) else None
@@ -542,6 +548,18 @@ class DataParallel(nn.Module):
         self._accumulation.earlier = {}
         if isinstance(outcome, BadInput):
             self._refuse(outcome)
+
+    def _average_earlier(self) -> None:
+        """Only once, though after Ctrl-C one worker may deliver the step again."""
+
+        def average(weight: float) -> None:
+            with stream:
+                self._accumulation.average_earlier(self.collectives, weight)
+            self._pass_weight = None
+
+        if self._pass_weight is not None:
+            stream = _current_stream(self._summed[0].device)
+            _core.uninterrupted(partial(average, self._pass_weight))
 
     def _refuse(self, refusal: BadInput) -> None:
         if self._scaling.scaler is not None:

@@ -22,6 +22,7 @@ from ringsum.torch.states import form_of, former_types, load_into, rooms_of, sta
 _PARTS = (
     "model.step",
     "the Loader's place or seed, or whether the last step was applied or left in .grad",
+    "what earlier passes have left in .grad",
     "weights",
     "buffers that the script has set between two steps",
     "requires_grad, or parameter groups and their settings, such as the learning rate",
@@ -29,7 +30,7 @@ _PARTS = (
     "schedulers",
     "GradScaler",
 )
-_MOMENTS = _PARTS.index("optimizer state")
+_EARLIER, _MOMENTS = 2, _PARTS.index("optimizer state")
 _TRACKED_PARTS = fingerprint.PARTS - len(_PARTS)
 
 
@@ -133,10 +134,15 @@ class Replica:
                 group.update(settings)
 
     def fingerprint(
-        self, step: int, place: object, buffers: list[torch.Tensor], scaler: Stateful | None
+        self,
+        step: int,
+        place: object,
+        earlier: list[torch.Tensor],
+        buffers: list[torch.Tensor],
+        scaler: Stateful | None,
     ) -> Array:
-        """The step and the `place` in the data are compared even if nothing else is."""
-        parts = [None, place]  # Every part has the step.
+        """The step, the `place` in the data and `earlier` are compared even if nothing else is."""
+        parts = [None, place, earlier]  # Every part has the step.
         if self.is_checked:
             weights = fingerprint.some(self._weights, step)
             groups = [group for each in self._optimizers for group in each.param_groups]
@@ -159,12 +165,12 @@ class Replica:
             parts[_MOMENTS] = [each.state.get(p) or None for each in self._whole for p in plain]
         return np.concatenate([fingerprint.take(parts, step, with_shards=False), whole])
 
-    def check(self, ours: Array, step: Step, number: int) -> None:
-        """Raises on every worker, unless all the step's fingerprints were the same."""
+    def check(self, ours: Array, step: Step, number: int) -> bool:
+        """Returns whether all had the same `earlier`. Any other difference raises on all."""
         sums, voters = step.sums["(fingerprint)"], len(step.members)
         differing = sorted({at % fingerprint.PARTS for at in fingerprint.differing(sums, voters)})
-        if not differing:
-            return
+        if differing in ([], [_EARLIER]):
+            return not differing
         kinds = [type(part).__name__ for part in self._tracked]
         tracked = (" or ".join(kinds[at::_TRACKED_PARTS]) for at in range(_TRACKED_PARTS))
         names = [*_PARTS, *(f"tracked {kind or 'objects'}" for kind in tracked)]

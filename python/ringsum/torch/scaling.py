@@ -5,7 +5,7 @@ told of would spoil them in silence, so it is stopped when it first comes to an 
 """
 
 import enum
-from collections.abc import Iterable
+from collections.abc import Set
 from typing import NoReturn
 
 from torch import Tensor
@@ -82,19 +82,27 @@ class Bystanders:
     """Parameters that are given a gradient of NaN only so that their optimizer skips a step.
 
     If optimizers take turns, the script may never clear those. So they last until the next pass.
-    The one that did overflow keeps its own, as under DDP.
+    The one that did overflow keeps its own, as under DDP. If no optimizer has that one, they last
+    until the script clears any of them, or the step would be applied without its earlier passes.
     """
 
     def __init__(self) -> None:
         self._hooks: dict[Tensor, RemovableHandle] = {}
+        self._are_all = False
 
-    def watch(self, parameters: Iterable[Tensor]) -> None:
+    def watch(self, filled: Set[Tensor], culprit: Tensor | None) -> None:
+        parameters, self._are_all = filled - {culprit}, culprit not in filled
         self._hooks = {parameter: parameter.register_hook(self.clear) for parameter in parameters}
 
     def clear(self, *_: object) -> None:
         """Before autograd adds to any of them."""
+        is_same_step = self._are_all and all(map(_has_overflowed, self._hooks))
         while self._hooks:
             parameter, hook = self._hooks.popitem()
             hook.remove()
-            if parameter.grad is not None and not parameter.grad.to_dense().isfinite().all():
+            if not is_same_step and _has_overflowed(parameter):
                 parameter.grad = None
+
+
+def _has_overflowed(parameter: Tensor) -> bool:
+    return parameter.grad is not None and not parameter.grad.to_dense().isfinite().all()

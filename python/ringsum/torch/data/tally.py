@@ -38,6 +38,8 @@ class Tally(Follower):
         """The script made a backward pass for each batch of the last step."""
         self._takes_ahead = False
         """And it took some of those batches before their turn."""
+        self._calls_a_batch = 1.0
+        """How often it called the wrapper for each batch of the last step."""
         self._hooks: list[RemovableHandle] = []
         self.forget_turn()
 
@@ -47,8 +49,10 @@ class Tally(Follower):
 
     def forget_turn(self) -> None:
         self._turn: Turn | None = None
-        self._given = self._passes = self._repeats = self._muted = 0
+        self._given = self._passes = self._repeats = self._muted = self._calls = 0
         self._is_ahead = self._has_undone_repeats = False
+        self._is_behind = False
+        """When its first real batch was given, the model had seen only some of the repeats."""
         self._statistics: list[Tensor] = []
         """The running statistics from before this turn's repeats."""
         while self._hooks:
@@ -67,10 +71,16 @@ class Tally(Follower):
                 self._statistics = [each.clone() for each in _running_statistics(self._model)]
         if self._given == index == self._repeats > 0:  # So far the model has seen only repeats.
             self._has_undone_repeats = self._batches_tracked() > 0
+            self._is_behind = 0 < self._calls < self._calls_a_batch * self._repeats
             self._put_statistics_back()
         self._given = max(self._given, index + 1)
         index -= self._count - len(turn.own)
         return turn.samples[index] if index >= 0 else []
+
+    def before_forward(self) -> None:
+        if self._is_behind and self._calls == self._calls_a_batch * self._repeats:
+            self._put_statistics_back()
+        self._calls += 1
 
     def after_accumulating(self) -> None:
         self._passes += 1
@@ -117,6 +127,7 @@ class Tally(Follower):
         self.counted = samples if turn.note else [*dict.fromkeys(samples)]
         self.steps, self.has_begun = self.steps + 1, True
         if not self._repeats:
+            self._calls_a_batch = self._calls / self._count
             self._has_a_pass_each = self._passes + 1 == self._count
             self._takes_ahead = self._has_a_pass_each and self._is_ahead
         self._model.progress.in_loop = True

@@ -3,6 +3,7 @@
 import copy
 import gc
 import weakref
+from contextlib import suppress
 
 import launching
 import pytest
@@ -240,7 +241,7 @@ def test_a_resume_is_exact_though_the_saving_step_was_skipped(wrap):
             model.ringsum_state.load_state_dict(saved[1])
         model.flush_every(6)
         for step in model.steps(9):
-            model(torch.randn(8, 128)).square().mean().backward()
+            model(batch(step)).square().mean().backward()
             if step not in (3, 5):
                 model.optimizer.step()
             model.zero_grad()
@@ -248,7 +249,7 @@ def test_a_resume_is_exact_though_the_saving_step_was_skipped(wrap):
         return saves
 
     whole = run()
-    assert run(whole[6])[9][1]["exact"] == whole[9][1]["exact"]
+    assert_identical([whole[9][0], run(whole[6])[9][0]])
 
 
 @pytest.mark.parametrize("place", DEVICES)
@@ -279,3 +280,24 @@ def test_an_early_overflow_in_a_parameter_of_no_optimizer_skips_the_whole_step(w
         model.optimizer.zero_grad()
         moves.append(before - module.bias.item())
     assert moves == pytest.approx([0, 2])
+
+
+def test_a_resume_is_exact_though_the_saving_steps_last_pass_was_refused(wrap):
+    def run(saved=None):
+        model, saves = wrap(nn.Linear(WIDTH, WIDTH), job=f"j{bool(saved)}"), {}
+        if saved:
+            model.load_state_dict(saved[0])
+            model.ringsum_state.load_state_dict(saved[1])
+        model.flush_every(4)
+        for step in model.steps(6):
+            with suppress(ringsum.BadInput):
+                for factor in 1, torch.nan if step == 3 else 1:
+                    (model(batch(step)) * factor).square().mean().backward()
+                model.optimizer.step()
+            model.zero_grad()
+            saves[model.step] = copy.deepcopy(model.state_dict()), model.ringsum_state.state_dict()
+        return saves
+
+    whole = run()
+    assert whole[4][1]["exact"]
+    assert_identical([whole[6][0], run(whole[4])[6][0]])

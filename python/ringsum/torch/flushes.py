@@ -64,6 +64,10 @@ class Flushes:
     def is_due_on_all(self, step: int) -> bool:
         return self._is_due(step) and self._mean_mark == self._mark()
 
+    def is_asked(self, ring: Ring) -> bool:
+        """Of its next step. A request outlives a step that was refused."""
+        return self._asked == ring.next_step and self._mean_mark == self._mark()
+
     def metadata(self) -> dict[str, Array]:
         return {_RIDING: np.array([mark], np.float32)} if (mark := self._mark()) else {}
 

@@ -393,7 +393,7 @@ class DataParallel(nn.Module):
         return bool(self._optimizers) and self._discards.is_update_due()
 
     def _is_flush_due(self) -> bool:
-        return self._flushes.is_due_on_all(self.step + 1)
+        return self._flushes.is_due_on_all(self.step + 1) or self._flushes.is_asked(self.ring)
 
     def _is_mid_step(self) -> bool:
         return self.ring.last_outcome is not self.progress.last_outcome or self._is_update_due()

@@ -8,11 +8,13 @@ from torch import Tensor, nn
 from torch.utils.hooks import RemovableHandle
 
 from ringsum.core.step import Step
+from ringsum.torch import private
 from ringsum.torch.data.own_batches import OwnBatches
 from ringsum.torch.data.prefetch import Prefetcher
 from ringsum.torch.data.source import Source, Turn
 from ringsum.torch.errors import Unsupported
 from ringsum.torch.follower import Follower
+from ringsum.torch.optimizers import has_gradient
 from ringsum.torch.parallel import DataParallel
 
 _REPEATED = (
@@ -47,10 +49,19 @@ class Tally(Follower):
     def buffer_sender(self) -> int:
         return self._source.first_busy if isinstance(self._source, OwnBatches) else 0
 
+    @property
+    def _holds_batches(self) -> bool:
+        """So a pass is not of the batch that was given last."""
+        return self._takes_ahead or self._has_begun_again
+
     def forget_turn(self) -> None:
         self._turn: Turn | None = None
         self._given = self._passes = self._repeats = self._muted = self._calls = 0
         self._is_ahead = self._has_undone_repeats = False
+        self._left: dict[Tensor, int] = {}
+        """In a short step, the version of each `.grad` after the last pass."""
+        self._looked_in: int | None = None
+        self._has_begun_again = self._reads_ahead = False
         self._is_behind = False
         """When its first real batch was given, the model had seen only some of the repeats."""
         self._statistics: list[Tensor] = []
@@ -71,7 +82,7 @@ class Tally(Follower):
                 self._statistics = [each.clone() for each in _running_statistics(self._model)]
         if self._given == index == self._repeats > 0:  # So far the model has seen only repeats.
             self._has_undone_repeats = self._batches_tracked() > 0
-            self._is_behind = 0 < self._calls < self._calls_a_batch * self._repeats
+            self._is_behind = self._reads_ahead and self._calls < self._calls_a_batch * index
             self._put_statistics_back()
         self._given = max(self._given, index + 1)
         index -= self._count - len(turn.own)
@@ -80,11 +91,15 @@ class Tally(Follower):
     def before_forward(self) -> None:
         if self._is_behind and self._calls == self._calls_a_batch * self._repeats:
             self._put_statistics_back()
+        self._reads_ahead |= not self._calls and self._given > 1
         self._calls += 1
 
     def after_accumulating(self) -> None:
         self._passes += 1
         self._is_ahead |= self._given > self._passes
+        if self._repeats:
+            filled = ((p, p.grad) for p in self._model.parameters() if p.grad is not None)
+            self._left = {p: private.version(gradient) for p, gradient in filled}
         if self._muted == self._passes:
             self._put_statistics_back()
 
@@ -97,7 +112,7 @@ class Tally(Follower):
             return 1.0
         if self._given < self._count:
             raise self.out_of_step(f"made a step after {self._given}")
-        if self._repeats and self._has_a_pass_each:
+        if self._repeats and (self._has_a_pass_each or self._has_begun_again):
             self._check_passes(len(turn.own))
         if self._muted >= self._repeats or self._has_a_pass_each:
             return turn.fullness if turn.own else 0.0
@@ -156,7 +171,7 @@ class Tally(Follower):
 
     def _check_passes(self, real: int) -> None:
         counted = self._passes + 1 - self._muted
-        if counted > real or (self._takes_ahead and counted < real):
+        if counted > real or (counted < real and self._holds_batches):
             raise Unsupported(
                 f"this step has {real} batches, and {self._repeats} repeats that fill it. The "
                 f"script has made {self._passes + 1} backward passes, so which were of repeats "
@@ -172,6 +187,14 @@ class Tally(Follower):
             return [*map(bytes.fromhex, collectives.gather_objects(turn.note.hex()).values())]
         return [step.notes[name] for name in self._names]
 
+    def _is_beginning_again(self) -> bool:
+        """As after Ctrl-C, the script has cleared this step's passes and has left out no batch."""
+        if not self._left or (self._given > self._passes + 1 and not self._holds_batches):
+            return False
+        pairs = ((p.grad, version) for p, version in self._left.items())
+        is_changed = all(g is None or private.version(g) != version for g, version in pairs)
+        return is_changed and not has_gradient(self._left)
+
     def _mute(self, gradient: Tensor) -> Tensor | None:
         """Leaves only the real batches' gradients, so that the step is the short one of DDP.
 
@@ -180,7 +203,11 @@ class Tally(Follower):
         if not (self.has_begun or self._passes or self._model.is_summing()):
             # A run's first step has no earlier one to go by. `_check_passes` sees that this held.
             self._takes_ahead = self._has_a_pass_each = self._given == self._count
-        is_early = self._takes_ahead and self._passes < self._repeats
+        if self._looked_in != private.running_pass():
+            if self._is_beginning_again():
+                self._passes, self._muted, self._left, self._has_begun_again = 0, 0, {}, True
+            self._looked_in = private.running_pass()
+        is_early = self._holds_batches and self._passes < self._repeats
         if self._given <= self._repeats or is_early:
             self._muted = self._passes + 1
             return torch.zeros_like(gradient)

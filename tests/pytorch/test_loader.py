@@ -223,7 +223,7 @@ def test_a_short_step_keeps_what_the_script_has_carried_in_its_gradients(wrap):
     assert update(model) == dict.fromkeys(range(20), 0.25)
 
 
-def test_a_short_step_whose_passes_are_repeated_is_refused_before_it_counts(wrap):
+def test_a_short_step_whose_passes_are_repeated_counts_each_batch_once(wrap):
     batches = iter(short_last_step(model := counting(wrap)))
     next(steps_of(model, batches, 3))
     held = []
@@ -232,8 +232,39 @@ def test_a_short_step_whose_passes_are_repeated_is_refused_before_it_counts(wrap
         with model.no_sync():
             model(batch).backward()
     model.zero_grad()
+    step = next(steps_of(model, itertools.chain(held, batches), 3))
+    assert step == pytest.approx(dict.fromkeys(range(12, 20), 1 / 12)) and model.step == 2
+
+
+@pytest.mark.parametrize("to_none", [False, True])
+@pytest.mark.parametrize("samples", [16, 20])
+@pytest.mark.parametrize("struck", [[0], [1], [2], [1, 3], [2, 3], [2, 4]])
+@pytest.mark.parametrize("in_backward", [False, True])
+def test_a_short_step_survives_ctrl_c_in_any_pass(wrap, in_backward, struck, samples, to_none):
+    def interrupt(*_):
+        if next(passes) in struck:
+            raise KeyboardInterrupt
+
+    model, inner = counting(wrap), DataLoader(range(samples), 4, drop_last=True)
+    batches = iter(Loader(model, inner, accumulation=3, spare_batches=True))
+    next(steps_of(model, batches, 3))
+    passes, module = itertools.count(), model.module
+    (module.weight.register_hook if in_backward else module.register_forward_hook)(interrupt)
+    while model.step == 1:
+        batches, again = itertools.tee(batches)
+        try:
+            step = next(steps_of(model, again, 3))
+        except KeyboardInterrupt:
+            model.zero_grad(to_none)
+    assert step == pytest.approx(dict.fromkeys(range(12, samples), 1 / 12))
+
+
+def test_a_short_step_with_more_passes_than_batches_is_refused_before_it_counts(wrap):
+    batches = iter(short_last_step(model := counting(wrap)))
+    next(steps_of(model, batches, 3))
+    twice = (batch for batch in batches for _ in range(2))
     with pytest.raises(Unsupported, match="which were of repeats"):
-        next(steps_of(model, itertools.chain(held, batches), 3))
+        next(steps_of(model, twice, 6))
     assert model.step == 1
 
 

@@ -1,6 +1,5 @@
 """Bugs that are known and not fixed. Each has a file in the journal."""
 
-
 import pytest
 import torch
 from ringsum.torch import Loader, Unsupported

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from open_bugs import is_open
 from ringsum import CallMismatch, CollectiveTimeout, Error, SaveFailed, Unfinished
 from ringsum.core import drafts, files
 from ringsum.core.saving import Writer
@@ -204,6 +205,10 @@ except SaveFailed as error:
         "__import__('warnings').simplefilter('ignore'), pickle.dump(data, open(to, 'wb', 8192))",
         "__import__('warnings').resetwarnings(), pickle.dump(data, Path(to).open('wb', 8192))",
         "pickle.dump(data, __import__('_io').open(to, 'wb', 8192))",
+        pytest.param(
+            "os.system(f'head -c 5000 /dev/urandom > {to}')",
+            marks=is_open("an-unclosed-file-is-confirmed-torn"),
+        ),
     ],
 )
 def test_a_file_that_is_left_unclosed_is_confirmed_only_if_the_disk_took_it_all(out, line):
@@ -314,6 +319,31 @@ def test_a_save_whose_pool_has_been_terminated_fails_and_does_not_hang(out):
 
     with pytest.raises(SaveFailed, match="pool was terminated"):
         Writer("w0").save(write, out / "last")
+
+
+TERMINATED = """
+import multiprocessing, signal, sys, time
+from ringsum.core.saving import SaveFailed, Writer
+
+def write(draft):
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        tasks = pool.imap(time.sleep, [99, 99], int(sys.argv[1]))
+    signal.alarm(int(sys.argv[2]))
+    return tasks
+
+try:
+    Writer("w0").save(write, "last")
+except SaveFailed as error:
+    print(error)
+"""
+
+
+@pytest.mark.parametrize(
+    "arguments", ["1 60", pytest.param("2 4", marks=is_open("a-terminated-pool-hangs-a-save"))]
+)
+def test_a_save_does_not_wait_for_the_iterator_of_a_terminated_pool(out, arguments):
+    command = [sys.executable, "-c", TERMINATED, *arguments.split()]
+    assert b"pool was terminated" in subprocess.run(command, cwd=out, capture_output=True).stdout
 
 
 def test_a_forked_childs_save_raises_and_changes_no_file(job, out):

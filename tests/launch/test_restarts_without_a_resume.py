@@ -5,6 +5,7 @@ import sys
 
 import pytest
 import torch
+from open_bugs import is_open
 
 SCRIPT = """
 import os, sys, torch, ringsum.torch
@@ -16,7 +17,17 @@ assert not is_first
 """
 
 
-@pytest.mark.parametrize("save", ["model.save", "torch.save"])
+@pytest.mark.parametrize(
+    "save",
+    [
+        "model.save",
+        "torch.save",
+        pytest.param(
+            "lambda step, name: torch.save(step, open(name, 'wb'))",
+            marks=is_open("a-restarts-own-torch-save"),
+        ),
+    ],
+)
 def test_a_restart_that_does_not_resume_keeps_the_later_save(tmp_path, save):
     launcher = [sys.executable, "-m", "ringsum", "run", "-n", "1", "--restarts", "1", "--"]
     subprocess.run([*launcher, sys.executable, "-c", SCRIPT, save], cwd=tmp_path, check=True)

@@ -1,7 +1,11 @@
 """Which of earlier runs' saves a script's restarts leave on the disk."""
 
+import errno
+import os
+
 import pytest
 import torch
+from open_bugs import is_open
 from torch import nn
 
 
@@ -40,3 +44,14 @@ def test_a_scripts_own_save_is_kept_only_by_a_restart_that_has_not_resumed(
     launch(2, save=torch.save)
     launch(3, resumes=False, save=torch.save)
     assert kept(tmp_path) == [4] and torch.load(tmp_path / "last.pt")["step"] == 3
+
+
+@is_open("each-restart-keeps-one-more-save")
+def test_restarts_do_not_fill_a_disk_that_has_no_extended_attributes(launch, tmp_path, monkeypatch):
+    def refuse(*_, **__):
+        raise OSError(errno.ENOTSUP, os.strerror(errno.ENOTSUP))
+
+    monkeypatch.setattr(os, "setxattr", refuse)
+    for number in range(5):
+        launch(1, resumes=number > 0)
+    assert len(kept(tmp_path)) == 3

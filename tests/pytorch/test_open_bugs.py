@@ -1,7 +1,10 @@
 """Bugs that are known and not fixed. Each has a file in the journal."""
 
+import itertools
+
 import pytest
 import torch
+from ringsum import Error
 from ringsum.torch import Loader, Unsupported
 from torch import nn
 from torch.utils.data import DataLoader
@@ -51,3 +54,26 @@ def test_a_ranks_own_sampler_resumes_exactly_on_fewer_workers(job, wrap):
 
     (first, saved), (second, _) = job.each(range(2), lambda rank: train(rank, 2))
     assert sorted(first + second + train(0, 1, saved)[0]) == [*range(8)]
+
+
+@is_open("ctrl-c-ends-a-short-step", Error)
+def test_a_collective_can_be_repeated_after_ctrl_c(wrap):
+    class Interrupting:
+        def __reduce__(self):
+            raise KeyboardInterrupt
+
+    collectives = wrap(nn.Linear(1, 1)).collectives
+    with pytest.raises(KeyboardInterrupt):
+        collectives.gather_objects(Interrupting())
+    assert collectives.gather_objects(1) == {"w0": 1}
+
+
+@is_open("running-statistics-saw-repeats", AssertionError)
+def test_running_statistics_have_no_repeat_if_a_part_is_called_on_batches_read_ahead(wrap):
+    model = wrap(nn.BatchNorm1d(1))
+    inner = DataLoader(torch.arange(16.0)[:, None], 4, drop_last=True)
+    batches = iter(Loader(model, inner, accumulation=3, spare_batches=True))
+    for _ in range(2):
+        ahead = itertools.pairwise(itertools.chain(itertools.islice(batches, 3), [None]))
+        sum(model.module(batch).sum() for batch, _ in ahead).backward()
+    assert model.module.num_batches_tracked == 4

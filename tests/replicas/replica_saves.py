@@ -245,5 +245,15 @@ def sharded_restarts_that_resume_keep_three_saves():
     assert len([*Path().glob(".ringsum-kept-*")]) == 3
 
 
+def a_function_that_saves_one_processs_local_tensors_fails():
+    def script(rank):
+        model, _ = wrap("sharded")
+        own = {key: value.to_local() for key, value in model.state_dict().items()}
+        with pytest.raises(ringsum.SaveFailed):
+            model.save(lambda at: rank or torch.save(own, f"{at}/model.pt"), "last")
+
+    assert not any(run(script, 1))
+
+
 if __name__ == "__main__":
     main(globals())

@@ -1,6 +1,7 @@
 """A save that a replica's processes make together is whole and stays, whatever becomes of them."""
 
 import pytest
+from open_bugs import is_open
 from replica_cases import cases_of
 
 KILL = "a_kill_in_a_save_leaves_the_old_checkpoint_or_the_new"
@@ -24,6 +25,10 @@ def run():
         "a_function_that_pickles_one_processs_shards_fails",
         "shards_are_counted_in_archives_and_plain_pickles",
         "sharded_restarts_that_resume_keep_three_saves",
+        pytest.param(
+            "a_function_that_saves_one_processs_local_tensors_fails",
+            marks=is_open("a-save-keeps-one-shard"),
+        ),
     ],
 )
 def test_in_a_replica(run, tmp_path, case):

@@ -1,6 +1,7 @@
 """Runs the function that a save is given, until all that it writes has been written."""
 
 import inspect
+import multiprocessing
 import pickle
 import subprocess
 import sys
@@ -30,11 +31,14 @@ def _awaited(value: Any) -> Any:
     if _is_a(value, "torch._C", "Future"):
         return _awaited(value.wait())
     if _is_a(value, "multiprocessing.pool", "AsyncResult"):
-        return _awaited(_result_of_a_pool(value))
+        return _awaited(_result_of_a_pool(value, value.get))
+    if _is_a(value, "multiprocessing.pool", "IMapIterator"):
+        return [
+            _awaited(*each) for each in iter(lambda: [_result_of_a_pool(value, value.next)], None)
+        ]
     if callable(result := getattr(value, "result", None)):
         return _awaited(result())
-    is_lazy = inspect.isgenerator(value) or _is_a(value, "multiprocessing.pool", "IMapIterator")
-    if is_lazy or isinstance(value, list | tuple | set):
+    if inspect.isgenerator(value) or isinstance(value, list | tuple | set):
         return [_awaited(each) for each in value]
     # A thread that has died of a full disk looks like one that has finished.
     is_unsure = isinstance(value, threading.Thread | BaseProcess) or inspect.isawaitable(value)
@@ -46,14 +50,19 @@ def _awaited(value: Any) -> Any:
     return value
 
 
-def _result_of_a_pool(result: Any) -> Any:
+def _result_of_a_pool(task: Any, get: Callable[[float], Any]) -> Any:
     """A pool that is terminated, as by the end of its `with` block, never says so to its tasks."""
-    while not result.ready():
-        has_ended = getattr(getattr(result, "_pool", None), "_state", None) == "TERMINATE"
-        result.wait(1)
-        if has_ended and not result.ready():
-            raise RuntimeError("the function's pool was terminated before its task had finished")
-    return result.get()
+    while True:
+        has_ended = getattr(getattr(task, "_pool", None), "_state", None) == "TERMINATE"
+        is_done = getattr(task, "_pool", None) is None
+        try:
+            return get(1)
+        except multiprocessing.TimeoutError:
+            if is_done:  # So the task itself has raised that.
+                raise
+            if has_ended:
+                why = "the function's pool was terminated before its task had finished"
+                raise RuntimeError(why) from None
 
 
 def _is_a(value: object, module: str, name: str) -> bool:

@@ -60,7 +60,8 @@ def _watching_open() -> Iterator[None]:
         yield
     finally:
         for module, function in zip(modules, usual, strict=True):
-            module["open"] = function
+            if module["open"] is watching[function]:
+                module["open"] = function
 
 
 def _watching_result(function: Callable[..., Any]) -> Callable[..., Any]:

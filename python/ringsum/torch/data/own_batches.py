@@ -8,6 +8,7 @@ import copy
 import logging
 import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from itertools import chain, islice
 from typing import Any
 
@@ -16,6 +17,7 @@ import torch
 
 from ringsum.core.collectives import Collectives
 from ringsum.torch import fingerprint
+from ringsum.torch.data.other_ranks import MOST_COPIES, OtherRanks
 from ringsum.torch.data.samplers import is_stream, order_of, seeded_part, set_order
 from ringsum.torch.data.source import Turn
 from ringsum.torch.errors import Unsupported
@@ -37,6 +39,10 @@ class OwnBatches:
     _order: int | None
     """What the sampler's `set_epoch` was given for this epoch."""
     _marks: list[str]
+    _dealt_for: int
+    """The number of workers in whose order this epoch's batches come."""
+    _unlike: Mapping[str, Any] | None
+    """A state that was saved on other workers, until the sampler has been tried against it."""
     _owed: Mapping[str, Any] | None
     """From a state of 0.1.0 in which workers lagged: all that was left when `_done` was `since`.
     Each of its `series` is a rank, the number of one of its batches, and the stride from there."""
@@ -101,6 +107,9 @@ class OwnBatches:
         start = -((self._rank - done) // self._workers)
         if self.sampler is None:
             return self._streamed_turns(start)
+        if self._unlike and self._lists_batches_of(self._unlike):
+            self._dealt_for, self._marks = _dealt_for(self._unlike), []
+        self._unlike = None
         return self._listed_turns(start, self._accumulation, slice(None))
 
     def advance(self, notes: Sequence[bytes]) -> None:
@@ -133,6 +142,8 @@ class OwnBatches:
         return self.epoch, self._done
 
     def state_dict(self) -> dict[str, Any]:
+        if self._unlike:
+            return {**self._unlike}
         return {
             "is_whole": self._is_whole,
             "workers": self._workers,
@@ -146,12 +157,14 @@ class OwnBatches:
             "marks": [*self._marks],
             "lost": self.lost,
             **({"owed": self._owed} if self._owed else {}),
+            **({"dealt_for": self._dealt_for} if self._dealt_for != self._workers else {}),
         }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         done, theirs, ours = state["done"], state["batch_size"], self._batch_size
         is_resized = bool(theirs and ours and theirs != ours)
         is_alike = (state["workers"], state["is_whole"]) == (self._workers, self._is_whole)
+        is_alike &= _dealt_for(state) == self._workers
         self._start(done * theirs // ours if is_resized else done)
         self.epoch, self.lost, self._order = state["epoch"], state["lost"], state["order"]
         self.is_over = state["is_over"]
@@ -161,6 +174,8 @@ class OwnBatches:
         elif done or "owed" in state:
             self._marks = ["other batches"] * self._workers
             self.is_over |= self._total is not None and self._done >= self._total
+            if not (is_resized or self.is_over or state["is_whole"] or "owed" in state):
+                self._unlike = state if self._knows_its_rank() else None
         self.is_recut = bool(self._done % self._stride or self._owed)
         self._counted_to = state["counted_to"]
         if self._counted_to is not None:
@@ -169,6 +184,22 @@ class OwnBatches:
     def _start(self, done: int) -> None:
         self._done, self.is_over, self.is_recut = done, False, False
         self.first_busy, self._order, self._marks, self._owed = 0, None, [], None
+        self._dealt_for, self._unlike = self._workers, None
+
+    def _knows_its_rank(self) -> bool:
+        """A `len()` would be wrong in another size's order."""
+        place = [getattr(self.sampler, name, None) for name in ("rank", "world_size")]
+        return place == [self._rank, self._workers] and not (self._is_whole or self._total)
+
+    def _lists_batches_of(self, state: Mapping[str, Any]) -> bool:
+        """Whether a copy of the sampler gives the last batch that another rank had in that run."""
+        size, rank = _dealt_for(state), (self._rank + 1) % state["workers"]
+        if size <= MOST_COPIES * self._workers:
+            with suppress(Exception):  # It has never promised to bear such use.
+                number = range(rank, state["done"], state["workers"])[-1]
+                batch = OtherRanks(self.sampler, size).batch(number)
+                return bool(self._mark(batch).hex() == state["marks"][rank])
+        return False
 
     def _own_count(self) -> int | None:
         if self.is_at_top:
@@ -176,7 +207,10 @@ class OwnBatches:
         return None if (now := order_of(self.seeded)) == self._order else now
 
     def _listed_turns(self, start: int, count: int, ours: slice) -> Iterator[Turn]:
-        for batches, first, note in self._rounds(map(_kept, self.sampler), start, count):
+        listed = self.sampler
+        if self._dealt_for != self._workers:
+            listed = OtherRanks(self.sampler, self._dealt_for).share(self._rank, self._workers)
+        for batches, first, note in self._rounds(map(_kept, listed), start, count):
             yield Turn(batches[ours], [*map(_samples_in, batches[ours])], first, note=note)
 
     def _streamed_turns(self, start: int) -> Iterator[Turn]:
@@ -236,6 +270,10 @@ class OwnBatches:
         if self.sampler is not None:
             batch = [getattr(sample, "id", sample) for sample in _samples_in(batch)]
         return fingerprint.digest(batch).to_bytes(4, "little")
+
+
+def _dealt_for(state: Mapping[str, Any]) -> int:
+    return int(state.get("dealt_for", state["workers"]))
 
 
 def _kept(indices: Any) -> Any:

@@ -131,6 +131,13 @@ class Operator:
             (opened := Folder(f"{self.root}/{folder}")).rollback(step)
             assert opened.newest().step == step
 
+    def restore_an_old_log(self, folder):
+        """Into the folder itself, which keeps its later saves."""
+        if entries := self.names(log := f"{folder}/_ringsum/log"):
+            for name in entries[self.dice.randint(1, len(entries)) :]:
+                self.storage.remove(f"{log}/{name}")
+            self.train(folder)
+
     def branch(self, folder):
         self.copy(f"{folder}/_ringsum/log", f"{(target := self.new_folder())}/_ringsum/log")
         (self.root / target).mkdir(exist_ok=True)
@@ -152,10 +159,12 @@ class Operator:
     [*(("disk", n) for n in range(SEEDS)), *(("s3", n) for n in range(SEEDS // 4))],
     indirect=["location"],
 )
-def test_nothing_that_operators_do_makes_a_launch_lose_a_file(launch, location, seed):
+@pytest.mark.parametrize("restores", [False, True])
+def test_nothing_that_operators_do_makes_a_launch_lose_a_file(launch, location, seed, restores):
     operator = Operator(location, launch, seed)
     acts = [operator.train] * 3 + [operator.roll_back, operator.add_a_file]
     acts += [operator.branch, operator.move] * (is_disk := isinstance(location, Path))
+    acts += [operator.restore_an_old_log] * restores
     operator.train("exp")
     for _ in range(16 if is_disk else 6):
         operator.dice.choice(acts)(operator.dice.choice(operator.folders[-4:]))

@@ -233,9 +233,8 @@ class Folder:
         """It prefers one from before the damage, and then one that is not set aside."""
         stock = Stock(self.storage, self.log)
         last = self.log.last(known=stock.highest_entry)
-        if (newest := last.newest()) is None:
-            return None
-        is_in_line = self.log.line_of(newest)
+        # A log that ends in a gap keeps nothing, though earlier entries have confirmed saves.
+        is_in_line = self.log.line_of(newest) if (newest := last.newest()) else bool
 
         def merit(each: Checkpoint) -> tuple[bool, bool, int]:
             is_older = not damaged or place_of(each.name) < place_of(damaged)

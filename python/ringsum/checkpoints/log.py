@@ -161,7 +161,7 @@ class Log:
                 before = self.read(max(claim, first.number))
             except (FileNotFoundError, Damaged):  # That must not bar the way to a whole checkpoint.
                 return
-            if before.kind == "gap":
+            if "gap" in (before.kind, last.kind):
                 return
             if before.run != last.run if last.serial else before.digest != last.parent:
                 raise Damaged(

@@ -15,7 +15,7 @@ and [flushes were guessed](bugs/flushes-were-guessed-from-the-last-turn.md). Onl
 | Watch only the parameter that came first last time | Workers with unlike graphs would subtract unlike things. |
 | **Copy them in a hook before the pass's first accumulation** | Chosen. Nothing is copied once every optimizer has stepped. |
 
-The result is the copy plus the average of the differences, which is right only if all have the same copy. The wrapper has it in its fingerprint, and raises `Diverged`.
+The result is the copy plus the average of the differences, which is right only if all have the same copy. The wrapper has it in its fingerprint, and averages the copies if they differ.
 The hook has it in its note, and averages the copies over DDP's group if they differ, as under `join()`.
 
 The hooks cost about 4 microseconds a parameter. On one worker with 1,000 tiny parameters, the median CPU time of `backward()` went from 45.1 to 49.4 ms, and in a second pair from 39.5 to 44.1, on a busy machine.
@@ -38,7 +38,7 @@ Nobody knows which pass is a turn's last until the turn is over, and the ring ag
 
 - Under `fully_shard`, an output that is a dataclass was not hooked, and a shard of zeros passed for a cleared `.grad`. The processes now decide that together.
 - After a refusal, the hook gave sparse buckets to a backend that cannot sum them. They now travel dense.
-- The wrapper refuses a worker's own addition to `.grad` between two summed passes, which DDP averages. That stays: the guide forbids it, and it raises at once.
+- The wrapper refused a worker's own addition to `.grad` between two summed passes, which DDP averages. That was [mended later](bugs/an-addition-between-passes-was-not-averaged.md).
 
 ## Result
 

@@ -6,8 +6,8 @@
 
 **Cause.** A read that had failed was never made again.
 
-**Fix.** Opening and loading try again, until they are overdue, after errors that may pass. A wrong key or endpoint still fails at once.
+**Fix.** Opening and loading try again, until they are overdue, after errors that may pass. Those include a dropped connection, and in a restart any silence, even at the first request. A wrong key still fails at once, as does a first launch whose endpoint nobody answers.
 
-**Cost.** A mount that always gives EIO is named after the deadline, and not at once. **Still open:** a store that drops connections from a launch's first request fails it at once.
+**Cost.** A mount that always gives EIO is named after the deadline, and not at once. So is a wrong endpoint that accepts connections and drops them.
 
-**Test.** `test_a_resume_outlasts_more_refusals_than_the_client_retries`.
+**Test.** `test_a_resume_outlasts_more_refusals_than_the_client_retries` and `test_a_resume_outlasts_dropped_connections_from_its_first_request`.

@@ -13,3 +13,6 @@
 **Test.** `test_a_whole_draft_of_a_new_name_blocks_no_later_save`, expected to fail.
 
 **Attacked**, with a planted draft on a real full disk, for a file, a folder and a merge. The last save and the draft were kept, the latest warning named the draft's place, and a save succeeded once that was deleted. No fault was found.
+
+**A new name.** Its draft now also makes room if the folder holds the save that this run resumed from, [as its label shows](each-restart-keeps-one-more-save.md):
+`test_a_draft_of_a_new_name_makes_room_for_a_run_that_resumed_from_beside_it`. It still stays where saves have no labels, and if that name is never saved again.

@@ -6,8 +6,10 @@
 
 **Cause.** The statistics were put back only after a backward pass of repeats.
 
-**Fix.** They are also put back when the first real batch is given. A script that takes all its batches first, and then calls the model on each, is refused. One that reads just one batch ahead still leaves one repeat in them.
-
-**Test.** `test_one_pass_over_a_short_step_leaves_no_repeat_in_running_statistics`.
+**Fix.** They are also put back when the first real batch is given. If the script reads ahead, they are put back again once it has called the wrapper on all the repeats. A script that takes a real batch before its first call is refused.
 
 **Cost.** None.
+
+**Still open.** A script that reads ahead and never calls the wrapper.
+
+**Test.** `test_one_pass_over_a_short_step_leaves_no_repeat_in_running_statistics` and `test_running_statistics_have_no_repeat_if_batches_are_read_one_ahead`. `test_running_statistics_have_no_repeat_if_a_part_is_called_on_batches_read_ahead` is expected to fail.

@@ -1,0 +1,13 @@
+# A refused pass put a flush past its checkpoint
+
+**Found by.** Drawn loops whose resume is compared with an unbroken run.
+
+**How it showed.** A flushed step's last pass had a NaN. The checkpoint said that it was exact, but the resumed weights differed.
+
+**Cause.** The request to flush that pass held for the next, and only in the unbroken run.
+
+**Fix.** The wrapper's state says that a flush is owed. Under the hook the request is the script's own, and is not saved.
+
+**Cost.** None.
+
+**Test.** `test_a_resume_is_exact_though_the_saving_steps_last_pass_was_refused`.

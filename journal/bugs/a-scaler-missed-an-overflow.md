@@ -1,0 +1,13 @@
+# A scaler missed an overflow
+
+**Found by.** Reading the code, and then a test of each case.
+
+**How it showed.** With several summed passes, an early overflow in a parameter of no optimizer left a step of only the later passes. Under the hook, with bucket views on a device, `nan_to_num` gave an update from zeros.
+
+**Cause.** The next pass cleared the NaNs that make a scaler skip. The hook guarded the optimizer only if there was no scaler.
+
+**Fix.** If no optimizer has the parameter that overflowed, the NaNs stay until the script clears one. The hook always guards.
+
+**Cost.** The second script now raises `BadInput`, as under the wrapper.
+
+**Test.** `test_an_early_overflow_in_a_parameter_of_no_optimizer_skips_the_whole_step` and `a_scaler_does_not_apply_zeros_that_stand_for_an_overflow`.

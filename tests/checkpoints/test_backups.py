@@ -99,6 +99,17 @@ def test_a_rollback_that_is_undone_has_not_cost_the_first_line_its_best(launch, 
     assert folder.find("best").step == 70 and folder.tensors(folder.find("best"))
 
 
+def test_a_rollback_that_is_undone_has_not_cost_the_trial_its_best(launch, location):
+    first = launch(1, keep=3, keep_older=False).start().save(180, tag="best").save(190)
+    first.save(200, tag="best").close()
+    (folder := Folder(location)).rollback(190)
+    launch(1, **TWO).start().save(191, 192, 193, 194).close()
+    folder.rollback(200)
+    launch(1, **TWO).start().save(210, 220).close()
+    folder.rollback(194)
+    assert folder.find("best").step == 180 and folder.tensors(folder.find("best"))
+
+
 def test_a_second_rollback_to_a_step_undoes_the_first_ones_skip(launch, location):
     (first := launch(1).start().save(80)).close()
     Folder(location).rollback(80, skip_batches=50)

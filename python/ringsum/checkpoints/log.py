@@ -182,14 +182,11 @@ def thinned(kept: Sequence[Checkpoint], keep: int, keep_older: bool) -> list[Che
     """The newest few, the newest of each tag, and older ones at gaps that double from both ends."""
     newest = kept[-1].ordinal
     line = [each for each in kept if not each.is_set_aside]
-    # A checkpoint that is set aside shares its past with the line, and may be returned to.
-    pasts = [
-        [each for each in line if each.entry < aside.entry and each.ordinal < aside.ordinal]
-        for aside in kept
-        if aside.is_set_aside
-    ]
-    holders = ({tag: each.name for each in past for tag in each.tags} for past in (line, *pasts))
-    tagged = {name for each in holders for name in each.values()}
+    tagged = {*{tag: each.name for each in line for tag in each.tags}.values()}
+    # One that is set aside may be returned to, and may have left the line after any of these.
+    for aside in (each for each in kept if each.is_set_aside):
+        past = (each for each in line if each.entry < aside.entry and each.ordinal < aside.ordinal)
+        tagged |= {each.name for each in past if each.tags}
 
     def stays(each: Checkpoint) -> bool:
         age, gap = newest - each.ordinal, each.ordinal & -each.ordinal

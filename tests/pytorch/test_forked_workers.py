@@ -48,3 +48,29 @@ def test_only_a_forked_worker_that_fails_is_lost(job, ending, codes):
     command = [sys.executable, "-c", SCRIPT, job.coordinator.url, job.state_dir, ending]
     end = subprocess.run(command, capture_output=True, text=True, timeout=120)
     assert end.stdout.strip() == codes, end.stderr
+
+
+SWALLOWS = """
+import multiprocessing, os, sys
+import numpy as np, ringsum
+
+def work(rank):
+    place = {"coordinator": sys.argv[1], "state_dir": sys.argv[2], "name": f"w{rank}", "workers": 2}
+    ring = ringsum.join({"x": (1,)}, lockstep=True, **place)
+    try:
+        while ring.allreduce({"x": np.ones(1, np.float32)}):
+            rank and os._exit(9)
+    except ringsum.WorkerLost:
+        print("caught")
+
+workers = [multiprocessing.get_context("fork").Process(target=work, args=[n]) for n in range(2)]
+[each.start() for each in workers], [each.join() for each in workers]
+print(workers[0].exitcode)
+"""
+
+
+@pytest.mark.usefixtures("stock_python")
+def test_a_forked_worker_that_swallows_a_loss_exits_with_75(job):
+    command = [sys.executable, "-c", SWALLOWS, job.coordinator.url, job.state_dir]
+    end = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert end.stdout.split()[-1] == "75", end.stderr

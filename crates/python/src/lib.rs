@@ -36,6 +36,7 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(config::own_secret, module)?)?;
     module.add("SHORTEST_SECRET", ringsum_secure::SHORTEST_SECRET)?;
     module.add_function(wrap_pyfunction!(simd_level, module)?)?;
+    module.add_function(wrap_pyfunction!(exit_if_lost, module)?)?;
     module.add_function(wrap_pyfunction!(lending::bucket_values, module)?)?;
     module.add_function(wrap_pyfunction!(bus::bus_copy, module)?)?;
     module.add_function(wrap_pyfunction!(bus::bus_poison, module)?)?;
@@ -68,6 +69,12 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<ring::RawError>()?;
     module.add_class::<outputs::Outputs>()?;
     module.add_class::<ring::Ring>()
+}
+
+/// For a process that is about to end without C's `exit`.
+#[pyfunction]
+fn exit_if_lost() {
+    ringsum::exit_if_lost();
 }
 
 /// The widest vector instructions that the codec uses on this machine.

@@ -61,6 +61,7 @@ pub use ring::{Caller, Cancelled, Description, NoState, Ring, SharedState, Sink,
 pub use ringsum_protocol::{CallerError, Checkpoint, Error, Level, NOTES_BYTES, Purpose, Refusal};
 pub use status::Status;
 pub use timeline::{Activity, Event, Timeline};
+pub use watchdog::exit_if_lost;
 
 /// Workers of one job must run the same release.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -54,13 +54,17 @@ fn exit_now() -> ! {
 }
 
 /// A script that ends within the grace would exit with 1 from a traceback, or even with 0.
+pub fn exit_if_lost() {
+    if DOOMED.load(Relaxed) == process::id() && exit_code() == LOST {
+        // SAFETY: a null pointer asks for all of C's streams. Python has flushed its own.
+        unsafe { libc::fflush(std::ptr::null_mut()) };
+        exit_now();
+    }
+}
+
 fn override_exit_code() {
     extern "C" fn at_exit() {
-        if DOOMED.load(Relaxed) == process::id() && exit_code() == LOST {
-            // SAFETY: a null pointer asks for all of C's streams. Python has flushed its own.
-            unsafe { libc::fflush(std::ptr::null_mut()) };
-            exit_now();
-        }
+        exit_if_lost();
     }
     // SAFETY: Python never unloads this library.
     unsafe { libc::atexit(at_exit) };

@@ -8,7 +8,10 @@ import multiprocessing
 import sys
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from multiprocessing import util
+
+from ringsum import _core
 
 _hooks: list[Callable[[], None]] = []
 
@@ -26,17 +29,21 @@ def is_failure(error: BaseException | None) -> bool:
 def _after_childs_function() -> None:
     """A child that has failed is rightly taken for dead."""
     is_forked = multiprocessing.parent_process() and multiprocessing.get_start_method() != "spawn"
-    if is_forked and not is_failure(sys.exc_info()[1]):
-        threading.Thread(target=_run_after_other_threads, daemon=False).start()
+    if is_forked:
+        hooks = [] if is_failure(sys.exc_info()[1]) else _hooks
+        threading.Thread(target=_run_after_other_threads, args=[hooks], daemon=False).start()
 
 
-def _run_after_other_threads() -> None:
+def _run_after_other_threads(hooks: list[Callable[[], None]]) -> None:
     """As `atexit` would, since the script may train on one of them."""
     for thread in threading.enumerate():
         if not thread.daemon and thread is not threading.current_thread():
             thread.join()
-    for hook in reversed(_hooks):
+    for hook in reversed(hooks):
         hook()
+    with suppress(AttributeError, ValueError, OSError):
+        sys.stdout.flush()
+    _core.exit_if_lost()
 
 
 def _watch_child(_: object = None) -> None:

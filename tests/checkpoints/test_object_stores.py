@@ -3,12 +3,14 @@
 import itertools
 import subprocess
 import sys
+from contextlib import suppress
 
 import psutil
 import pytest
 from flat_s3 import flat_s3
 from ringsum.checkpoints import Folder, Unavailable
 from simulated_run import assert_at
+from support import until
 
 
 @pytest.fixture
@@ -67,6 +69,29 @@ assert os.wait()[1] == 0
 
 def test_a_process_that_is_forked_after_a_save_can_use_obstore(server):
     subprocess.run([sys.executable, "-c", FORKS], check=True)
+
+
+ORPHANS = """
+import os, psutil, sys
+from ringsum.core.storage import storage_at
+
+(storage := storage_at("s3://tests")).stat("item")
+print(psutil.Process().children()[0].pid, flush=True)
+os.fork() or sys.stdin.read()
+os._exit(0)
+"""
+
+
+def test_the_process_that_makes_requests_ends_with_a_worker_whose_forks_live_on(server):
+    def has_ended():
+        with suppress(psutil.NoSuchProcess):
+            return psutil.Process(helper).status() == psutil.STATUS_ZOMBIE
+        return True
+
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", ORPHANS], **pipes) as worker:
+        helper = int(worker.stdout.readline())
+        until(has_ended)
 
 
 def test_a_job_goes_on_saving_if_the_process_that_makes_its_requests_is_killed(launch):

@@ -40,6 +40,13 @@ class Helper:
     def __init__(self, environment: dict[str, str]) -> None:
         self._environment, self._lock = environment, threading.Lock()
         self._door: socket.socket | None = None
+        _helpers.add(self)
+
+    def disown(self) -> None:
+        """In a forked child, which would keep it running after the worker's death."""
+        if self._door:
+            self._door.close()
+        self._door, self._lock = None, threading.Lock()
 
     def ask(self, url: str, verb: str, *arguments: object) -> Any:
         ours, theirs = _pair()
@@ -75,6 +82,17 @@ class Helper:
                 )
             threading.Thread(target=process.wait, name="ringsum-requests", daemon=True).start()
             socket.send_fds(self._door, [b"."], [line.fileno()])
+
+
+_helpers = weakref.WeakSet[Helper]()
+
+
+def _disown_all() -> None:
+    for each in _helpers:
+        each.disown()
+
+
+os.register_at_fork(after_in_child=_disown_all)
 
 
 def _pair() -> tuple[socket.socket, socket.socket]:

@@ -260,6 +260,17 @@ def test_a_saves_function_may_pickle_open_and_leaves_it_as_it_was(out):
     assert [*pickle.loads((out / "last").read_bytes()), open] == [usual] * 3
 
 
+def test_an_open_that_is_taken_during_a_save_goes_on_working(out):
+    def write(draft):
+        made.append(type("Reader", (), {"opener": open})())
+        Path(draft).write_text("1")
+
+    made = []
+    Writer("w0").save(write, out / "last")
+    with made[0].opener(out / "last") as file:
+        assert file.read() == "1" and pickle.loads(pickle.dumps(made[0].opener)) is open
+
+
 def writer_from(origin, weights):
     writer = Writer("w0")
     writer.lineage.origin, writer.lineage.weights = origin, lambda: weights

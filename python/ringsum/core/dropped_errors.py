@@ -8,6 +8,7 @@ import builtins
 import functools
 import io
 import os
+import pkgutil
 import sys
 import threading
 import warnings
@@ -52,7 +53,7 @@ def raising_dropped_errors(draft: str) -> Iterator[None]:
 def _watching_open() -> Iterator[None]:
     modules = vars(builtins), vars(io)
     usual = [each["open"] for each in modules]
-    watching = {each: _watching_result(each) for each in usual}
+    watching = {each: _Open(each) for each in usual}
     sys.modules["_io"].open.__module__ = "_io"  # As from Python 3.12, so that pickle finds it.
     try:
         for module, function in zip(modules, usual, strict=True):
@@ -64,14 +65,20 @@ def _watching_open() -> Iterator[None]:
                 module["open"] = function
 
 
-def _watching_result(function: Callable[..., Any]) -> Callable[..., Any]:
-    def opened(*args: Any, **kwargs: Any) -> Any:
-        file = function(*args, **kwargs)
+class _Open:
+    """Like the built-in, and unlike a function, it does not become a method in a class."""
+
+    def __init__(self, usual: Callable[..., Any]) -> None:
+        functools.update_wrapper(self, usual)
+        self._usual = usual
+
+    def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
+        file = self._usual(*args, **kwargs)
         _watch(getattr(getattr(file, "buffer", file), "raw", None))
         return file
 
-    functools.update_wrapper(opened, function).__module__ = "io"
-    return opened
+    def __reduce__(self) -> tuple[Callable[[str], object], tuple[str]]:
+        return pkgutil.resolve_name, ("io:open",)
 
 
 def _watch_collected_files() -> None:
@@ -122,3 +129,11 @@ def _note_failures(file: io.FileIO, folder: Path, failures: _Failures) -> None:
 
 def _mark(status: os.stat_result) -> tuple[int, int]:
     return status.st_ino, status.st_size
+
+
+def _unlock_in_child() -> None:
+    global _lock
+    _lock = threading.Lock()
+
+
+os.register_at_fork(after_in_child=_unlock_in_child)

@@ -145,7 +145,8 @@ class RingsumState:
         """Before a step: writes the residuals off if they belong to other weights."""
         self.check_step()
         is_replaced = self._has_other_weights()
-        if self._lineage.origin is None:
+        is_dry = self._progress and not self._progress.has_trained
+        if self._lineage.origin is None or (is_dry and self._owner is not None):
             self._lineage.origin = self._digest()
         if is_replaced and self._ring.last_outcome is not None:
             self._ring.load_state_dict({**self._ring.state_dict(), "exact": True})

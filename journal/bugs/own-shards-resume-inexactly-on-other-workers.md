@@ -10,7 +10,7 @@
 
 **Cost.** Such a resume runs the sampler up to its place twice. A job that has shrunk k-fold runs k copies until the epoch ends, and at most 16. A state from that epoch has the key `dealt_for`.
 
-**Still open.** Other samplers, and streams. A stream's samples have no names, and the new workers cannot run the old streams, so nothing can say which were taken.
+**Still open.** Streams, and other samplers, among them lhotse's `BucketingSampler`, `ZipSampler` and `RoundRobinSampler`. A stream's samples have no names, and the new workers cannot run the old streams, so nothing can say which were taken.
 For indices, a bitmap of those taken was weighed and not built. The state would grow with the dataset, an index may mean another sample on each rank, and what is left would be so uneven that the epoch outran its `len()`.
 
 **Test.** `test_each_cut_counts_once_through_resumes_on_other_workers`. `test_a_ranks_own_sampler_resumes_exactly_on_fewer_workers` is expected to fail.

@@ -39,11 +39,14 @@ def test_restarts_that_resume_do_not_fill_the_disk_or_push_another_runs_save_out
 def test_a_scripts_own_save_is_kept_only_by_a_restart_that_has_not_resumed(
     launch, tmp_path, monkeypatch
 ):
+    (working := tmp_path / "working").mkdir()
+    monkeypatch.chdir(working)
     launch(2, resumes=False, save=torch.save)
     monkeypatch.setenv("TORCHELASTIC_RESTART_COUNT", "1")
     launch(2, save=torch.save)
     launch(3, resumes=False, save=torch.save)
-    assert kept(tmp_path) == [4] and torch.load(tmp_path / "last.pt")["step"] == 3
+    assert kept(working) == [4] and not kept(tmp_path)
+    assert torch.load(tmp_path / "last.pt")["step"] == 3
 
 
 @is_open("each-restart-keeps-one-more-save")

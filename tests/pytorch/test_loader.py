@@ -259,6 +259,15 @@ def test_a_short_step_survives_ctrl_c_in_any_pass(wrap, in_backward, struck, sam
     assert step == pytest.approx(dict.fromkeys(range(12, samples), 1 / 12))
 
 
+def test_a_short_step_whose_script_clips_after_each_pass_is_not_taken_for_repeated(wrap):
+    for index, batch in enumerate(short_last_step(model := counting(wrap)), 1):
+        with model.no_sync() if index % 3 else nullcontext():
+            (model(batch) / 3).backward()
+        nn.utils.clip_grad_norm_(model.parameters(), 9)
+        step = None if index % 3 else update(model)
+    assert step == pytest.approx(dict.fromkeys(range(12, 20), 1 / 12))
+
+
 def test_a_short_step_with_more_passes_than_batches_is_refused_before_it_counts(wrap):
     batches = iter(short_last_step(model := counting(wrap)))
     next(steps_of(model, batches, 3))

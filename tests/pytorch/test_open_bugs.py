@@ -5,7 +5,7 @@ import itertools
 import pytest
 import torch
 from ringsum import Error
-from ringsum.torch import Loader, Unsupported
+from ringsum.torch import Diverged, Loader, Unsupported
 from torch import nn
 from torch.utils.data import DataLoader
 
@@ -77,3 +77,16 @@ def test_running_statistics_have_no_repeat_if_a_part_is_called_on_batches_read_a
         ahead = itertools.pairwise(itertools.chain(itertools.islice(batches, 3), [None]))
         sum(model.module(batch).sum() for batch, _ in ahead).backward()
     assert model.module.num_batches_tracked == 4
+
+
+@is_open("an-addition-between-passes-was-not-averaged", Diverged)
+def test_one_worker_may_drop_a_gradient_between_two_passes(job, wrap):
+    def run(rank):
+        model = wrap(nn.Linear(128, 128), None, rank, 2)
+        model(torch.ones(128)).sum().backward()
+        if rank:
+            model.module.weight.grad = None
+        model(torch.ones(128)).sum().backward()
+        return model.module.weight.grad
+
+    assert torch.equal(*job.each(range(2), run))

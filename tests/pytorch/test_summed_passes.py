@@ -301,3 +301,15 @@ def test_a_resume_is_exact_though_the_saving_steps_last_pass_was_refused(wrap):
     whole = run()
     assert whole[4][1]["exact"]
     assert_identical([whole[6][0], run(whole[4])[6][0]])
+
+
+def test_equal_values_that_workers_put_in_unlike_places_are_averaged(job, wrap):
+    def run(rank):
+        model = wrap(nn.Linear(WIDTH, WIDTH), None, rank, 2)
+        model(batch(rank)).square().mean().backward()
+        model.module.weight.grad.zero_()[8 * rank] = 1024
+        model(batch(rank)).square().mean().backward()
+        return model.module.weight.grad
+
+    assert_identical(gradients := job.each(range(2), run))
+    assert gradients[0][8, 0] == pytest.approx(512, abs=1)

@@ -15,7 +15,7 @@ from ringsum.core.collectives import Collectives
 from ringsum.core.ring import Ring
 from ringsum.torch import private
 from ringsum.torch.optimizers import has_gradient, holds_any, parameters_of
-from ringsum.torch.tensor_bytes import checksum
+from ringsum.torch.tensor_bytes import ordered_checksum
 from ringsum.torch.weak import WeakHook
 
 
@@ -85,7 +85,7 @@ class Accumulation:
 
     def checksums(self) -> list[Tensor]:
         """Of `earlier`. Shards are left out, since HSDP would not average them either."""
-        return [*map(checksum, filter(private.is_plain, self.earlier.values()))]
+        return [*map(ordered_checksum, filter(private.is_plain, self.earlier.values()))]
 
     def average_earlier(self, collectives: Collectives, weight: float) -> None:
         """For workers that have done unlike things to `.grad` between two passes."""

@@ -24,15 +24,18 @@ class OwnSaves:
         self.remove = private.before_saving_to(self._keep)
 
     def _keep(self, name: str) -> None:
-        """Several ranks may write one file at once, so all give its copy the same number."""
+        """Several ranks may write one file at once, so all give its copy the same number.
+
+        It lies in the working folder, since the script may take all beside that file for its own.
+        """
         if (path := Path(os.path.realpath(name))) in self._seen or not self._is_afresh():
             return
         self._seen.add(path)
         with suppress(OSError):  # The script's save must go on as it would have.
             if path.is_file() and (status := path.stat()).st_mtime < self._began:
-                kept = path.with_name(f"{kept_stem(path)}{status.st_mtime_ns}")
+                kept = Path.cwd() / f"{kept_stem(path)}{status.st_ino}"
                 with suppress(FileExistsError):
                     os.link(path, kept)
                 path.unlink()
                 why = "this restart has not resumed, and saves over"
-                logger.warning("%s: %s %s, which is kept as %s", self._name, why, path, kept.name)
+                logger.warning("%s: %s %s, which is kept as %s", self._name, why, path, kept)

@@ -1,7 +1,7 @@
 """A tensor as bytes, on whatever device it lies."""
 
 import threading
-from functools import reduce
+from functools import cache, reduce
 
 import torch
 from torch import Tensor
@@ -10,6 +10,7 @@ from ringsum.core.buffers import Buffer, Bytes
 from ringsum.torch.memory import as_resizable_array
 
 _CHECKSUM_PIECE_BYTES = 64 << 20
+_FACTORS = 1 << 18
 
 
 class OnDevice:
@@ -58,3 +59,17 @@ def checksum(tensor: Tensor) -> Tensor:
         return total if words == len(raw) else total + aligned[words:].sum()
 
     return reduce(torch.add, map(of_piece, bytes_of(tensor).split(_CHECKSUM_PIECE_BYTES)))
+
+
+def ordered_checksum(tensor: Tensor) -> Tensor:
+    """For floats of 16 or 32 bits. Unlike `checksum`, it sees where each value lies."""
+    words = bytes_of(tensor).view(torch.int16 if tensor.itemsize == 2 else torch.int32)
+    factors = _factors(tensor.device)
+    sums = [(piece * factors[: len(piece)]).sum() for piece in words.split(len(factors))]
+    return reduce(lambda total, each: total * factors[0] + each, sums)
+
+
+@cache
+def _factors(device: torch.device) -> Tensor:
+    dice = torch.Generator("cpu").manual_seed(0)
+    return (torch.randint(1 << 62, (_FACTORS,), generator=dice, device="cpu") | 1).to(device)

@@ -1,5 +1,6 @@
 """Matches the batches that a `Loader` has given with the steps that the script makes of them."""
 
+import math
 from collections.abc import Sequence
 from typing import Any
 
@@ -42,6 +43,8 @@ class Tally(Follower):
         """And it took some of those batches before their turn."""
         self._calls_a_batch = 1.0
         """How often it called the wrapper for each batch of the last step."""
+        self._fewest_calls = math.inf
+        """And of any step, since the last may itself have been repeated."""
         self._hooks: list[RemovableHandle] = []
         self.forget_turn()
 
@@ -143,6 +146,7 @@ class Tally(Follower):
         self.steps, self.has_begun = self.steps + 1, True
         if not self._repeats:
             self._calls_a_batch = self._calls / self._count
+            self._fewest_calls = min(self._fewest_calls, self._calls_a_batch)
             self._has_a_pass_each = self._passes + 1 == self._count
             self._takes_ahead = self._has_a_pass_each and self._is_ahead
         self._model.progress.in_loop = True
@@ -188,8 +192,9 @@ class Tally(Follower):
         return [step.notes[name] for name in self._names]
 
     def _is_beginning_again(self) -> bool:
-        """As after Ctrl-C, the script has cleared this step's passes and has left out no batch."""
-        if not self._left or (self._given > self._passes + 1 and not self._holds_batches):
+        """As after Ctrl-C, the script has made a forward pass too many, and cleared `.grad`."""
+        batches = self._passes + 1 if self._has_begun_again else self._given
+        if not (self._left and self._calls > self._fewest_calls * batches):
             return False
         pairs = ((p.grad, version) for p, version in self._left.items())
         is_changed = all(g is None or private.version(g) != version for g, version in pairs)

@@ -9,6 +9,8 @@ import numpy as np
 import pytest
 from made_record import Run
 from playwright.sync_api import expect
+from ringsum.checkpoints.log import Checkpoint, Entry, Log, name_of
+from ringsum.core.storage import storage_at
 from ringsum.tools.report import account_for, read_record, summarize
 from ringsum.tools.report.page import render
 from watching import command
@@ -161,3 +163,21 @@ def test_only_the_branch_that_was_left_is_lost_when_a_rollback_is_undone(tmp_pat
         run.write(tmp_path, "a")
     summary = summary_of(tmp_path)
     assert (summary.steps_kept, summary.steps_repeated) == (450, 20)
+
+
+@pytest.mark.parametrize("has_saved", [True, False])
+def test_a_rollback_to_the_older_of_two_checkpoints_of_a_step_loses_the_newer_run(
+    tmp_path, has_saved
+):
+    log = Log(storage_at(str(tmp_path)), str(tmp_path))
+    runs = [(0, 100, [40, 100]), (40, 120, [100, 120]), (100, 150, [150] * has_saved)]
+    for number, (first, last, saves) in enumerate(runs, 1):
+        start = [Checkpoint(name_of(first, 1, 1), first, (), {}, 0)] * (first > 0)
+        log.append(Entry(number, "claim", run=f"{number:016x}", kept=start))
+        run = Run(number, made_record.BEGAN + 1000 * number, first, last - first)
+        for step in saves:
+            run.note(step - first, "saved", why=name_of(step, number, 1))
+        run.write(tmp_path, "a")
+    accounts = account_for(read_record(str(tmp_path)))
+    is_second = abs(accounts.edges[1:] - made_record.BEGAN - 2500) < 499.9
+    assert accounts.rows["repeated"][is_second].sum() == accounts.rows["repeated"].sum() == 80

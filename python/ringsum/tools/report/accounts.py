@@ -6,6 +6,7 @@ from itertools import pairwise
 
 import numpy as np
 
+from ringsum.checkpoints.log import place_of
 from ringsum.tools.report.blame import Culprit, Culprits, Ending, of_ending
 from ringsum.tools.report.causes import ADVICE, USEFUL, Cause
 from ringsum.tools.report.reading import NOBODY, STARTING, TRAINING, Column, Record, Run
@@ -94,15 +95,16 @@ def _resumes(runs: list[Run], endings: list[Ending]) -> list[int | None]:
             step, later = int(steps[0]), resumes[at]
             step = step if later is None or (np.diff(steps) < 0).any() else min(step, later)
             # A rollback can be undone, and then nothing is left of the runs in between.
-            savers = (it for it in reversed(range(at)) if _has_saved(runs[it], int(steps[0])))
+            mark = f"-run-{place_of(run.resumed)[0]}-" if run.resumed else f"step-{steps[0]:08}-"
+            savers = (it for it in reversed(range(at)) if _has_saved(runs[it], mark))
             parent = next(savers, parent)
             resumes[parent:at] = [step, *[_ABANDONED] * (at - parent - 1)]
         at = parent
     return resumes
 
 
-def _has_saved(run: Run, step: int) -> bool:
-    return any(it.what == "saved" and it.why.startswith(f"step-{step:08}-") for it in run.events)
+def _has_saved(run: Run, part_of_a_name: str) -> bool:
+    return any(it.what == "saved" and part_of_a_name in it.why for it in run.events)
 
 
 def _rows(run: Run, resumed_at: int | None) -> dict[str, Column]:

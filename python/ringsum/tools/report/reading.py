@@ -9,13 +9,16 @@ import zlib
 from collections import defaultdict
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import count
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from ringsum.checkpoints.log import NAME, Log, place_of
 from ringsum.core.errors import Error
 from ringsum.core.record import FOLDER, SUFFIX
 from ringsum.core.storage import Storage, storage_at
@@ -56,6 +59,8 @@ class Run:
     began: float
     rounds: dict[str, Column]
     events: list[Event]
+    resumed: str | None = None
+    """The checkpoint from which it began, if the folder's log says so."""
 
 
 @dataclass
@@ -77,7 +82,8 @@ def read_record(location: str) -> Record:
                 damaged.append(file)
             else:
                 runs[page.pop("run")].setdefault(file.rpartition("-")[0], []).append(page)
-    merged = [run for writers in runs.values() if (run := _merge([*writers.values()]))]
+        named = {key: run for key, each in runs.items() if (run := _merge([*each.values()]))}
+        merged = [*readers.map(partial(_with_its_start, Log(storage, location)), named.items())]
     if not merged:
         why = f"its {len(damaged)} files are damaged" if damaged else "no job has stepped there"
         raise Error(
@@ -85,6 +91,17 @@ def read_record(location: str) -> Record:
             "that another job had as record= or RINGSUM_RECORD"
         )
     return Record(sorted(merged, key=lambda run: run.rounds["time"][0]), [*places], damaged)
+
+
+def _with_its_start(log: Log, named: tuple[str, Run]) -> Run:
+    """A save's name has the number of its run's claim. The latest run may have none yet."""
+    identity, run = named
+    saves = (it.why for it in run.events if it.what == "saved" and NAME.fullmatch(it.why))
+    with suppress(OSError, Error):  # A record may have been copied without its checkpoints.
+        claim = log.read(place_of(save)[0]) if (save := next(saves, None)) else log.last()
+        if (claim.kind, claim.run) == ("claim", identity) and (start := claim.newest()):
+            run.resumed = start.name
+    return run
 
 
 def _text(storage: Storage, file: str) -> bytes:
